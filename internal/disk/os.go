@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the machine's own filesystem. What it creates only its owner can read.
+type OS struct{}
+
+// Open implements [FS].
+func (OS) Open(path string) (File, error) { return openFile(path, os.O_RDWR) }
+
+// Create implements [FS].
+func (OS) Create(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE) }
+
+// Rename implements [FS].
+func (OS) Rename(from, to string) error { return os.Rename(from, to) }
+
+// Remove implements [FS].
+func (OS) Remove(path string) error { return os.Remove(path) }
+
+// RemoveAll implements [FS].
+func (OS) RemoveAll(path string) error { return os.RemoveAll(path) }
+
+// MkdirAll implements [FS].
+func (OS) MkdirAll(path string) error { return os.MkdirAll(path, 0o700) }
+
+// List implements [FS].
+func (OS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, nil
+}
+
+// SyncDir implements [FS].
+func (OS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Free implements [FS].
+func (OS) Free(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(stat.Bavail) * stat.Bsize, nil
+}
+
+type osFile struct{ *os.File }
+
+func openFile(path string, flags int) (File, error) {
+	f, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// Sync leaves out the file's times, which would cost a journal commit.
+func (f osFile) Sync() error { return f.control("fdatasync", unix.Fdatasync) }
+
+// Allocate only extends the file on a filesystem that cannot reserve space.
+func (f osFile) Allocate(offset, length int64) error {
+	err := f.fallocate(0, offset, length)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	size, err := f.Size()
+	if err != nil || size >= offset+length {
+		return err
+	}
+	return f.Truncate(offset + length)
+}
+
+// Punch writes zeros on a filesystem that has no holes.
+func (f osFile) Punch(offset, length int64) error {
+	err := f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	size, err := f.Size()
+	zeros := make([]byte, min(length, 1<<20))
+	for end := min(offset+length, size); offset < end && err == nil; offset += int64(len(zeros)) {
+		_, err = f.WriteAt(zeros[:min(int64(len(zeros)), end-offset)], offset)
+	}
+	return err
+}
+
+func (f osFile) fallocate(mode uint32, offset, length int64) error {
+	if length == 0 {
+		return nil
+	}
+	return f.control("fallocate", func(fd int) error { return unix.Fallocate(fd, mode, offset, length) })
+}
+
+// control makes a system call on the descriptor, safely against a concurrent Close.
+func (f osFile) control(op string, call func(fd int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error = unix.EINTR
+	err = conn.Control(func(fd uintptr) {
+		for errors.Is(callErr, unix.EINTR) {
+			callErr = call(int(fd))
+		}
+	})
+	if err == nil {
+		err = callErr
+	}
+	if err != nil {
+		return &os.PathError{Op: op, Path: f.Name(), Err: err}
+	}
+	return nil
+}
