@@ -1,0 +1,75 @@
+package consistency
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const (
+	tokenFormat   = 1
+	macBytes      = 16
+	maxTokenChars = 64
+)
+
+// ErrForged reports a token that the service did not issue, or a damaged one.
+var ErrForged = errors.New("the session token was not issued for this service")
+
+// Token stands for all that a client has written to and read from a service.
+type Token struct {
+	Service id.Service
+	Version id.Version
+}
+
+// Sign returns the form of t that clients carry, which is safe in a header, a
+// cookie or a URL. The service's name is signed but not spelled out.
+//
+// key must stay the same across a name's incarnations. That lets a node verify
+// a token of an incarnation that has ended, or that it has not yet heard of.
+func (t Token) Sign(key []byte) string {
+	w := make(wire.Writer, 0, maxTokenChars)
+	w.Byte(tokenFormat)
+	w.Uint(uint64(t.Service.Incarnation))
+	w.Uint(uint64(t.Version))
+
+	mac := hmac.New(sha256.New, key)
+	mac.Write(w)
+	mac.Write([]byte(t.Service.Name))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(w)[:len(w)+macBytes])
+}
+
+// Verify reverses [Token.Sign] for any incarnation of the named service. Its
+// only error is [ErrForged].
+func Verify(key []byte, service, text string) (Token, error) {
+	if len(text) > maxTokenChars {
+		return Token{}, ErrForged
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return Token{}, ErrForged
+	}
+	r := wire.NewReader(raw)
+	r.Byte()
+	t := Token{
+		Service: id.Service{Name: service, Incarnation: id.Incarnation(r.Uint())},
+		Version: id.Version(r.Uint()),
+	}
+	// Comparing the whole text covers the format byte and the length, and
+	// leaves each token exactly one spelling.
+	if !hmac.Equal([]byte(t.Sign(key)), []byte(text)) {
+		return Token{}, ErrForged
+	}
+	return t, nil
+}
+
+// After reports whether t is later than u in the life of a service's name.
+func (t Token) After(u Token) bool {
+	if t.Service.Incarnation != u.Service.Incarnation {
+		return t.Service.Incarnation > u.Service.Incarnation
+	}
+	return t.Version > u.Version
+}

@@ -1,0 +1,97 @@
+package exchange
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+)
+
+// Body is the whole body of a request or an answer, which any number of readers
+// may read at once. A nil *Body is empty.
+type Body struct {
+	content *content
+	closed  atomic.Bool
+}
+
+// content is what a Body and those retained from it share.
+type content struct {
+	data    []byte   // if in memory
+	file    *os.File // if on disk; already unlinked
+	size    int64
+	charged *budget // what size counts against, if anything
+	holders atomic.Int32
+}
+
+// NewBody returns a Body of data, which must not change afterwards. It counts
+// against no budget.
+func NewBody(data []byte) *Body {
+	if len(data) == 0 {
+		return nil
+	}
+	return (&content{data: data, size: int64(len(data))}).hold()
+}
+
+func (c *content) hold() *Body {
+	c.holders.Add(1)
+	return &Body{content: c}
+}
+
+// Len returns the size in bytes.
+func (b *Body) Len() int64 {
+	if b == nil {
+		return 0
+	}
+	return b.content.size
+}
+
+// NewReader returns a reader from the first byte, valid until Close.
+func (b *Body) NewReader() io.Reader {
+	switch {
+	case b == nil:
+		return bytes.NewReader(nil)
+	case b.content.file == nil:
+		return bytes.NewReader(b.content.data)
+	default:
+		return io.NewSectionReader(b.content.file, 0, b.content.size)
+	}
+}
+
+// Bytes returns the whole body, so check Len first. The result must not be
+// changed, and stays valid after Close.
+func (b *Body) Bytes() ([]byte, error) {
+	if b == nil {
+		return nil, nil
+	}
+	if b.content.file == nil {
+		return b.content.data, nil
+	}
+	data := make([]byte, b.content.size)
+	if _, err := b.content.file.ReadAt(data, 0); err != nil {
+		return nil, fmt.Errorf("read spooled body: %w", err)
+	}
+	return data, nil
+}
+
+// Retain returns a Body of the same bytes that lasts until its own Close. b
+// must still be open.
+func (b *Body) Retain() *Body {
+	if b == nil {
+		return nil
+	}
+	return b.content.hold()
+}
+
+// Close gives the body's room back to its spool. A second Close does nothing.
+func (b *Body) Close() {
+	if b == nil || b.closed.Swap(true) || b.content.holders.Add(-1) > 0 {
+		return
+	}
+	if b.content.file != nil {
+		_ = b.content.file.Close() // nobody wants its bytes any more
+	}
+	if b.content.charged != nil {
+		b.content.charged.give(b.content.size)
+	}
+}

@@ -1,0 +1,86 @@
+package exchange
+
+import "github.com/driftwell/driftwell/internal/id"
+
+// Code names a kind of failure. Clients see it in the Driftwell-Error header,
+// so its spelling never changes.
+type Code string
+
+// Refusals after which the gateway tries again until its deadline.
+const (
+	// NotPrimary comes from a member that is not the primary. It names the
+	// primary if it knows one.
+	NotPrimary Code = "not-primary"
+	// NotMember comes from a node that has no member of that incarnation.
+	NotMember Code = "not-member"
+	// Starting comes from a primary whose app is not ready.
+	Starting Code = "starting"
+	// NoQuorum comes from a member that cannot reach enough of its group.
+	NoQuorum Code = "no-quorum"
+	// Unreachable means that the request was never delivered to the node.
+	Unreachable Code = "unreachable"
+	// Behind comes from a copy that cannot meet a read's Need in time.
+	Behind Code = "behind"
+	// NoReader comes from a member that has no reader running.
+	NoReader Code = "no-reader"
+	// StaleKey means that a key from [OwnKey] is older than the ledger remembers
+	// such keys. The refusal carries the current Version.
+	StaleKey Code = "stale-key"
+)
+
+// Refusals that the gateway passes on to the client, as it does any code that
+// is not listed above.
+const (
+	// Overloaded means that a queue or a buffer is at its bound.
+	Overloaded Code = "overloaded"
+	// Full means that the ledger, the log or the disk has no room for a write.
+	Full Code = "full"
+	// AppFailed means that the app gave a read no usable answer.
+	AppFailed Code = "app-failed"
+	// Deleted means that the service's tombstone is committed.
+	Deleted Code = "deleted"
+)
+
+// The codes of a [Final].
+const (
+	// InDoubt: the write ran at most once, its answer was lost in a fault, and
+	// it will never run again.
+	InDoubt Code = "in-doubt"
+	// AnswerGone: the write ran once, and its answer is too large or too old to
+	// replay.
+	AnswerGone Code = "answer-gone"
+	// KeyReused: the key belongs to a different request or caller.
+	KeyReused Code = "key-reused"
+)
+
+// Refused reports that this attempt had no effect and never will. It says
+// nothing of other attempts with the same key.
+type Refused struct {
+	Code Code
+	// Reason is a sentence for the client to read.
+	Reason string
+	// Primary and Members are hints of whom to ask, where known.
+	Primary id.Node
+	Members []id.Node
+	// Version is a committed version, or zero.
+	Version id.Version
+}
+
+func (e *Refused) Error() string { return "refused (" + string(e.Code) + "): " + e.Reason }
+
+// Unknown reports that this attempt may have taken effect, or may yet.
+type Unknown struct {
+	Reason string
+}
+
+func (e *Unknown) Error() string { return "outcome unknown: " + e.Reason }
+
+// Final reports the settled fate of a key that has no answer to give.
+type Final struct {
+	// Code is [InDoubt], [AnswerGone] or [KeyReused].
+	Code Code
+	// Version is committed, and covers whatever the key's request did.
+	Version id.Version
+}
+
+func (e *Final) Error() string { return string(e.Code) }

@@ -1,0 +1,89 @@
+// Package exchange is what passes between a gateway and a member: a buffered
+// [Request], and then an [Answer] or an error that says what became of it.
+//
+// The errors carry the promise of at most once. A [*Refused] attempt had no
+// effect and never will. A [*Final] is the settled fate of a key, which no retry
+// changes. Every other error, [*Unknown] or not, means that a write may yet take
+// effect. [Forward] and [Register] keep these apart across the network.
+//
+// The package starts no goroutines.
+package exchange
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Server answers requests for the members on one node.
+type Server interface {
+	// Serve makes one attempt. It must not change req, nor use req.Body after it
+	// returns unless it calls [Body.Retain]. The caller closes the answer's body,
+	// and changes nothing in the answer's header.
+	//
+	// The end of ctx means only that nobody waits any longer. It does not cancel
+	// a write that has reached the app.
+	Serve(ctx context.Context, req *Request) (*Answer, error)
+}
+
+// Request is a client's request, ready to be given to the app.
+type Request struct {
+	Service id.Service
+	Method  string
+	// URI is the path and query, as the client spelled them.
+	URI  string
+	Host string
+	// Header has the X-Forwarded-* fields and, for a write, Idempotency-Key. It
+	// has no hop-by-hop fields.
+	Header http.Header
+	Body   *Body
+
+	// Write is set unless the spec calls the request a read.
+	Write bool
+	// Key is the ID of a write: the client's, or one from [OwnKey].
+	Key string
+	// Need is what a copy must satisfy to answer a read.
+	Need consistency.Need
+
+	// Nearby marks a read that was sent to this member because it is near, not
+	// because it was taken for the primary. If it cannot answer within MaxWait
+	// it refuses with [Behind] or [NoReader], and never waits for a primary.
+	Nearby bool
+	// MaxWait is how long the member may hold the request before it refuses.
+	// For a Nearby read it is what going to the primary would cost instead.
+	// Otherwise it is the wait for a primary to be elected or for its app to
+	// start, and does not limit queueing, the app or the commit.
+	MaxWait time.Duration
+	// Unreachable is the last known primary, if the gateway has lost touch with
+	// it. Naming it is no help, so a member that would do so holds the request
+	// as if there were no primary.
+	Unreachable id.Node
+}
+
+// Answer is the app's answer, released once all that it shows is committed.
+type Answer struct {
+	Status int
+	Header http.Header
+	Body   *Body
+
+	// Version is committed, and covers everything that the answer shows.
+	Version id.Version
+	// Replayed marks the saved answer of an earlier attempt.
+	Replayed bool
+	// ServedBy is the site whose container answered.
+	ServedBy id.Site
+	// Primary and PrimaryNode are the primary, as far as the member knows.
+	Primary     id.Site
+	PrimaryNode id.Node
+	Timing      Timing
+}
+
+// Timing is where an attempt's time went at the member.
+type Timing struct {
+	Queue  time.Duration // until the app was given the request
+	App    time.Duration // until the app had answered
+	Commit time.Duration // until the answer could be released
+}

@@ -1,0 +1,153 @@
+package exchange
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+)
+
+// smallBytes is the largest body that is kept in memory, and that travels
+// between nodes on the same connection as other requests.
+const smallBytes = 256 << 10
+
+var (
+	// ErrTooLarge reports a body that is longer than the caller's limit.
+	ErrTooLarge = errors.New("body too large")
+	// ErrSpoolFull reports that the node has no room for a body at present.
+	ErrSpoolFull = errors.New("no room to buffer the body")
+)
+
+// SpoolConfig sets a node's budget for bodies.
+type SpoolConfig struct {
+	// Dir holds large bodies, as unlinked files. It is created if need be.
+	Dir string
+	// MemoryBytes bounds the small bodies in memory; past it they go to disk
+	// too, which is slower. Default 256 MiB.
+	MemoryBytes int64
+	// DiskBytes bounds the bodies on disk; past it requests are refused as
+	// overloaded. Default 4 GiB.
+	DiskBytes int64
+}
+
+// Spool buffers all the bodies of one node. It is safe for concurrent use.
+type Spool struct {
+	dir          string
+	memory, disk budget
+}
+
+// SpoolStats is the room that open bodies take.
+type SpoolStats struct {
+	MemoryBytes, DiskBytes int64
+}
+
+// NewSpool returns an empty Spool.
+func NewSpool(cfg SpoolConfig) (*Spool, error) {
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("create spool: %w", err)
+	}
+	s := &Spool{dir: cfg.Dir}
+	s.memory.limit = cmp.Or(cfg.MemoryBytes, 256<<20)
+	s.disk.limit = cmp.Or(cfg.DiskBytes, 4<<30)
+	return s, nil
+}
+
+// Stats returns the room in use.
+func (s *Spool) Stats() SpoolStats {
+	return SpoolStats{MemoryBytes: s.memory.used.Load(), DiskBytes: s.disk.used.Load()}
+}
+
+// Read buffers r to its end. It fails with [ErrTooLarge] past limitBytes, with
+// [ErrSpoolFull] if the budget or the disk is spent, or with r's own error.
+func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
+	// The buffer is charged as it grows, so that slow senders count too.
+	var data []byte
+	defer func() { s.memory.give(int64(cap(data))) }()
+	for {
+		if len(data) == cap(data) {
+			size := min(max(512, 4*len(data)), smallBytes+1)
+			if len(data) > smallBytes || !s.memory.take(int64(size-len(data))) {
+				return s.spill(io.MultiReader(bytes.NewReader(data), r), limitBytes)
+			}
+			data = append(make([]byte, 0, size), data...)
+		}
+		n, err := r.Read(data[len(data):cap(data)])
+		data = data[:len(data)+n]
+		switch {
+		case int64(len(data)) > limitBytes:
+			return nil, ErrTooLarge
+		case err == io.EOF:
+			return s.keep(data), nil
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+func (s *Spool) keep(data []byte) *Body {
+	body := NewBody(data)
+	if body != nil {
+		s.memory.used.Add(body.Len())
+		body.content.charged = &s.memory
+	}
+	return body
+}
+
+func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
+	file, err := os.CreateTemp(s.dir, "body-")
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
+	}
+	c := &content{file: file, charged: &s.disk}
+	body := c.hold()
+	if err = os.Remove(file.Name()); err != nil {
+		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
+	} else {
+		_, err = io.Copy(spillWriter{c, limitBytes}, r)
+	}
+	if err != nil {
+		body.Close()
+		return nil, err
+	}
+	return body, nil
+}
+
+// spillWriter appends to a body on disk, within its limit and the budget.
+type spillWriter struct {
+	content    *content
+	limitBytes int64
+}
+
+func (w spillWriter) Write(p []byte) (int, error) {
+	if int64(len(p)) > w.limitBytes-w.content.size {
+		return 0, ErrTooLarge
+	}
+	if !w.content.charged.take(int64(len(p))) {
+		return 0, ErrSpoolFull
+	}
+	w.content.size += int64(len(p))
+	n, err := w.content.file.Write(p)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
+	}
+	return n, err
+}
+
+// budget counts bytes against a limit.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int64) bool {
+	if b.used.Add(n) > b.limit {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int64) { b.used.Add(-n) }
