@@ -1,0 +1,245 @@
+// Package cgroup names, freezes, kills and removes trees of control groups, in
+// the same way on cgroup v1, v2 and the hybrid of the two.
+//
+// Groups are only ever made beneath the caller's own, so whatever limits and
+// accounts for the caller also covers them. The package starts no goroutines.
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/opencontainers/cgroups"
+	"github.com/opencontainers/cgroups/fs2"
+	"github.com/opencontainers/cgroups/manager"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	unified = "" // the key of the v2 hierarchy
+
+	// On v2, a group that gives controllers to its children may hold no process
+	// itself. A process that makes groups therefore moves into this child.
+	leafName = "driftwell-self"
+)
+
+// ErrNotSettled means that some process had not stopped when time ran out.
+var ErrNotSettled = errors.New("some processes did not stop")
+
+// Group is a control group with all that is beneath it: a directory in each
+// hierarchy, by controller. It can be saved as JSON and used by another
+// process, and need not exist.
+type Group map[string]string
+
+// Beneath returns the group at the relative path name under the caller's own.
+func Beneath(name string) (Group, error) {
+	if cgroups.IsCgroup2UnifiedMode() {
+		home, err := home()
+		return Group{unified: filepath.Join(home, name)}, err
+	}
+	m, err := manager.New(&cgroups.Cgroup{Path: name, Resources: &cgroups.Resources{SkipDevices: true}})
+	if err != nil {
+		return nil, fmt.Errorf("find control groups: %w", err)
+	}
+	return m.GetPaths(), nil
+}
+
+// home returns the caller's directory on v2, as it was before [Vacate].
+func home() (string, error) {
+	own, err := cgroups.ParseCgroupFile("/proc/self/cgroup")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Join(fs2.UnifiedMountpoint, strings.TrimSuffix(own[unified], "/"+leafName)), nil
+}
+
+// Vacate prepares the caller's group to have children, and reports whether they
+// can be given limits. On v2 they cannot if the group holds other processes or
+// was not delegated the controllers.
+//
+// Afterwards libcontainer, which on v2 takes a relative path to mean a sibling,
+// agrees with [Beneath].
+func Vacate() (limits bool, err error) {
+	if !cgroups.IsCgroup2UnifiedMode() {
+		return true, nil
+	}
+	home, err := home()
+	if err != nil {
+		return false, err
+	}
+	if _, err := os.Stat(filepath.Join(home, "cgroup.type")); err == nil { // the root has none, and is exempt
+		if err := (Group{unified: filepath.Join(home, leafName)}).Add(os.Getpid()); err != nil {
+			return false, err
+		}
+	}
+	return write(home, "cgroup.subtree_control", "+cpu +memory +pids") == nil, nil
+}
+
+// Child returns the group called name directly beneath g.
+func (g Group) Child(name string) Group {
+	child := Group{}
+	for controller, dir := range g {
+		child[controller] = filepath.Join(dir, name)
+	}
+	return child
+}
+
+// Add moves a process into g, which it creates if need be.
+func (g Group) Add(pid int) error {
+	if cgroups.IsCgroup2UnifiedMode() {
+		if err := os.MkdirAll(g[unified], 0o755); err != nil {
+			return err
+		}
+		return cgroups.WriteCgroupProc(g[unified], pid)
+	}
+	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &cgroups.Resources{SkipDevices: true}}, g)
+	if err != nil {
+		return err
+	}
+	return m.Apply(pid)
+}
+
+// freezer returns the directory through which g is frozen. That of v2 is
+// preferred, because a process frozen by v1 cannot even be killed.
+func (g Group) freezer() (dir string, v2 bool) {
+	if dir, ok := g[unified]; ok {
+		return dir, true
+	}
+	return g["freezer"], false
+}
+
+// Pids lists the processes in g and beneath it.
+func (g Group) Pids() ([]int, error) {
+	top, _ := g.freezer()
+	var all []int
+	for _, dir := range tree(top) {
+		pids, err := cgroups.GetPids(dir)
+		if err != nil && !gone(err) {
+			return nil, err
+		}
+		all = append(all, pids...)
+	}
+	// Processes of other pid namespaces are listed as zero, which kill(2) takes to mean our own group.
+	return slices.DeleteFunc(all, func(pid int) bool { return pid <= 0 }), nil
+}
+
+// Freeze stops every process. One that is waiting for a disk or a FUSE server
+// stops only when that wait is over; after timeout, Freeze returns
+// [ErrNotSettled] and leaves the request in force.
+func (g Group) Freeze(timeout time.Duration) error {
+	dir, v2 := g.freezer()
+	return poll(timeout, func() (bool, error) {
+		if v2 {
+			return request(dir, "cgroup.freeze", "1", "cgroup.events", "frozen 1")
+		}
+		return request(dir, "freezer.state", "FROZEN", "freezer.state", "FROZEN")
+	})
+}
+
+// request asks anew on every try, because v1 can miss a process that is forking.
+func request(dir, control, value, status, want string) (bool, error) {
+	if err := write(dir, control, value); err != nil {
+		return false, err
+	}
+	state, err := os.ReadFile(filepath.Join(dir, status))
+	return strings.Contains(string(state), want), err
+}
+
+// Thaw undoes [Group.Freeze]. Groups beneath g that were frozen in their own right stay so.
+func (g Group) Thaw() error {
+	dir, v2 := g.freezer()
+	if v2 {
+		return write(dir, "cgroup.freeze", "0")
+	}
+	return write(dir, "freezer.state", "THAWED")
+}
+
+// Kill sends SIGKILL to every process, frozen or not, and waits until none is
+// left. After timeout it returns [ErrNotSettled].
+func (g Group) Kill(timeout time.Duration) error {
+	top, v2 := g.freezer()
+	return poll(timeout, func() (bool, error) {
+		pids, err := g.Pids()
+		if err != nil {
+			return false, err
+		}
+		// Only cgroup.kill (Linux 5.14) reaches processes of other pid namespaces.
+		if !v2 || write(top, "cgroup.kill", "1") != nil {
+			for _, pid := range pids {
+				_ = unix.Kill(pid, unix.SIGKILL) // it may have just died
+			}
+		}
+		if !v2 {
+			for _, dir := range tree(top) {
+				_ = write(dir, "freezer.state", "THAWED") // likewise
+			}
+		}
+		return len(pids) == 0, nil
+	})
+}
+
+// Destroy kills every process and removes g with all that is beneath it.
+func (g Group) Destroy(timeout time.Duration) error {
+	if err := g.Kill(timeout); err != nil {
+		return err
+	}
+	// A process is unlisted a moment before it lets go of its groups.
+	return poll(timeout, func() (bool, error) {
+		for _, top := range g {
+			for _, dir := range slices.Backward(tree(top)) {
+				if err := unix.Rmdir(dir); errors.Is(err, unix.EBUSY) {
+					return false, nil
+				} else if err != nil && !gone(err) {
+					return false, &fs.PathError{Op: "rmdir", Path: dir, Err: err}
+				}
+			}
+		}
+		return true, nil
+	})
+}
+
+// tree lists top and the directories beneath it, parents first. Groups come and
+// go while it looks, so what cannot be read is left out.
+func tree(top string) []string {
+	entries, err := os.ReadDir(top)
+	if err != nil {
+		return nil
+	}
+	dirs := []string{top}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			dirs = append(dirs, tree(filepath.Join(top, entry.Name()))...)
+		}
+	}
+	return dirs
+}
+
+func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENODEV) }
+
+func write(dir, name, value string) error { return cgroups.WriteFile(dir, name, value) }
+
+// poll calls done until it is true: at once for a few tries, since most freezes
+// take less than the shortest sleep, and then at growing intervals.
+func poll(timeout time.Duration, done func() (bool, error)) error {
+	const spins = 8
+	start := time.Now()
+	for try := 0; ; try++ {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		waited := time.Since(start)
+		if waited > timeout {
+			return ErrNotSettled
+		}
+		if try >= spins {
+			pause := unix.NsecToTimespec(int64(min(waited/4, 10*time.Millisecond)))
+			_ = unix.Nanosleep(&pause, nil) // time.Sleep would round up to a millisecond
+		}
+	}
+}

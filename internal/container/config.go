@@ -1,0 +1,172 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/opencontainers/runc/libcontainer"
+	"github.com/opencontainers/runc/libcontainer/configs"
+	"github.com/opencontainers/runc/libcontainer/specconv"
+	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+)
+
+const (
+	defaultProcesses = 4096
+	defaultPath      = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	maxHostnameBytes = 63
+	cpuPeriodMicros  = 20_000 // short, so that a throttled app pauses for little
+)
+
+// capabilities are what entry points commonly need in order to hand files to an
+// account and become it.
+var capabilities = []string{
+	"CAP_CHOWN", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_FSETID", "CAP_KILL",
+	"CAP_NET_BIND_SERVICE", "CAP_SETGID", "CAP_SETUID",
+}
+
+// Config says what to run.
+type Config struct {
+	// Name is the container's host name. It need not be unique.
+	Name  string
+	Image *image.Image
+	// Command, if set, replaces the image's entry point and command.
+	Command []string
+	// Env adds to the image's environment and overrides it.
+	Env map[string]string
+	// StateSource, if set, is a directory of the node that appears at StateTarget.
+	// If it is a FUSE mount, it must allow other users.
+	StateSource, StateTarget string
+	// Scratch lists directories, relative to StateTarget, that are covered by
+	// empty ones on the node's own disk. Missing mount points are created.
+	Scratch   []string
+	Resources Resources
+	// Output gets stdout and stderr, from one goroutine. While it blocks, so may the app.
+	Output io.Writer
+	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
+	RealSync bool
+}
+
+// Resources limits a container.
+type Resources struct {
+	CPUs        float64 // zero means no limit
+	MemoryBytes int64   // zero means no limit; past it the app is killed
+	Processes   int64   // threads included; zero means 4,096
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Image == nil:
+		return errors.New("no image was given")
+	case len(c.args()) == 0:
+		return errors.New("the image has no entry point or command, and none was given")
+	case c.StateSource != "" && (!filepath.IsAbs(c.StateTarget) || filepath.Clean(c.StateTarget) == "/"):
+		return fmt.Errorf("the state directory %q must be an absolute path below the root", c.StateTarget)
+	}
+	for _, dir := range c.Scratch {
+		if !filepath.IsLocal(dir) || filepath.Clean(dir) == "." {
+			return fmt.Errorf("the scratch directory %q must be inside the state directory", dir)
+		}
+	}
+	return nil
+}
+
+func (c Config) args() []string {
+	if len(c.Command) > 0 {
+		return c.Command
+	}
+	return slices.Concat(c.Image.Entrypoint, c.Image.Cmd)
+}
+
+func (c Config) hostname() string {
+	name := strings.Map(func(r rune) rune {
+		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' {
+			return r
+		}
+		return '-'
+	}, c.Name)
+	if name == "" {
+		return "driftwell"
+	}
+	return name[:min(len(name), maxHostnameBytes)]
+}
+
+func (c Config) process() *libcontainer.Process {
+	// Where a name is repeated, libcontainer keeps the last.
+	env := []string{"PATH=" + defaultPath, "HOME=" + c.Image.User.Home, "HOSTNAME=" + c.hostname()}
+	env = append(env, c.Image.Env...)
+	for _, name := range slices.Sorted(maps.Keys(c.Env)) {
+		env = append(env, name+"="+c.Env[name])
+	}
+	return &libcontainer.Process{
+		Init:             true,
+		Args:             c.args(),
+		Env:              env,
+		Cwd:              filepath.Join("/", c.Image.WorkingDir),
+		UID:              c.Image.User.UID,
+		GID:              c.Image.User.GID,
+		AdditionalGroups: c.Image.User.Groups,
+		LogLevel:         "2", // errors, which come back through Start
+	}
+}
+
+// isolation describes all of the container but its process.
+func (c *Container) isolation(config Config) (*configs.Config, error) {
+	linux := &specs.Linux{
+		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.name),
+		RootfsPropagation: "rprivate",
+		Resources:         &specs.LinuxResources{},
+		Seccomp:           syscallFilter(config.RealSync),
+		Sysctl:            map[string]string{"net.ipv4.ip_unprivileged_port_start": "0"},
+		Namespaces: []specs.LinuxNamespace{
+			{Type: specs.PIDNamespace}, {Type: specs.MountNamespace}, {Type: specs.NetworkNamespace},
+			{Type: specs.IPCNamespace}, {Type: specs.UTSNamespace}, {Type: specs.CgroupNamespace},
+		},
+		MaskedPaths: []string{
+			"/proc/acpi", "/proc/asound", "/proc/interrupts", "/proc/kcore", "/proc/keys", "/proc/latency_stats",
+			"/proc/sched_debug", "/proc/scsi", "/proc/timer_list", "/sys/devices/virtual/powercap", "/sys/firmware",
+		},
+		ReadonlyPaths: []string{"/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"},
+	}
+	if c.runtime.limits {
+		linux.Resources = config.Resources.limits()
+	}
+	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
+	granted := &specs.LinuxCapabilities{Bounding: capabilities}
+	if config.Image.User.UID == 0 {
+		granted.Effective, granted.Permitted = capabilities, capabilities
+	}
+	return specconv.CreateLibcontainerConfig(&specconv.CreateOpts{
+		CgroupName:   c.name,
+		NoNewKeyring: true,
+		Spec: &specs.Spec{
+			Root:     &specs.Root{Path: c.bundle.root()},
+			Hostname: config.hostname(),
+			Process:  &specs.Process{NoNewPrivileges: true, Capabilities: granted},
+			Mounts:   c.bundle.mounts(config),
+			Linux:    linux,
+		},
+	})
+}
+
+func (r Resources) limits() *specs.LinuxResources {
+	if r.Processes == 0 {
+		r.Processes = defaultProcesses
+	}
+	limits := &specs.LinuxResources{Pids: &specs.LinuxPids{Limit: &r.Processes}}
+	if r.MemoryBytes > 0 {
+		limits.Memory = &specs.LinuxMemory{Limit: &r.MemoryBytes}
+	}
+	if r.CPUs > 0 {
+		const leastQuotaMicros = 1000 // the kernel's
+		quota := max(int64(r.CPUs*cpuPeriodMicros), leastQuotaMicros)
+		limits.CPU = &specs.LinuxCPU{Quota: &quota, Period: new(uint64(cpuPeriodMicros))}
+	}
+	return limits
+}

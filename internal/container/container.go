@@ -1,0 +1,262 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/opencontainers/cgroups"
+	_ "github.com/opencontainers/cgroups/devices" // enforces the list of allowed devices
+	"github.com/opencontainers/cgroups/fscommon"
+	"github.com/opencontainers/runc/libcontainer"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+)
+
+const (
+	startTimeout = 30 * time.Second
+	// A dying process flushes its files, which takes a working mount well under this.
+	abortAfter  = 3 * time.Second
+	killTimeout = 30 * time.Second
+)
+
+// Container is a running or finished process tree. It is safe for concurrent use.
+type Container struct {
+	runtime *Runtime
+	name    string
+	bundle  bundle
+	cgroup  cgroup.Group
+	network *os.File // its namespace
+	abort   *os.File // see openAbort; nil unless the state is on FUSE
+	freezer freezer
+
+	done chan struct{}
+	err  error // set before done closes
+
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// ExitError says how a container's first process ended.
+type ExitError struct {
+	Code        int            // -1 after a signal
+	Signal      syscall.Signal // zero after an exit
+	OutOfMemory bool           // the kernel killed some process for want of memory
+}
+
+func (e *ExitError) Error() string {
+	text := fmt.Sprintf("the app exited with status %d", e.Code)
+	if e.Signal != 0 {
+		text = "the app was ended by " + unix.SignalName(e.Signal)
+	}
+	if e.OutOfMemory {
+		text += " after running out of memory"
+	}
+	return text
+}
+
+func (c *Container) start(config Config) error {
+	var err error
+	if c.abort, err = openAbort(config.StateSource); err != nil {
+		return err
+	}
+	if err := c.bundle.create(config); err != nil {
+		return err
+	}
+	isolation, err := c.isolation(config)
+	if err != nil {
+		return err
+	}
+	inner, err := libcontainer.Create(string(c.bundle), "state", isolation)
+	if err != nil {
+		return err
+	}
+	output, input, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	process := config.process()
+	process.Stdout, process.Stderr = input, input
+
+	// Setting up touches the state directory, and so can hang with it.
+	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
+	defer watchdog.Stop()
+	err = inner.Start(process)
+	_ = input.Close()
+	if err != nil {
+		_ = output.Close()
+		return err
+	}
+	go c.wait(process, output, config.Output)
+	if err := c.execute(inner, process); err != nil {
+		return errors.Join(err, c.Kill())
+	}
+	return nil
+}
+
+// execute lets a container that has been set up run its command.
+func (c *Container) execute(inner *libcontainer.Container, process *libcontainer.Process) error {
+	pid, err := process.Pid()
+	if err != nil {
+		return err
+	}
+	if c.network, err = os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)); err != nil {
+		return err
+	}
+	// Every later container would otherwise have to copy this mount and drop it again.
+	if err := c.bundle.unmount(); err != nil {
+		return err
+	}
+	return inner.Exec()
+}
+
+// wait relies on the kernel, which reports the death of a pid namespace's first
+// process only when all the others are gone.
+func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io.Writer) {
+	defer close(c.done)
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	copying.Go(func() {
+		if sink != nil {
+			_, _ = io.Copy(sink, output)
+		}
+		_, _ = io.Copy(io.Discard, output) // a failed log must not stop the app
+		_ = output.Close()
+	})
+	state, err := process.Wait()
+	if state == nil {
+		c.err = fmt.Errorf("wait for the app: %w", err)
+		return
+	}
+	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: c.ranOutOfMemory()}
+	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
+		exit.Signal = status.Signal()
+	}
+	c.err = exit
+}
+
+func (c *Container) ranOutOfMemory() bool {
+	dir, file := c.cgroup["memory"], "memory.oom_control"
+	if cgroups.IsCgroup2UnifiedMode() {
+		dir, file = c.cgroup[""], "memory.events"
+	}
+	kills, err := fscommon.GetValueByKey(dir, file, "oom_kill")
+	return err == nil && kills > 0
+}
+
+// Done is closed once every process is dead and all output has been written.
+func (c *Container) Done() <-chan struct{} { return c.done }
+
+// Err is nil until [Container.Done] closes, and then says why it did: an
+// [*ExitError], even for status 0, because a service is not meant to end.
+func (c *Container) Err() error {
+	select {
+	case <-c.done:
+		return c.err
+	default:
+		return nil
+	}
+}
+
+// Pids lists the container's processes, as the node sees them.
+func (c *Container) Pids() ([]int, error) { return c.cgroup.Pids() }
+
+// Kill ends every process, frozen or not, and returns nil once all are dead. If
+// they are stuck on the state directory's FUSE server, it aborts that mount,
+// which is then of no more use to anyone.
+func (c *Container) Kill() error {
+	if c.Err() != nil {
+		return nil
+	}
+	if err := c.killProcesses(); err != nil {
+		return fmt.Errorf("kill container: %w", err)
+	}
+	// The last of a process's exit, such as dropping its mounts, can still wait for the server.
+	if c.doneWithin(abortAfter) {
+		return nil
+	}
+	c.abortMount()
+	if c.doneWithin(killTimeout) {
+		return nil
+	}
+	return fmt.Errorf("kill container: %w", cgroup.ErrNotSettled)
+}
+
+func (c *Container) killProcesses() error {
+	if err := c.cgroup.Kill(abortAfter); !errors.Is(err, cgroup.ErrNotSettled) {
+		return err
+	}
+	c.abortMount()
+	return c.cgroup.Kill(killTimeout)
+}
+
+func (c *Container) doneWithin(timeout time.Duration) bool {
+	select {
+	case <-c.done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// Close kills the container and removes its files and control groups. Further
+// calls return the same result.
+func (c *Container) Close() error {
+	c.closeOnce.Do(func() { c.closeErr = errors.Join(c.Kill(), c.release()) })
+	return c.closeErr
+}
+
+func (c *Container) release() error {
+	c.runtime.forget(c)
+	_ = c.network.Close() // either may be nil, and neither holds unwritten data
+	_ = c.abort.Close()
+	return errors.Join(c.cgroup.Destroy(abortAfter), c.bundle.remove())
+}
+
+func (c *Container) abortMount() {
+	if c.abort != nil {
+		_, _ = c.abort.WriteString("1") // if this fails, the kill times out and says so
+	}
+}
+
+// openAbort returns the control file that fails all requests of the FUSE mount
+// at dir, or nil if dir is something else. It is opened early because it stays
+// tied to this mount, whereas the device's number may be reused.
+func openAbort(dir string) (*os.File, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+		return nil, &os.PathError{Op: "statx", Path: dir, Err: err}
+	}
+	if stat.Dev_major != 0 {
+		return nil, nil
+	}
+	// The control filesystem is often not mounted, so use a mount attached nowhere.
+	setup, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	if errors.Is(err, unix.ENODEV) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("open fusectl: %w", err)
+	}
+	defer func() { _ = unix.Close(setup) }()
+	if err := unix.FsconfigCreate(setup); err != nil {
+		return nil, fmt.Errorf("create fusectl: %w", err)
+	}
+	control, err := unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("mount fusectl: %w", err)
+	}
+	defer func() { _ = unix.Close(control) }()
+	file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, stat.Dev_minor), os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return file, err
+}

@@ -1,0 +1,67 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	freezeTimeout = 2 * time.Second
+	// Long enough to flush a large page cache; short enough that a stuck cut
+	// shows as a slow service, not a dead one.
+	maxFrozen = 5 * time.Second
+)
+
+// ErrThawedEarly means that the app ran between Freeze and Thaw, so what was
+// collected meanwhile is not a state that it could have crashed in (I1).
+var ErrThawedEarly = errors.New("the watchdog thawed the container, which had been frozen for too long")
+
+type freezer struct {
+	mu       sync.Mutex
+	watchdog *time.Timer // set from Freeze until Thaw
+}
+
+// Freeze returns once no process of the container is running or in the middle
+// of a call on a file. The state directory must go on serving meanwhile. On an
+// error the container is left running.
+func (c *Container) Freeze() error {
+	c.freezer.mu.Lock()
+	defer c.freezer.mu.Unlock()
+	if c.freezer.watchdog != nil {
+		return errors.New("freeze container: it is frozen already")
+	}
+	if err := c.cgroup.Freeze(freezeTimeout); err != nil {
+		return fmt.Errorf("freeze container: %w", errors.Join(err, c.cgroup.Thaw()))
+	}
+	var watchdog *time.Timer
+	watchdog = time.AfterFunc(maxFrozen, func() {
+		c.freezer.mu.Lock()
+		defer c.freezer.mu.Unlock()
+		if c.freezer.watchdog == watchdog { // else it would undo a later freeze
+			_ = c.cgroup.Thaw() // Thaw tries again and reports
+		}
+	})
+	c.freezer.watchdog = watchdog
+	return nil
+}
+
+// Thaw lets the container run again. It returns nil only if the container stayed
+// frozen ever since [Container.Freeze], or was not frozen.
+func (c *Container) Thaw() error {
+	c.freezer.mu.Lock()
+	defer c.freezer.mu.Unlock()
+	if c.freezer.watchdog == nil {
+		return nil
+	}
+	inTime := c.freezer.watchdog.Stop()
+	c.freezer.watchdog = nil
+	if err := c.cgroup.Thaw(); err != nil {
+		return fmt.Errorf("thaw container: %w", err)
+	}
+	if !inTime {
+		return ErrThawedEarly
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+// Package image turns container images into directories that can be run.
+//
+// [Pack] reads an image from wherever a tenant keeps it and writes one stream,
+// the pack, which is what travels between machines. An image is named by the
+// SHA-256 of its configuration. That lists the hash of every layer, so the name
+// pins all of the content and is the same whatever format the image came in.
+//
+// A [Store] keeps packs and their unpacked roots. It promises that:
+//   - nothing is kept under a digest that it does not match;
+//   - no image, however hostile, writes outside its own root or past [Limits];
+//   - an image is absent or whole, whenever the power fails;
+//   - files damaged while the node was down are noticed before their first use.
+//
+// The package starts no goroutines that outlive a call.
+package image
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/moby/sys/user"
+)
+
+var (
+	// ErrNotFound means that the store has no whole copy of the image.
+	ErrNotFound = errors.New("image not found")
+	// ErrInvalid means that the image is damaged, unsafe, too large or not for this machine.
+	ErrInvalid = errors.New("invalid image")
+)
+
+// Image is an unpacked image and the settings that it asks to be run with.
+// Neither it nor the files under Root may be changed.
+type Image struct {
+	Digest     string
+	Root       string
+	Entrypoint []string
+	Cmd        []string
+	Env        []string
+	WorkingDir string
+	User       User
+}
+
+// User is the account that an image runs as, resolved against its own files.
+type User struct {
+	UID, GID int
+	Groups   []int
+	Home     string
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalid, fmt.Errorf(format, args...))
+}
+
+func checkPlatform(config *v1.ConfigFile) error {
+	if (config.OS != "" && config.OS != "linux") || (config.Architecture != "" && config.Architecture != runtime.GOARCH) {
+		return invalid("it is built for %s/%s, and this machine is linux/%s", config.OS, config.Architecture, runtime.GOARCH)
+	}
+	return nil
+}
+
+func describe(digest, root string, config *v1.ConfigFile) (*Image, error) {
+	account, err := user.GetExecUserPath(config.Config.User, &user.ExecUser{Home: "/"},
+		accountFile(root, "etc/passwd"), accountFile(root, "etc/group"))
+	if err != nil {
+		return nil, invalid("user %q: %w", config.Config.User, err)
+	}
+	return &Image{
+		Digest:     digest,
+		Root:       root,
+		Entrypoint: config.Config.Entrypoint,
+		Cmd:        config.Config.Cmd,
+		Env:        config.Config.Env,
+		WorkingDir: config.Config.WorkingDir,
+		User:       User{UID: account.Uid, GID: account.Gid, Groups: account.Sgids, Home: account.Home},
+	}, nil
+}
+
+// accountFile returns the path of a file in root, or that of an empty file if
+// reading it could block or exhaust memory.
+func accountFile(root, name string) string {
+	const maxBytes = 8 << 20
+	path, err := securejoin.SecureJoin(root, name)
+	if err != nil {
+		return os.DevNull
+	}
+	if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeType != 0 || info.Size() > maxBytes {
+		return os.DevNull
+	}
+	return path
+}

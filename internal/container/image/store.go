@@ -1,0 +1,303 @@
+package image
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// Each image has a directory named by its digest's hex, with these in it.
+const (
+	packName   = "pack"
+	configName = "config.json"
+	rootName   = "root"
+	sumName    = "checksum" // of all the others
+
+	stagingName = "staging" // beside the images: those being made or removed
+)
+
+const (
+	defaultMaxBytes = 32 << 30
+	defaultMaxFiles = 1 << 20
+)
+
+// Limits bounds what one image may unpack to, over all its layers. Too low
+// refuses honest images; too high lets a small pack fill the disk.
+type Limits struct {
+	MaxBytes int64 // zero means 32 GiB
+	MaxFiles int64 // zero means about a million
+}
+
+// Store holds a node's images. It is safe for concurrent use, and work on one
+// image never waits for another.
+type Store struct {
+	dir    string
+	limits Limits
+
+	mu    sync.Mutex
+	slots map[string]*slot
+}
+
+// slot orders the changes to one image's directory.
+type slot struct {
+	sync.Mutex
+	digest, dir string
+	verified    *Image // nil until the files have been read back by this process
+}
+
+// OpenStore opens or creates the store in dir and drops unfinished work.
+func OpenStore(dir string, limits Limits) (*Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	staging := filepath.Join(dir, stagingName)
+	// Images hold set-user-ID files, so nobody else may reach them.
+	if err := errors.Join(os.RemoveAll(staging), os.MkdirAll(staging, 0o700), os.Chmod(dir, 0o700)); err != nil {
+		return nil, fmt.Errorf("open image store: %w", err)
+	}
+	if limits.MaxBytes == 0 {
+		limits.MaxBytes = defaultMaxBytes
+	}
+	if limits.MaxFiles == 0 {
+		limits.MaxFiles = defaultMaxFiles
+	}
+	return &Store{dir: dir, limits: limits, slots: map[string]*slot{}}, nil
+}
+
+func (s *Store) slot(digest string) (*slot, error) {
+	hash, err := v1.NewHash(digest)
+	if err != nil || hash.Algorithm != "sha256" {
+		return nil, invalid("%q is not a SHA-256 digest", digest)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.slots[digest] == nil {
+		s.slots[digest] = &slot{digest: digest, dir: filepath.Join(s.dir, hash.Hex)}
+	}
+	return s.slots[digest], nil
+}
+
+// Put verifies and unpacks the pack in r. The image is durable when it returns.
+func (s *Store) Put(digest string, r io.Reader) error {
+	slot, err := s.slot(digest)
+	if err != nil {
+		return err
+	}
+	if s.Has(digest) {
+		_, err := io.Copy(io.Discard, &budget{left: s.limits.MaxBytes, r: r}) // the sender may be waiting to finish
+		return err
+	}
+	// The slot is not held while r is read, so a stalled sender blocks nobody.
+	err = s.withStaging(func(staged string) error {
+		if err := s.build(staged, digest, r); err != nil {
+			return err
+		}
+		slot.Lock()
+		defer slot.Unlock()
+		if slot.verified != nil {
+			return nil
+		}
+		return s.install(slot, staged)
+	})
+	if err != nil {
+		return fmt.Errorf("store image %s: %w", digest, err)
+	}
+	return nil
+}
+
+// Get returns an image, or [ErrNotFound]. The first call for each reads all of
+// its files. If they are damaged it unpacks them again, or failing that drops
+// the image, so that the caller fetches it anew.
+func (s *Store) Get(digest string) (*Image, error) {
+	slot, err := s.slot(digest)
+	if err != nil {
+		return nil, err
+	}
+	slot.Lock()
+	defer slot.Unlock()
+	if slot.verified != nil {
+		return slot.verified, nil
+	}
+	if _, err := os.Lstat(slot.dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
+	}
+	if slot.intact() {
+		err = slot.load()
+	} else if err = s.repair(slot); err != nil {
+		err = errors.Join(fmt.Errorf("%w: %s was damaged beyond repair: %w", ErrNotFound, digest, err), s.discard(slot))
+	}
+	return slot.verified, err
+}
+
+// Has reports whether [Store.Get] succeeds.
+func (s *Store) Has(digest string) bool {
+	_, err := s.Get(digest)
+	return err == nil
+}
+
+// Open returns the image's pack, for another store's [Store.Put].
+func (s *Store) Open(digest string) (io.ReadCloser, error) {
+	img, err := s.Get(digest)
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(filepath.Join(filepath.Dir(img.Root), packName))
+}
+
+// Remove deletes an image, if it is there. No container may be using it.
+func (s *Store) Remove(digest string) error {
+	slot, err := s.slot(digest)
+	if err != nil {
+		return err
+	}
+	slot.Lock()
+	defer slot.Unlock()
+	return s.discard(slot)
+}
+
+// Prune removes every image for which keep returns false.
+func (s *Store) Prune(keep func(digest string) bool) error {
+	entries, err := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		if digest := "sha256:" + entry.Name(); entry.Name() != stagingName && !keep(digest) {
+			err = errors.Join(err, s.Remove(digest))
+		}
+	}
+	return err
+}
+
+// withStaging gives work an unused path, and removes what it leaves there.
+func (s *Store) withStaging(work func(path string) error) error {
+	dir, err := os.MkdirTemp(filepath.Join(s.dir, stagingName), "")
+	if err != nil {
+		return err
+	}
+	return errors.Join(work(filepath.Join(dir, "image")), os.RemoveAll(dir))
+}
+
+// build makes a whole, durable image directory at dir.
+func (s *Store) build(dir, digest string, r io.Reader) error {
+	root := filepath.Join(dir, rootName)
+	if err := errors.Join(os.MkdirAll(root, 0o755), os.Chmod(root, 0o755)); err != nil {
+		return err
+	}
+	pack, err := os.Create(filepath.Join(dir, packName))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pack.Close() }() // syncfs below reports write errors
+	config, err := readPack(io.TeeReader(&budget{left: s.limits.MaxBytes, r: r}, pack), digest, root, s.limits)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, configName), config, 0o600); err != nil {
+		return err
+	}
+	sum, err := checksum(dir)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, sumName), sum, 0o600); err != nil {
+		return err
+	}
+	// One flush of the filesystem, where an fsync of each file would be thousands.
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(pack.Fd())))
+}
+
+func (s *Store) install(slot *slot, staged string) error {
+	if err := s.discard(slot); err != nil {
+		return err
+	}
+	if err := os.Rename(staged, slot.dir); err != nil {
+		return err
+	}
+	dir, err := os.Open(s.dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		return err
+	}
+	return slot.load()
+}
+
+func (s *Store) repair(slot *slot) error {
+	pack, err := os.Open(filepath.Join(slot.dir, packName))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pack.Close() }()
+	return s.withStaging(func(staged string) error {
+		if err := s.build(staged, slot.digest, pack); err != nil {
+			return err
+		}
+		return s.install(slot, staged)
+	})
+}
+
+// discard needs no free space. A crash may leave part of the image, which its
+// checksum then gives away.
+func (s *Store) discard(slot *slot) error {
+	slot.verified = nil
+	return os.RemoveAll(slot.dir)
+}
+
+func (s *slot) intact() bool {
+	want, err := os.ReadFile(filepath.Join(s.dir, sumName))
+	if err != nil {
+		return false
+	}
+	got, err := checksum(s.dir)
+	return err == nil && bytes.Equal(got, want)
+}
+
+func (s *slot) load() error {
+	raw, err := os.ReadFile(filepath.Join(s.dir, configName))
+	if err != nil {
+		return err
+	}
+	config, err := v1.ParseConfigFile(bytes.NewReader(raw))
+	if err != nil {
+		return err
+	}
+	s.verified, err = describe(s.digest, filepath.Join(s.dir, rootName), config)
+	return err
+}
+
+// checksum covers the names, owners, modes and content of an image directory.
+func checksum(dir string) ([]byte, error) {
+	hash := xxh3.New()
+	err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || path == dir || path == filepath.Join(dir, sumName) {
+			return err
+		}
+		stat := info.Sys().(*syscall.Stat_t)
+		_, _ = fmt.Fprintf(hash, "%q %o %d %d\n", path[len(dir):], stat.Mode, stat.Uid, stat.Gid)
+		switch info.Mode().Type() {
+		case fs.ModeSymlink:
+			target, err := os.Readlink(path)
+			_, _ = hash.WriteString(target)
+			return err
+		case 0:
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(hash, file)
+			return errors.Join(err, file.Close())
+		}
+		return nil
+	})
+	return fmt.Appendf(nil, "%016x\n", hash.Sum64()), err
+}

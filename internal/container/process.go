@@ -1,0 +1,112 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/opencontainers/runc/libcontainer"
+	_ "github.com/opencontainers/runc/libcontainer/nsenter" // enters the namespaces before Go starts its threads
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+)
+
+// isolatedEnv marks the child of Isolate, which has yet to set up its mounts.
+const isolatedEnv = "_DRIFTWELL_ISOLATED"
+
+func startedAsContainer() bool { return os.Getenv("_LIBCONTAINER_INITPIPE") != "" }
+
+func init() {
+	if startedAsContainer() {
+		runtime.LockOSThread() // only now can main be kept on the first thread
+	}
+}
+
+// Init must be the first call in main, and in TestMain where containers run. A
+// container begins as a copy of this program; in that copy, Init never returns.
+func Init() {
+	if startedAsContainer() {
+		libcontainer.Init()
+	}
+}
+
+// Isolate makes sure that no container or mount outlives this program, however
+// it dies. It runs the program again as pid 1 of new pid and mount namespaces,
+// and returns only there. The first process stays to forward signals and the
+// exit status, and takes the second with it if killed. A program that is pid 1
+// already is left as it is.
+func Isolate() error {
+	if os.Getpid() == 1 {
+		if os.Getenv(isolatedEnv) == "" {
+			return nil
+		}
+		return errors.Join(os.Unsetenv(isolatedEnv), DetachMounts())
+	}
+	if os.Geteuid() != 0 {
+		return errors.New("running containers needs root")
+	}
+	if _, err := cgroup.Vacate(); err != nil { // the child could not move us out of its way
+		return fmt.Errorf("prepare control groups: %w", err)
+	}
+	status, err := runIsolated()
+	if err != nil {
+		return fmt.Errorf("start in new namespaces: %w", err)
+	}
+	os.Exit(status)
+	return nil
+}
+
+// DetachMounts completes new pid and mount namespaces, from their first process:
+// its mounts stay its own, and /proc shows its pids.
+func DetachMounts() error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("detach mounts from the host's: %w", err)
+	}
+	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+		return fmt.Errorf("mount /proc: %w", err)
+	}
+	return nil
+}
+
+func runIsolated() (status int, err error) {
+	runtime.LockOSThread() // the parent-death signal follows the thread, not the process
+	defer runtime.UnlockOSThread()
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2)
+	defer signal.Stop(signals)
+	child := &exec.Cmd{
+		Path:  "/proc/self/exe",
+		Args:  os.Args,
+		Env:   append(os.Environ(), isolatedEnv+"=1"),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
+		SysProcAttr: &syscall.SysProcAttr{
+			Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS,
+			Pdeathsig:  unix.SIGKILL,
+			Setsid:     true, // or Ctrl-C would arrive twice, once from the terminal and once from us
+		},
+	}
+	if err := child.Start(); err != nil {
+		return 0, err
+	}
+	exited := make(chan error)
+	go func() { exited <- child.Wait() }()
+	for {
+		select {
+		case received := <-signals:
+			_ = child.Process.Signal(received) // it may have just exited
+		case err := <-exited:
+			if child.ProcessState == nil {
+				return 0, err
+			}
+			if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+				return 128 + int(status.Signal()), nil
+			}
+			return child.ProcessState.ExitCode(), nil
+		}
+	}
+}
