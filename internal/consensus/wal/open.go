@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/disk"
+)
+
+// Open reads the logs in dir, which it creates if need be, and makes all that it
+// finds durable. Damage does not make it fail: see [Log.Damaged].
+func Open(fs disk.FS, dir string, options Options) (*WAL, error) {
+	if options.SegmentBytes <= 0 {
+		options.SegmentBytes = defaultSegmentBytes
+	}
+	w := &WAL{fs: fs, dir: dir, options: options, logs: map[string]*Log{}}
+	w.flushed.L = &w.mu
+	if err := w.recover(); err != nil {
+		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.closeSegments()))
+	}
+	return w, nil
+}
+
+func (w *WAL) recover() error {
+	if err := w.openSegments(); err != nil {
+		return err
+	}
+	r := replay{logs: map[position]*history{}}
+	var content []byte
+	for i, s := range w.segments {
+		var err error
+		if content, err = readFile(s.file, content); err != nil {
+			return err
+		}
+		if i+1 < len(w.segments) {
+			r.fullSegment(s, content, w.segments[i+1].start)
+		} else if err := w.repairTail(s, content, r.lastSegment(s, content)); err != nil {
+			return err
+		}
+	}
+	if len(w.segments) == 0 {
+		w.segments = []*segment{w.newSegment(0)}
+		w.sealed = true
+	}
+	if err := w.holdBallast(); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r.restore(w)
+	return w.sync()
+}
+
+func (w *WAL) openSegments() error {
+	if err := w.fs.MkdirAll(w.dir); err != nil {
+		return err
+	}
+	if err := errors.Join(w.fs.RemoveAll(w.path(spareName)), w.fs.RemoveAll(w.path(ballastName))); err != nil {
+		return err
+	}
+	if err := syncPath(w.fs, w.dir); err != nil {
+		return err
+	}
+	names, err := w.fs.List(w.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if s, ok := parseSegmentName(name); ok {
+			if s.file, err = w.fs.Open(w.path(name)); err != nil {
+				return err
+			}
+			w.segments = append(w.segments, s)
+		}
+	}
+	return nil
+}
+
+// syncPath syncs dir and the directories that lead to it, any of which may be
+// new. Those that it may not read were not made by this process.
+func syncPath(fs disk.FS, dir string) error {
+	for {
+		err, parent := fs.SyncDir(dir), filepath.Dir(dir)
+		if errors.Is(err, os.ErrPermission) {
+			return nil
+		}
+		if err != nil || parent == dir {
+			return err
+		}
+		dir = parent
+	}
+}
+
+func readFile(f disk.File, buffer []byte) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	if n, err := f.ReadAt(buffer, 0); err != nil && (n < len(buffer) || !errors.Is(err, io.EOF)) {
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// repairTail erases what follows the last frame, and writes that frame again. If
+// its sync failed, it may be only in the cache, where no new sync would find it.
+func (w *WAL) repairTail(s *segment, content []byte, last span) error {
+	w.durable, w.sealed = s.start+position(last.end), last.end-last.start == frameHeaderBytes
+	if err := s.file.Truncate(int64(last.end)); err != nil {
+		return err
+	}
+	if err := w.reserve(s); err != nil {
+		return err
+	}
+	return w.writeFrame(s, content[last.start:last.end], s.start+position(last.start))
+}

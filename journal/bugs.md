@@ -1,0 +1,12 @@
+
+## wal: a log that had filled its disk could not be emptied
+
+Dropping entries takes a record, and there was no room for one, even after reopening. Found by
+`TestFullDiskFailsLoudlyAndCanBeEmptied`, which is also its regression test. The WAL now holds a ballast file that
+`Open` releases.
+
+## wal: rot in a Reset spliced two histories
+
+When the record of a `Reset` had rotted, the log was rightly marked as damaged, but what it offered for recovery joined
+entries from before the reset to entries from after it. Found by `TestDamageIsReportedOrHarmless`
+(`-rapid.seed=14981414589664467934`, case 417). Regression test: `TestRotInAResetDoesNotSpliceHistories`.
