@@ -1,0 +1,59 @@
+package image
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/klauspost/compress/zstd"
+)
+
+// sections makes a pack of arbitrary content.
+func sections(t testing.TB, contents ...[]byte) []byte {
+	var out bytes.Buffer
+	compressed, err := zstd.NewWriter(&out)
+	check(t, err)
+	for _, content := range contents {
+		_, err := writeSection(t.Context(), compressed, bytes.NewReader(content))
+		check(t, err)
+	}
+	check(t, compressed.Close())
+	return out.Bytes()
+}
+
+var fuzzLimits = Limits{MaxBytes: 1 << 20, MaxFiles: 100}
+
+func FuzzPack(f *testing.F) {
+	digest, pack := packOf(f, imageOf(f, v1.Config{}, tarOf(f, file("app", "hello"))))
+	f.Add(pack)
+	f.Fuzz(func(t *testing.T, pack []byte) {
+		root := t.TempDir()
+		if _, err := readPack(bytes.NewReader(pack), digest, root, fuzzLimits); err == nil {
+			wantFiles(t, root, map[string]string{"app": "hello"})
+		}
+	})
+}
+
+// FuzzLayer mutates names rather than bytes, which would rarely get past a tar header's checksum.
+func FuzzLayer(f *testing.F) {
+	f.Add("out", "..", "out/secret", "out/secret")
+	f.Add("a/b", "../../secret", "a/b", "a/b")
+	f.Add("out", "..", "out/.wh.secret", "out")
+	f.Fuzz(func(t *testing.T, link, target, name, linked string) {
+		outside := t.TempDir()
+		root := filepath.Join(outside, "root")
+		check(t, os.Mkdir(root, 0o755))
+		check(t, os.WriteFile(filepath.Join(outside, "secret"), []byte("secret"), 0o600))
+		tree := &unpacker{root: root, left: fuzzLimits, written: map[string]bool{root: true}}
+		for _, e := range []entry{symlink(link, target), file(name, "owned"), hardlink("twin", linked)} {
+			_ = tree.add(&e.Header, bytes.NewReader([]byte(e.content))) // refusing is fine
+		}
+		if files(t, root)["twin"] == "secret" {
+			t.Error("a hard link reached the outside")
+		}
+		check(t, os.RemoveAll(root))
+		wantFiles(t, outside, map[string]string{"secret": "secret"})
+	})
+}

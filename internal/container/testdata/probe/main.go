@@ -1,0 +1,77 @@
+// Probe is the app in the tests' containers. It does what its arguments say.
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func main() {
+	for args := os.Args[1:]; len(args) > 0; args = args[2:] {
+		run(args[0], args[1])
+	}
+}
+
+func run(verb, arg string) {
+	number, _ := strconv.Atoi(arg)
+	switch verb {
+	case "say":
+		fmt.Println(arg)
+	case "exit":
+		os.Exit(number)
+	case "env":
+		fmt.Println(os.Getenv(arg))
+	case "self":
+		dir, _ := os.Getwd()
+		host, _ := os.Hostname()
+		devices, _ := net.Interfaces()
+		fmt.Println(os.Getpid(), os.Getuid(), os.Getgid(), dir, host, len(devices))
+	case "read":
+		content, err := os.ReadFile(arg)
+		fmt.Printf("%s%v\n", content, err == nil)
+	case "write":
+		check(os.WriteFile(arg, []byte("written "), 0o644))
+	case "call": // with arguments that no real call would accept
+		bad := ^uintptr(0)
+		_, _, errno := syscall.Syscall(uintptr(number), bad, bad, bad)
+		fmt.Println(int(errno))
+	case "hog":
+		memory := make([]byte, number)
+		for i := range memory {
+			memory[i] = 1
+		}
+	case "spawn":
+		for range number {
+			check(exec.Command("/probe", "wait", "").Start())
+		}
+	case "count": // by the size of a file
+		file, err := os.Create(arg)
+		for ; err == nil; _, err = file.Write([]byte{0}) {
+			time.Sleep(time.Microsecond)
+		}
+		check(err)
+	case "echo":
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		for {
+			conn, err := listener.Accept()
+			check(err)
+			go func() { _, _ = io.Copy(conn, conn) }()
+		}
+	case "wait":
+		time.Sleep(time.Hour)
+	}
+}
