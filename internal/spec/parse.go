@@ -1,0 +1,251 @@
+package spec
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// MaxFileBytes bounds a spec, which every node keeps in memory.
+	MaxFileBytes = 256 << 10
+	// maxHosts keeps a service's claims within one etcd transaction.
+	maxHosts  = 50
+	maxF      = 2
+	maxCopies = 64
+)
+
+const label = `[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?`
+
+var (
+	namePattern = regexp.MustCompile(`^` + label + `$`)
+	hostPattern = regexp.MustCompile(`^` + label + `(\.` + label + `)*$`)
+)
+
+// Parse reads a spec from YAML. Its error is a *[Mistakes] that lists all that
+// is wrong, under the given file name.
+func Parse(file string, data []byte) (Spec, error) {
+	mistakes := &Mistakes{File: file}
+	root, mistake := parseYAML(data)
+	if root == nil {
+		mistakes.List = []Mistake{mistake}
+		return Spec{}, mistakes
+	}
+	s := Default()
+	s.read(value{node: root, mistakes: mistakes})
+	if len(mistakes.List) > 0 {
+		slices.SortStableFunc(mistakes.List, func(a, b Mistake) int { return cmp.Compare(a.Line, b.Line) })
+		return Spec{}, mistakes
+	}
+	return s, nil
+}
+
+// parseYAML returns the document's top mapping, or else why there is none.
+func parseYAML(data []byte) (*yaml.Node, Mistake) {
+	if len(data) > MaxFileBytes {
+		return nil, Mistake{1, "a spec may not be larger than " + FormatSize(MaxFileBytes)}
+	}
+	var document yaml.Node
+	if err := yaml.Load(data, &document); err != nil {
+		if syntax, ok := errors.AsType[*yaml.LoadError](err); ok {
+			return nil, Mistake{max(syntax.Mark.Line, 1), "not valid YAML: " + syntax.Message}
+		}
+		return nil, Mistake{1, "not valid YAML: " + err.Error()}
+	}
+	if len(document.Content) != 1 || document.Content[0].Kind != yaml.MappingNode {
+		return nil, Mistake{1, "a spec needs at least the keys name, image, port and state"}
+	}
+	return document.Content[0], Mistake{}
+}
+
+func (s *Spec) read(root value) {
+	later := func(value) {}
+	given := root.mapping(fields{
+		"name":        scalar(&s.Name, parseName),
+		"image":       scalar(&s.Image, parseImage),
+		"port":        scalar(&s.Port, between(1, 65535)),
+		"state":       scalar(&s.State, parseState),
+		"consistency": scalar(&s.Consistency, parseLevel),
+		"reads":       later,
+		"writes":      later,
+		"f":           scalar(&s.F, between(0, maxF)),
+		"copies":      scalar(&s.Copies, between(1, maxCopies)),
+		"readers":     scalar(&s.Readers, parseReaders),
+		"staleness":   duration(&s.Staleness),
+		"scratch":     list(&s.Scratch, s.parseScratch),
+		"command":     list(&s.Command, anyText),
+		"env":         s.readEnv,
+		"health":      scalar(&s.Health, parseHealth),
+		"hosts":       set(&s.Hosts, parseHost),
+		"sites":       set(&s.Sites, parseSite),
+		"resources":   s.Resources.read,
+		"limits":      s.Limits.read,
+		"idempotency": s.Idempotency.read,
+	}, "name", "image", "port", "state")
+
+	// Reads inherit the service's level, wherever in the file it stands.
+	var patterns patternSet
+	parsePattern := func(text string) (string, error) { return text, patterns.add(text) }
+	if reads, ok := given["reads"]; ok {
+		reads.items(func(item value) { s.readRead(item, parsePattern) })
+	}
+	if writes, ok := given["writes"]; ok {
+		list(&s.Writes, parsePattern)(writes)
+	}
+
+	if s.Copies <= s.F {
+		given["copies"].failf("f: %d needs at least %d full copies", s.F, s.F+1)
+	}
+	if len(s.Sites) > 0 && len(s.Sites) < s.Voters() {
+		given["sites"].failf("f: %d needs %d sites; list more, or lower f", s.F, s.Voters())
+	}
+	if len(s.Hosts) > maxHosts {
+		given["hosts"].failf("a service may have at most %d", maxHosts)
+	}
+}
+
+func (s *Spec) readRead(item value, parsePattern func(string) (string, error)) {
+	read := Read{Consistency: s.Consistency}
+	match := scalar(&read.Match, parsePattern)
+	if item.node.Kind == yaml.MappingNode {
+		item.mapping(fields{"match": match, "consistency": scalar(&read.Consistency, parseLevel)}, "match")
+	} else {
+		match(item)
+	}
+	s.Reads = append(s.Reads, read)
+}
+
+func (s *Spec) readEnv(v value) {
+	v.pairs(func(key, val value) {
+		name := key.node.Value
+		if name == "" || strings.ContainsAny(name, "=\x00") {
+			key.failf("%q cannot be the name of a variable", name)
+		}
+		if s.Env == nil {
+			s.Env = make(map[string]string)
+		}
+		s.Env[name], _ = parseScalar(val, anyText)
+	})
+}
+
+func (r *Resources) read(v value) {
+	v.mapping(fields{
+		"cpus":   scalar(&r.CPUs, parseCPUs),
+		"memory": size(&r.MemoryBytes),
+		"disk":   size(&r.DiskBytes),
+	})
+}
+
+func (l *Limits) read(v value) {
+	v.mapping(fields{
+		"body":            size(&l.BodyBytes),
+		"request_timeout": duration(&l.RequestTimeout),
+		"start_timeout":   duration(&l.StartTimeout),
+		"log":             size(&l.LogBytes),
+		"ledger":          size(&l.LedgerBytes),
+		"saved_answer":    size(&l.SavedAnswerBytes),
+	})
+}
+
+func (i *Idempotency) read(v value) {
+	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers)})
+	if answers, ok := given["answers"]; ok && i.Answers > i.Keys {
+		answers.failf("an answer cannot be kept for longer than its key (%v)", i.Keys)
+	}
+	i.Answers = min(i.Answers, i.Keys)
+}
+
+// CheckName returns an error unless name could be a service's: one DNS label in
+// lower case, which is also safe in a path.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and inner hyphens", name)
+	}
+	return nil
+}
+
+func anyText(text string) (string, error) { return text, nil }
+
+func parseName(text string) (string, error) { return text, CheckName(text) }
+
+func parseSite(text string) (id.Site, error) {
+	if text == "" {
+		return "", errors.New("a site's name cannot be empty")
+	}
+	return id.Site(text), nil
+}
+
+func parseImage(text string) (string, error) {
+	if text == "" {
+		return "", errors.New("name a `docker save` archive, an OCI layout or a registry reference")
+	}
+	return text, nil
+}
+
+func parseState(text string) (string, error) {
+	dir := path.Clean(text)
+	if !path.IsAbs(dir) || dir == "/" {
+		return "", fmt.Errorf("%q is not an absolute path below the root, such as /data", text)
+	}
+	if top := strings.Split(dir, "/")[1]; top == "proc" || top == "sys" || top == "dev" {
+		return "", fmt.Errorf("/%s belongs to the kernel", top)
+	}
+	return dir, nil
+}
+
+func (s *Spec) parseScratch(text string) (string, error) {
+	dir := path.Clean(text)
+	if !filepath.IsLocal(dir) || dir == "." {
+		return "", fmt.Errorf("%q is not a directory inside state and relative to it, such as cache", text)
+	}
+	for _, other := range s.Scratch {
+		if strings.HasPrefix(dir+"/", other+"/") || strings.HasPrefix(other, dir+"/") {
+			return "", fmt.Errorf("%q overlaps %q", text, other)
+		}
+	}
+	return dir, nil
+}
+
+func parseLevel(text string) (consistency.Level, error) {
+	return oneOf(text, "a level", consistency.Levels()...)
+}
+
+func parseReaders(text string) (Readers, error) {
+	return oneOf(text, "a kind of reader", ReadersNone, ReadersSnapshot, ReadersLive)
+}
+
+func parseHealth(text string) (string, error) {
+	if _, err := url.ParseRequestURI(text); err != nil || text[0] != '/' || strings.Contains(text, " ") {
+		return "", fmt.Errorf("%q is not a path such as /healthz", text)
+	}
+	return text, nil
+}
+
+func parseHost(text string) (string, error) {
+	const maxHostBytes = 253
+	host := strings.ToLower(strings.TrimSuffix(text, "."))
+	if len(host) > maxHostBytes || !hostPattern.MatchString(host) {
+		return "", fmt.Errorf("%q is not a host name such as book.example.com, without scheme or port", text)
+	}
+	return host, nil
+}
+
+func parseCPUs(text string) (float64, error) {
+	const least, most = 0.01, 4096
+	if cpus, err := strconv.ParseFloat(text, 64); err == nil && cpus >= least && cpus <= most {
+		return cpus, nil
+	}
+	return 0, fmt.Errorf("%q is not a number of CPUs, such as 0.5 or 4", text)
+}

@@ -1,0 +1,223 @@
+package spec
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+)
+
+// Route is what the spec says of one request.
+type Route struct {
+	Write bool
+	// Level is the read's own level, or the service's for a write.
+	Level consistency.Level
+}
+
+// Router tells reads from writes. It is immutable.
+//
+// Its patterns have the syntax and precedence of [http.ServeMux], which checks
+// them. It does its own matching because ServeMux answers some paths with a
+// redirect, and what to answer is the app's business.
+type Router struct {
+	rules    []rule // most specific first
+	fallback Route
+}
+
+// Router compiles the spec's patterns. It cannot fail on a spec from [Parse].
+func (s Spec) Router() (*Router, error) {
+	router := &Router{fallback: Route{Write: true, Level: s.Consistency}}
+	var patterns patternSet
+	add := func(pattern string, route Route) error {
+		if err := patterns.add(pattern); err != nil {
+			return err
+		}
+		router.rules = append(router.rules, newRule(pattern, route))
+		return nil
+	}
+	for _, read := range s.Reads {
+		if err := add(read.Match, Route{Level: read.Consistency}); err != nil {
+			return nil, err
+		}
+	}
+	for _, pattern := range s.Writes {
+		if err := add(pattern, router.fallback); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(router.rules, compareRules)
+	return router, nil
+}
+
+// Route classifies a request by its method, host and path.
+//
+// Apps disagree on what "/a/../b", "//b" and "/a%2Fb" name. A write taken for a
+// read could be lost, so such a request is a read only if it is one both as it
+// was sent and when decoded and cleaned.
+func (r *Router) Route(req *http.Request) Route {
+	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
+	route := r.match(req.Method, host, sent)
+	if route.Write {
+		return route
+	}
+	cleaned := url.URL{Path: cleanPath(req.URL.Path)}
+	if other := cleaned.EscapedPath(); other != sent && r.match(req.Method, host, other).Write {
+		return r.fallback
+	}
+	return route
+}
+
+func (r *Router) match(method, host, escapedPath string) Route {
+	for i := range r.rules {
+		if rule := &r.rules[i]; rule.matches(method, host, escapedPath) {
+			return rule.route
+		}
+	}
+	return r.fallback
+}
+
+// CanonicalHost returns a Host header's name in lower case, without a port or
+// a final dot.
+func CanonicalHost(host string) string {
+	if strings.Contains(host, ":") {
+		if name, _, err := net.SplitHostPort(host); err == nil {
+			host = name
+		}
+	}
+	return strings.ToLower(strings.TrimSuffix(host, "."))
+}
+
+func cleanPath(p string) string {
+	cleaned := path.Clean(cmp.Or(p, "/"))
+	if strings.HasSuffix(p, "/") && cleaned != "/" {
+		return cleaned + "/"
+	}
+	return cleaned
+}
+
+// segmentKind is ordered from the most specific to the least.
+type segmentKind int
+
+const (
+	literal    segmentKind = iota // "name", or the empty one that "{$}" stands for
+	anySegment                    // "{name}"
+	anyRest                       // "{name...}", or a final slash
+)
+
+type segment struct {
+	kind segmentKind
+	text string
+}
+
+type rule struct {
+	method, host string
+	segments     []segment
+	route        Route
+}
+
+// newRule takes apart a pattern that ServeMux has accepted.
+func newRule(pattern string, route Route) rule {
+	r := rule{route: route}
+	if i := strings.IndexAny(pattern, " \t"); i >= 0 {
+		r.method, pattern = pattern[:i], strings.TrimLeft(pattern[i:], " \t")
+	}
+	host, rest, _ := strings.Cut(pattern, "/")
+	r.host = strings.ToLower(host)
+	for text := range strings.SplitSeq(rest, "/") {
+		switch {
+		case text == "{$}":
+			r.segments = append(r.segments, segment{kind: literal})
+		case text == "" || strings.HasSuffix(text, "...}") && text[0] == '{':
+			r.segments = append(r.segments, segment{kind: anyRest})
+		case text[0] == '{':
+			r.segments = append(r.segments, segment{kind: anySegment})
+		default:
+			r.segments = append(r.segments, segment{kind: literal, text: unescape(text)})
+		}
+	}
+	return r
+}
+
+// compareRules puts the more specific of two rules first. Rules that match the
+// same request and do not conflict agree on that in method and in path, so it
+// does not matter which of the two is looked at first.
+func compareRules(a, b rule) int {
+	methodRank := map[string]int{http.MethodGet: 1, "": 2} // GET also matches HEAD
+	return cmp.Or(
+		cmp.Compare(b.host, a.host),
+		cmp.Compare(methodRank[a.method], methodRank[b.method]),
+		slices.CompareFunc(a.segments, b.segments, func(a, b segment) int { return cmp.Compare(a.kind, b.kind) }),
+	)
+}
+
+func (r *rule) matches(method, host, escapedPath string) bool {
+	if method == http.MethodHead && r.method == http.MethodGet {
+		method = http.MethodGet
+	}
+	if r.method != "" && r.method != method || r.host != "" && r.host != host {
+		return false
+	}
+	rest, more := strings.CutPrefix(escapedPath, "/")
+	for _, want := range r.segments {
+		if !more || want.kind == anyRest {
+			return more
+		}
+		var text string
+		text, rest, more = strings.Cut(rest, "/")
+		if want.kind == anySegment && text == "" || want.kind == literal && unescape(text) != want.text {
+			return false
+		}
+	}
+	return !more
+}
+
+func unescape(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}
+
+// patternSet holds patterns that are well formed and free of conflicts.
+type patternSet struct {
+	mux      http.ServeMux
+	patterns []string
+}
+
+func (s *patternSet) add(pattern string) error {
+	if err := register(new(http.ServeMux), pattern); err != nil {
+		reason := strings.TrimPrefix(err.Error(), fmt.Sprintf("parsing %q: ", pattern))
+		return fmt.Errorf("%q is not a pattern such as \"GET /items/{id}\": %s", pattern, reason)
+	}
+	if method := newRule(pattern, Route{}).method; method != strings.ToUpper(method) {
+		return fmt.Errorf("the method in %q must be in capitals", pattern)
+	}
+	if register(&s.mux, pattern) == nil {
+		s.patterns = append(s.patterns, pattern)
+		return nil
+	}
+	// ServeMux's own message points into Go source, so find the culprit again.
+	i := slices.IndexFunc(s.patterns, func(earlier string) bool {
+		var pair http.ServeMux
+		return errors.Join(register(&pair, earlier), register(&pair, pattern)) != nil
+	})
+	return fmt.Errorf("%q conflicts with %q: some request matches both, and neither is more specific", pattern, s.patterns[max(i, 0)])
+}
+
+// register turns the panic with which ServeMux refuses a pattern into an error.
+func register(mux *http.ServeMux, pattern string) (err error) {
+	defer func() {
+		if refusal := recover(); refusal != nil {
+			err = fmt.Errorf("%v", refusal)
+		}
+	}()
+	mux.Handle(pattern, http.NotFoundHandler())
+	return nil
+}

@@ -1,0 +1,136 @@
+// Package spec reads what a tenant declares about a service, and tells its
+// reads from its writes.
+//
+// A [Spec] that [Parse] returns is valid and has every default filled in, so
+// nothing downstream guesses, and a stored spec keeps its meaning when a later
+// release changes a default. Specs survive a JSON round trip unchanged.
+//
+// The package is pure: it does no I/O and starts no goroutines.
+package spec
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Spec is one service as its tenant declared it.
+type Spec struct {
+	Name string `json:"name"`
+	// Image is a path to an archive or layout, or a registry reference. Only the
+	// deploying machine reads it; the cluster knows the image by its digest.
+	Image string `json:"image"`
+	Port  int    `json:"port"`
+	// State is the clean, absolute path in the container that is replicated.
+	State string `json:"state"`
+	// Consistency is the level of reads that name none of their own.
+	Consistency consistency.Level `json:"consistency"`
+	Reads       []Read            `json:"reads,omitempty"`
+	Writes      []string          `json:"writes,omitempty"`
+
+	// F is the number of crashes to survive.
+	F int `json:"f"`
+	// Copies is the most full copies at once, those in transit included.
+	Copies  int     `json:"copies"`
+	Readers Readers `json:"readers"`
+	// Staleness is the bound of bounded-staleness reads.
+	Staleness time.Duration `json:"staleness_ns"`
+	// Scratch holds clean paths relative to State, none inside another.
+	Scratch []string          `json:"scratch,omitempty"`
+	Command []string          `json:"command,omitempty"`
+	Env     map[string]string `json:"env,omitempty"`
+	// Health is a path that answers once the app is ready. If it is empty, the
+	// app is ready when its port accepts connections.
+	Health string `json:"health,omitempty"`
+	// Hosts holds lower-case host names without ports.
+	Hosts []string `json:"hosts,omitempty"`
+	// Sites confines data and log. If it is empty, any site will do.
+	Sites       []id.Site   `json:"sites,omitempty"`
+	Resources   Resources   `json:"resources"`
+	Limits      Limits      `json:"limits"`
+	Idempotency Idempotency `json:"idempotency"`
+}
+
+// Read is a pattern of requests that change nothing, and their level.
+type Read struct {
+	Match       string            `json:"match"`
+	Consistency consistency.Level `json:"consistency"`
+}
+
+// Readers says what a copy other than the primary may run to answer reads.
+type Readers string
+
+// The kinds of reader.
+const (
+	ReadersNone     Readers = "none"
+	ReadersSnapshot Readers = "snapshot"
+	ReadersLive     Readers = "live"
+)
+
+// Resources bounds each container and copy. Zero means no bound.
+type Resources struct {
+	CPUs        float64 `json:"cpus,omitempty"`
+	MemoryBytes int64   `json:"memory_bytes,omitempty"`
+	DiskBytes   int64   `json:"disk_bytes,omitempty"`
+}
+
+// Limits bounds what Driftwell spends on the service. All are positive.
+type Limits struct {
+	// BodyBytes is the largest body of a request or an answer.
+	BodyBytes int64 `json:"body_bytes"`
+	// RequestTimeout is the app's hard deadline for one request.
+	RequestTimeout time.Duration `json:"request_timeout_ns"`
+	// StartTimeout is how long the app may take to become healthy.
+	StartTimeout time.Duration `json:"start_timeout_ns"`
+	// LogBytes is how much log is kept for members that were away.
+	LogBytes int64 `json:"log_bytes"`
+	// LedgerBytes is the budget for request IDs and saved answers.
+	LedgerBytes int64 `json:"ledger_bytes"`
+	// SavedAnswerBytes is the largest answer that can be replayed.
+	SavedAnswerBytes int64 `json:"saved_answer_bytes"`
+}
+
+// Idempotency says how long the ledger remembers. Answers is at most Keys.
+type Idempotency struct {
+	Keys    time.Duration `json:"keys_ns"`
+	Answers time.Duration `json:"answers_ns"`
+}
+
+// Default returns a spec with every optional field at its default.
+func Default() Spec {
+	return Spec{
+		Consistency: consistency.Linearizable,
+		F:           1,
+		Copies:      5,
+		Readers:     ReadersSnapshot,
+		Staleness:   2 * time.Second,
+		Limits: Limits{
+			BodyBytes:        64 << 20,
+			RequestTimeout:   30 * time.Second,
+			StartTimeout:     time.Minute,
+			LogBytes:         1 << 30,
+			LedgerBytes:      8 << 30,
+			SavedAnswerBytes: 1 << 20,
+		},
+		Idempotency: Idempotency{Keys: 24 * time.Hour, Answers: 15 * time.Minute},
+	}
+}
+
+// Voters returns the number of voters, each at a site of its own, that the
+// service needs.
+func (s Spec) Voters() int { return 2*s.F + 1 }
+
+// AllowsSite reports whether the service's data and log may be at site.
+func (s Spec) AllowsSite(site id.Site) bool {
+	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
+}
+
+// Equal reports whether two specs declare the same service. Where the image
+// was read from makes no difference: compare digests for that.
+func (s Spec) Equal(other Spec) bool {
+	s.Image = other.Image
+	return reflect.DeepEqual(s, other)
+}
