@@ -1,0 +1,72 @@
+package event
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func TestTheLatestEventsSurviveARestart(t *testing.T) {
+	dir := t.TempDir()
+	log := Open(dir, "a", quiet)
+	const total = 5 * maxEvents
+	for i := range total {
+		log.Record([]string{"even", "odd"}[i%2], "counted", strconv.Itoa(i))
+	}
+	log.Close()
+
+	log = Open(dir, "a", quiet)
+	defer log.Close()
+	all := log.Recent("", total)
+	if len(all) != maxEvents {
+		t.Fatalf("%d events were kept", len(all))
+	}
+	for i, e := range all {
+		if e.Message != strconv.Itoa(total-maxEvents+i) {
+			t.Fatalf("event %d is %+v", i, e)
+		}
+	}
+	if even := log.Recent("even", 1); len(even) != 1 || even[0].Message != strconv.Itoa(total-2) {
+		t.Errorf("the last even event is %+v", even)
+	}
+}
+
+func TestEventsAreKeptInMemoryWithoutADisk(t *testing.T) {
+	log := Open(filepath.Join(t.TempDir(), "absent"), "a", quiet)
+	log.Record("shop", "elected", "hello")
+	log.Close()
+	if got := log.Recent("shop", 10); len(got) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestMerge(t *testing.T) {
+	at := func(second int64) Event { return Event{Time: time.Unix(second, 0)} }
+	got := Merge(2, []Event{at(1), at(4)}, nil, []Event{at(2), at(3)})
+	if len(got) != 2 || got[0] != at(3) || got[1] != at(4) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func FuzzDamagedFileTakesNewEvents(f *testing.F) {
+	f.Add([]byte(`{"kind":"whole"}` + "\n" + `{"kind":"to`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "events.jsonl"), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		log := Open(dir, "a", quiet)
+		log.Record("shop", "new", "")
+		log.Close()
+		log = Open(dir, "a", quiet)
+		defer log.Close()
+		if got := log.Recent("", 1); len(got) != 1 || got[0].Kind != "new" {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
