@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// The keys in etcd. Mirrors follow all that is under recordsPrefix.
+const (
+	recordsPrefix = "/driftwell/records/"
+	claimsPrefix  = "/driftwell/hosts/"
+	serviceKind   = "service."
+	nodeKind      = "node."
+)
+
+// cacheRetry is the pause before a cache that could not be written is tried again.
+const cacheRetry = 2 * time.Second
+
+// Config says where the catalog is, and who is asking.
+type Config struct {
+	// Self is registered whenever etcd lacks it.
+	Self Node
+	// Endpoints are etcd's client addresses, as URLs or as host:port for HTTPS.
+	Endpoints []string
+	TLS       *tls.Config
+	// SourceIP is the address to dial from, or nil for any.
+	SourceIP net.IP
+	// Domain is the cluster's: a service answers to NAME.Domain.
+	Domain   string
+	CacheDir string
+	Logger   *slog.Logger
+}
+
+// Catalog is a node's mirror, and its way to change what is in etcd.
+type Catalog struct {
+	*Mirror
+	config     Config
+	cache      *cache
+	cacheWhole bool
+
+	sessionMu sync.Mutex
+	session   *session      // nil while etcd is unreachable
+	connected chan struct{} // closed when there is a session
+}
+
+// Open returns a catalog that holds what its cache does. It needs neither etcd
+// nor a sound cache.
+func Open(config Config) *Catalog {
+	c := &Catalog{Mirror: newMirror(config.Domain), config: config, connected: make(chan struct{})}
+	c.cache = &cache{dir: config.CacheDir, read: c.encode, wake: make(chan struct{}, 1), queued: make(map[string]bool)}
+	var err error
+	c.cacheWhole, err = c.cache.load(func(key string, value []byte) error {
+		_, err := c.decode(key, value)
+		return err
+	})
+	if err != nil {
+		config.Logger.Warn("the catalog's cache is damaged, and will be refilled", "error", err)
+	}
+	return c
+}
+
+// Run keeps the mirror and its cache up to date until ctx ends. Changes can be
+// made only while it runs.
+func (c *Catalog) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { c.follow(ctx) })
+	var retry <-chan time.Time
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			running.Wait()
+		case <-c.cache.wake:
+		case <-retry:
+		}
+		if err := c.cache.flush(); err == nil {
+			retry = nil
+		} else {
+			if retry == nil {
+				c.config.Logger.Warn("the catalog's cache cannot be written", "error", err)
+			}
+			retry = time.After(cacheRetry)
+		}
+	}
+	running.Wait()
+}
+
+// Learn takes a record that a peer has already written to etcd, ahead of the
+// watch. Unless the disk refuses, it is in the cache when Learn returns.
+func (c *Catalog) Learn(s Service) error {
+	if err := c.remember(s); err != nil {
+		return err
+	}
+	if c.cache.flush() != nil {
+		c.cache.touch(serviceKind + s.ID.Name) // Run reports the failure, and tries again
+	}
+	return nil
+}
+
+func (c *Catalog) remember(s Service) error {
+	news, err := c.putService(s)
+	if news {
+		c.cache.touch(serviceKind + s.ID.Name)
+	}
+	return err
+}
+
+// decode puts a stored record in the mirror, and reports whether it is news.
+func (c *Catalog) decode(key string, value []byte) (bool, error) {
+	switch {
+	case strings.HasPrefix(key, serviceKind):
+		var s Service
+		if err := json.Unmarshal(value, &s); err != nil {
+			return false, err
+		}
+		return c.putService(s)
+	case strings.HasPrefix(key, nodeKind):
+		var n Node
+		if err := json.Unmarshal(value, &n); err != nil {
+			return false, err
+		}
+		return c.putNode(n)
+	default:
+		return false, fmt.Errorf("%q is no kind of record", key)
+	}
+}
+
+// encode returns the mirror's record under a key, as it is stored.
+func (c *Catalog) encode(key string) ([]byte, error) {
+	if name, ok := strings.CutPrefix(key, serviceKind); ok {
+		s, _ := c.Service(name)
+		return json.Marshal(s)
+	}
+	if name, ok := strings.CutPrefix(key, nodeKind); ok {
+		n, _ := c.Node(id.Node(name))
+		return json.Marshal(n)
+	}
+	return nil, nil
+}

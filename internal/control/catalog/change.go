@@ -1,0 +1,242 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const tokenKeyBytes = 32
+
+// conflict is an [ErrConflict] in words that can be shown as they are.
+type conflict string
+
+func (c conflict) Error() string { return string(c) }
+
+func (conflict) Is(target error) bool { return target == ErrConflict }
+
+func conflictf(format string, args ...any) error { return conflict(fmt.Sprintf(format, args...)) }
+
+// errUnchanged is how an edit says that the record is already as it should be.
+var errUnchanged = errors.New("unchanged")
+
+// Fetch returns the record under a name as it is now, where the mirror may be
+// behind. A name that was never used reads as a tombstone.
+func (c *Catalog) Fetch(ctx context.Context, name string) (Service, error) {
+	return c.update(ctx, name, func(*Service) error { return errUnchanged })
+}
+
+// Create claims a free name and the spec's hosts for a new incarnation, in the
+// state [Creating].
+func (c *Catalog) Create(ctx context.Context, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
+	freshKey := make([]byte, tokenKeyBytes)
+	if _, err := rand.Read(freshKey); err != nil {
+		return Service{}, err
+	}
+	return c.update(ctx, declared.Name, func(s *Service) error {
+		if s.State != Deleted {
+			return conflictf("a service named %q already exists", declared.Name)
+		}
+		if s.TokenKey == nil {
+			s.TokenKey = freshKey
+		}
+		s.State, s.Spec, s.ImageDigest = Creating, declared, imageDigest
+		s.refound(founder)
+		return nil
+	})
+}
+
+// Activate makes a service [Ready]. It fails if the deploy has been abandoned.
+func (c *Catalog) Activate(ctx context.Context, service id.Service) (Service, error) {
+	return c.update(ctx, service.Name, func(s *Service) error {
+		if err := s.expect(service); err != nil {
+			return err
+		}
+		s.State = Ready
+		return nil
+	})
+}
+
+// Abandon leaves a tombstone in place of a service that is still [Creating]. It
+// fails if the service is ready, so of Abandon and Activate at most one wins.
+func (c *Catalog) Abandon(ctx context.Context, service id.Service) (Service, error) {
+	return c.bury(ctx, service, Creating)
+}
+
+// Delete leaves a tombstone in place of a ready service, and frees its name and
+// hosts.
+func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, error) {
+	return c.bury(ctx, service, Ready)
+}
+
+func (c *Catalog) bury(ctx context.Context, service id.Service, from State) (Service, error) {
+	return c.update(ctx, service.Name, func(s *Service) error {
+		if s.State == Deleted {
+			return errUnchanged
+		}
+		if err := s.expect(service); err != nil {
+			return err
+		}
+		if s.State != from {
+			return conflictf("%s is %s", service.Name, s.State)
+		}
+		*s = Service{ID: s.ID, Revision: s.Revision, State: Deleted, TokenKey: s.TokenKey}
+		return nil
+	})
+}
+
+// PublishMembers updates a service's hints.
+func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error {
+	_, err := c.update(ctx, service.Name, func(s *Service) error {
+		if err := s.expect(service); err != nil {
+			return err
+		}
+		if s.Primary == primary && slices.Equal(s.Members, members) {
+			return errUnchanged
+		}
+		s.Primary, s.Members = primary, slices.Clone(members)
+		return nil
+	})
+	return err
+}
+
+// Reincarnate gives a ready service its next incarnation, to be founded from
+// the copy at founder. Of several calls for one incarnation, one succeeds.
+func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.Node) (Service, error) {
+	return c.update(ctx, old.Name, func(s *Service) error {
+		if err := s.expect(old); err != nil {
+			return err
+		}
+		if s.State != Ready {
+			return conflictf("%s is %s", old.Name, s.State)
+		}
+		s.refound(founder)
+		return nil
+	})
+}
+
+func (s *Service) refound(founder id.Node) {
+	s.ID.Incarnation++
+	s.Founder, s.Primary, s.Members = founder, founder, []id.Node{founder}
+}
+
+func (s *Service) expect(service id.Service) error {
+	if s.ID != service || s.State == Deleted {
+		return conflictf("%s was deleted or replaced meanwhile", service.Name)
+	}
+	return nil
+}
+
+// update applies edit to the record under a name, atomically with its claims on
+// hosts, and returns the result, which the mirror then holds too.
+func (c *Catalog) update(ctx context.Context, name string, edit func(*Service) error) (Service, error) {
+	change := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name, edit: edit}
+	err := c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+		for {
+			if done, err := change.try(ctx, kv); done || err != nil {
+				return err
+			}
+		}
+	})
+	if err != nil || change.result.ID.Incarnation == 0 {
+		return change.result, err
+	}
+	if err := c.remember(change.result); err != nil {
+		return Service{}, err
+	}
+	return change.result.compiled()
+}
+
+// change is one compare-and-swap, across however many tries it takes.
+type change struct {
+	catalog   *Catalog
+	name, key string
+	edit      func(*Service) error
+	// inDoubt is what a try sent without learning whether it was stored.
+	inDoubt []byte
+	result  Service
+}
+
+// try reports false if another writer got in between.
+func (c *change) try(ctx context.Context, kv clientv3.KV) (done bool, err error) {
+	reply, err := kv.Get(ctx, c.key)
+	if err != nil {
+		return false, err
+	}
+	before := Service{ID: id.Service{Name: c.name}, State: Deleted}
+	var modified int64
+	for _, stored := range reply.Kvs {
+		if err := json.Unmarshal(stored.Value, &before); err != nil {
+			return false, conflictf("the record of %s cannot be read: %v", c.name, err)
+		}
+		if bytes.Equal(stored.Value, c.inDoubt) {
+			c.result = before
+			return true, nil
+		}
+		modified = stored.ModRevision
+	}
+	// An etcd that was rebuilt or restored may know less than the mirror. Going
+	// on from the later record keeps incarnations from being used twice.
+	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
+		before = known
+	}
+
+	c.result = before
+	if err := c.edit(&c.result); errors.Is(err, errUnchanged) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	c.result.Revision++
+	return c.swap(ctx, kv, before, modified)
+}
+
+func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modified int64) (done bool, err error) {
+	value, err := json.Marshal(c.result)
+	if err != nil {
+		return false, conflictf("the record of %s cannot be stored: %v", c.name, err)
+	}
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(c.key), "=", modified)}
+	writes := []clientv3.Op{clientv3.OpPut(c.key, string(value))}
+	var holders []clientv3.Op
+	held, wanted := c.catalog.claims(before), c.catalog.claims(c.result)
+	for _, claim := range wanted {
+		key := claimsPrefix + claim
+		if !slices.Contains(held, claim) {
+			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
+			holders = append(holders, clientv3.OpGet(key))
+		}
+		writes = append(writes, clientv3.OpPut(key, c.name))
+	}
+	for _, claim := range held {
+		if !slices.Contains(wanted, claim) {
+			writes = append(writes, clientv3.OpDelete(claimsPrefix+claim))
+		}
+	}
+
+	reply, err := kv.Txn(ctx).If(conditions...).Then(writes...).Else(holders...).Commit()
+	if err != nil {
+		c.inDoubt = value
+		return false, err
+	}
+	if reply.Succeeded {
+		return true, nil
+	}
+	for _, response := range reply.Responses {
+		for _, holder := range response.GetResponseRange().Kvs {
+			if string(holder.Value) != c.name {
+				return false, conflictf("the host %q belongs to the service %q", holder.Key[len(claimsPrefix):], holder.Value)
+			}
+		}
+	}
+	return false, nil
+}

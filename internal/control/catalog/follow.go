@@ -1,0 +1,278 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+const (
+	// attemptTimeout bounds one try at one etcd member. It allows for a
+	// handshake and a quorum's round trip between continents.
+	attemptTimeout = 4 * time.Second
+	// loadTimeout bounds reading the whole catalog.
+	loadTimeout = 30 * time.Second
+	// changeTimeout bounds all tries at a change. It allows for an election.
+	changeTimeout = 12 * time.Second
+	// probeInterval is how often a session is tested, since a watch on a member
+	// that is paused or cut off only falls silent.
+	probeInterval  = 2 * time.Second
+	reconnectPause = 200 * time.Millisecond
+)
+
+// session is a connection to one etcd member that was in a quorum.
+//
+// etcd's own client spreads calls over all members, paused ones too, and backs
+// off for up to two minutes. Racing fresh connections instead finds the nearest
+// working member, and does so as soon as there is one.
+type session struct {
+	client *clientv3.Client
+	ctx    context.Context
+	end    context.CancelCauseFunc
+}
+
+// Connected reports whether etcd answered when it was last asked.
+func (c *Catalog) Connected() bool {
+	c.sessionMu.Lock()
+	defer c.sessionMu.Unlock()
+	return c.session != nil
+}
+
+func (c *Catalog) follow(ctx context.Context) {
+	for reported := false; ctx.Err() == nil; {
+		s, err := c.connect(ctx)
+		if err == nil {
+			reported = false
+			err = c.mirror(s)
+		}
+		if c.cacheWhole {
+			c.setLoaded()
+		}
+		if !reported && ctx.Err() == nil {
+			reported = true
+			c.config.Logger.Warn("the catalog is unreachable; services carry on, but none can be deployed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(reconnectPause + rand.N(reconnectPause)):
+		}
+	}
+}
+
+// connect returns a session with the first member to answer.
+func (c *Catalog) connect(ctx context.Context) (*session, error) {
+	race, stop := context.WithTimeout(ctx, attemptTimeout)
+	defer stop()
+	type result struct {
+		session *session
+		err     error
+	}
+	results := make(chan result)
+	for _, endpoint := range c.config.Endpoints {
+		go func() {
+			s, err := c.dial(ctx, endpoint)
+			if err == nil {
+				if err = s.probe(race); err != nil {
+					s.end(err)
+					err = fmt.Errorf("%s: %w", endpoint, err)
+				}
+			}
+			results <- result{s, err}
+		}()
+	}
+	var winner *session
+	failure := errors.New("no endpoints")
+	for range c.config.Endpoints {
+		switch r := <-results; {
+		case r.err != nil:
+			failure = r.err
+		case winner == nil:
+			winner = r.session
+			stop()
+		default:
+			r.session.end(nil)
+		}
+	}
+	if winner == nil {
+		return nil, failure
+	}
+	return winner, nil
+}
+
+func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "https://" + endpoint
+	}
+	var dialer net.Dialer
+	if c.config.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.config.SourceIP}
+	}
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{endpoint},
+		TLS:       c.config.TLS,
+		Logger:    zap.NewNop(),
+		DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				return dialer.DialContext(ctx, "tcp", addr)
+			}),
+		},
+		MaxUnaryRetries: 1,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &session{client: client}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, func() { _ = client.Close() })
+	return s, nil
+}
+
+// probe makes a linearizable read, which only a member of a quorum can answer.
+func (s *session) probe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	request := &etcdserverpb.RangeRequest{Key: []byte(recordsPrefix)}
+	// Unlike the client's Get, this fails at once if the connection is refused.
+	_, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request)
+	return err
+}
+
+// mirror reads the whole catalog and then follows it, until the session fails.
+func (c *Catalog) mirror(s *session) error {
+	var probing sync.WaitGroup
+	probing.Go(s.keepProbing)
+	defer probing.Wait()
+	defer c.endSession(s, nil)
+
+	revision, err := c.load(s)
+	if err != nil {
+		return err
+	}
+	c.beginSession(s)
+	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
+	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithFilterDelete())
+	for changes := range watch {
+		if err := changes.Err(); err != nil {
+			return err
+		}
+		for _, change := range changes.Events {
+			c.take(change.Kv)
+		}
+	}
+	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
+}
+
+// keepProbing ends the session when its member stops answering.
+func (s *session) keepProbing() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+		if err := s.probe(s.ctx); err != nil {
+			s.end(err)
+		}
+	}
+}
+
+// load registers this node and reads all records. It returns their revision.
+func (c *Catalog) load(s *session) (int64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	self, err := json.Marshal(c.config.Self)
+	if err != nil {
+		return 0, err
+	}
+	key := recordsPrefix + nodeKind + string(c.config.Self.Name)
+	readAll := clientv3.OpGet(recordsPrefix, clientv3.WithPrefix())
+	reply, err := s.client.Txn(ctx).
+		If(clientv3.Compare(clientv3.Value(key), "=", string(self))).
+		Then(readAll).
+		Else(clientv3.OpPut(key, string(self)), readAll).
+		Commit()
+	if err != nil {
+		return 0, err
+	}
+	for _, record := range reply.Responses[len(reply.Responses)-1].GetResponseRange().Kvs {
+		c.take(record)
+	}
+	c.cache.touch(wholeKey)
+	c.setLoaded()
+	return reply.Header.Revision, nil
+}
+
+func (c *Catalog) take(record *mvccpb.KeyValue) {
+	key := strings.TrimPrefix(string(record.Key), recordsPrefix)
+	if news, err := c.decode(key, record.Value); err != nil {
+		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)
+	} else if news {
+		c.cache.touch(key)
+	}
+}
+
+func (c *Catalog) beginSession(s *session) {
+	c.sessionMu.Lock()
+	defer c.sessionMu.Unlock()
+	c.session = s
+	close(c.connected)
+}
+
+func (c *Catalog) endSession(s *session, cause error) {
+	s.end(cause)
+	c.sessionMu.Lock()
+	defer c.sessionMu.Unlock()
+	if c.session == s {
+		c.session, c.connected = nil, make(chan struct{})
+	}
+}
+
+func (c *Catalog) awaitSession(ctx context.Context) (*session, error) {
+	for ctx.Err() == nil {
+		c.sessionMu.Lock()
+		s, connected := c.session, c.connected
+		c.sessionMu.Unlock()
+		if s != nil {
+			return s, nil
+		}
+		select {
+		case <-connected:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// do runs op on one session after another, until it succeeds or is refused.
+func (c *Catalog) do(caller context.Context, op func(context.Context, clientv3.KV) error) error {
+	ctx, cancel := context.WithTimeout(caller, changeTimeout)
+	defer cancel()
+	for {
+		s, err := c.awaitSession(ctx)
+		if err != nil {
+			return cmp.Or(caller.Err(), ErrUnavailable)
+		}
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err = op(attempt, s.client)
+		cancel()
+		if err == nil || errors.Is(err, ErrConflict) {
+			return err
+		}
+		if ctx.Err() == nil {
+			c.endSession(s, err)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Mirror is a node's own copy of the catalog. It may be behind, but never goes
+// back, and its methods never wait for the network or the disk.
+type Mirror struct {
+	domainSuffix string
+
+	mu       sync.RWMutex
+	services map[string]Service
+	nodes    map[id.Node]Node
+	// claimants lists the services that claim each host. There are two only for
+	// as long as the tombstone of the former holder is on its way.
+	claimants map[string][]string
+	loaded    bool
+	changed   chan struct{}
+}
+
+func newMirror(domain string) *Mirror {
+	return &Mirror{
+		domainSuffix: "." + spec.CanonicalHost(domain),
+		services:     make(map[string]Service),
+		nodes:        make(map[id.Node]Node),
+		claimants:    make(map[string][]string),
+		changed:      make(chan struct{}),
+	}
+}
+
+// Lookup returns the ready service that a Host header names: by NAME, by
+// NAME.domain, or by one of its hosts. It says [ErrUnknownService] only if it
+// has reason to; its other errors mean that the caller should try again.
+func (m *Mirror) Lookup(host string) (Service, error) {
+	claim := m.claim(spec.CanonicalHost(host))
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	names := m.claimants[claim]
+	if len(names) == 0 {
+		if !m.loaded {
+			return Service{}, ErrNotLoaded
+		}
+		return Service{}, ErrUnknownService
+	}
+	service := m.services[names[len(names)-1]]
+	if service.State != Ready {
+		return Service{}, ErrCreating
+	}
+	return service, nil
+}
+
+// Service returns the record under a name, which may be a tombstone.
+func (m *Mirror) Service(name string) (Service, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	service, ok := m.services[name]
+	return service, ok
+}
+
+// Services returns all records, tombstones included, by name.
+func (m *Mirror) Services() []Service {
+	m.mu.RLock()
+	services := slices.Collect(maps.Values(m.services))
+	m.mu.RUnlock()
+	slices.SortFunc(services, func(a, b Service) int { return cmp.Compare(a.ID.Name, b.ID.Name) })
+	return services
+}
+
+// Node returns the record of a node.
+func (m *Mirror) Node(name id.Node) (Node, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	node, ok := m.nodes[name]
+	return node, ok
+}
+
+// Nodes returns every node that has ever joined, by name.
+func (m *Mirror) Nodes() []Node {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(m.nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Loaded reports whether the mirror holds a whole catalog: etcd's, or else an
+// undamaged cache's once etcd has been tried and found unreachable.
+func (m *Mirror) Loaded() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.loaded
+}
+
+// Changed returns a channel that is closed at the next change. Take it before
+// reading, so that no change is missed.
+func (m *Mirror) Changed() <-chan struct{} {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.changed
+}
+
+// claim returns the key under which a canonical host is claimed. NAME and
+// NAME.domain share one, so that no spec's hosts can take either from NAME.
+func (m *Mirror) claim(host string) string {
+	if name, ok := strings.CutSuffix(host, m.domainSuffix); ok && !strings.Contains(name, ".") {
+		return name
+	}
+	return host
+}
+
+// claims returns the sorted keys that a record holds.
+func (m *Mirror) claims(s Service) []string {
+	if s.State != Creating && s.State != Ready {
+		return nil
+	}
+	claims := []string{s.ID.Name}
+	for _, host := range s.Spec.Hosts {
+		claims = append(claims, m.claim(host))
+	}
+	slices.Sort(claims)
+	return slices.Compact(claims)
+}
+
+// putService takes a record unless it has a later one, and reports which.
+func (m *Mirror) putService(s Service) (bool, error) {
+	name := s.ID.Name
+	if known, _ := m.Service(name); !s.newerThan(known) {
+		return false, nil
+	}
+	s, err := s.compiled()
+	if err != nil {
+		return false, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known := m.services[name]
+	if !s.newerThan(known) {
+		return false, nil
+	}
+	for _, claim := range m.claims(known) {
+		m.claimants[claim] = slices.DeleteFunc(m.claimants[claim], func(other string) bool { return other == name })
+		if len(m.claimants[claim]) == 0 {
+			delete(m.claimants, claim)
+		}
+	}
+	for _, claim := range m.claims(s) {
+		m.claimants[claim] = append(m.claimants[claim], name)
+	}
+	m.services[name] = s
+	m.notify()
+	return true, nil
+}
+
+// putNode takes a record, and reports whether it is news.
+func (m *Mirror) putNode(n Node) (bool, error) {
+	if n.Name == "" || n.Site == "" {
+		return false, errors.New("a node's record lacks its name or site")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.nodes[n.Name] == n {
+		return false, nil
+	}
+	m.nodes[n.Name] = n
+	m.notify()
+	return true, nil
+}
+
+func (m *Mirror) setLoaded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.loaded {
+		m.loaded = true
+		m.notify()
+	}
+}
+
+func (m *Mirror) notify() {
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// compiled checks a record that came from outside, and gives it its router.
+func (s Service) compiled() (Service, error) {
+	if err := spec.CheckName(s.ID.Name); err != nil {
+		return s, err
+	}
+	var err error
+	switch s.State {
+	case Creating, Ready:
+		s.Router, err = s.Spec.Router()
+	case Deleted:
+		s.Router = nil
+	default:
+		err = fmt.Errorf("%v is in the unknown state %q", s.ID, s.State)
+	}
+	return s, err
+}

@@ -1,0 +1,91 @@
+// Package catalog is the cluster's list of services and nodes, kept in etcd.
+//
+// It is never on the path of a request. Each node reads a [Mirror] that follows
+// etcd and is cached on disk, so a node starts and serves with etcd gone; only
+// changes to the list need it.
+//
+// Its invariants:
+//   - A service's record is never removed. Deletion leaves a tombstone, and the
+//     next use of the name gets a higher incarnation, so incarnations only grow
+//     and the absence of a record never means that data may be erased.
+//   - Records carry their own order, so a mirror never goes back, by whatever
+//     way and however late a record arrives.
+//   - At most one service holds a host name.
+//
+// The goroutines that follow etcd and write the cache belong to [Catalog.Run].
+package catalog
+
+import (
+	"errors"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// State is where a service is in its life.
+type State string
+
+// The states of a service. Only a ready one takes requests, so a deploy that
+// fails has acknowledged nothing.
+const (
+	Creating State = "creating"
+	Ready    State = "ready"
+	// Deleted marks a tombstone: all data of this incarnation and of earlier
+	// ones may be erased.
+	Deleted State = "deleted"
+)
+
+// Service is the record of one service. Its slices and maps are shared between
+// all who read the mirror, and must not be changed.
+type Service struct {
+	ID id.Service `json:"id"`
+	// Revision counts the changes made to the record under this name.
+	Revision    uint64    `json:"revision"`
+	State       State     `json:"state"`
+	Spec        spec.Spec `json:"spec,omitzero"`
+	ImageDigest string    `json:"image_digest,omitempty"`
+	// TokenKey signs session tokens. It stays with the name across incarnations,
+	// so that a token from an earlier one is seen as old rather than forged.
+	TokenKey []byte `json:"token_key"`
+	// Founder is the node that founds this incarnation's group.
+	Founder id.Node `json:"founder,omitempty"`
+	// Members and Primary are hints of whom to contact. The group's log decides.
+	Members []id.Node `json:"members,omitempty"`
+	Primary id.Node   `json:"primary,omitempty"`
+	// Router is compiled from Spec by the mirror. It is nil in a tombstone.
+	Router *spec.Router `json:"-"`
+}
+
+// newerThan reports whether s supersedes other, a record of the same name.
+func (s Service) newerThan(other Service) bool {
+	if s.ID.Incarnation != other.ID.Incarnation {
+		return s.ID.Incarnation > other.ID.Incarnation
+	}
+	return s.Revision > other.Revision
+}
+
+// Node is the record of one node, written by the node itself.
+type Node struct {
+	Name id.Node `json:"name"`
+	Site id.Site `json:"site"`
+	// Addr is where other nodes reach it.
+	Addr string `json:"addr"`
+	// Admin and Gateway are where operators and clients reach it.
+	Admin   string `json:"admin"`
+	Gateway string `json:"gateway"`
+}
+
+var (
+	// ErrUnknownService means that no service has the name or host.
+	ErrUnknownService = errors.New("no such service")
+	// ErrNotLoaded means that the mirror cannot tell whether a service exists.
+	ErrNotLoaded = errors.New("this node has not read the catalog yet")
+	// ErrCreating means that the service's deploy has not finished.
+	ErrCreating = errors.New("the service is being deployed")
+	// ErrUnavailable means that etcd did not answer. A change that fails with it
+	// may still have been made.
+	ErrUnavailable = errors.New("the catalog is unreachable")
+	// ErrConflict means that a change was refused, because a name or host is
+	// taken or the record is no longer the one that the caller knew.
+	ErrConflict = errors.New("conflict in the catalog")
+)

@@ -1,0 +1,131 @@
+// Package controltest gives tests a real catalog: etcd members inside the
+// test's process, and mirrors that follow them. All that it starts ends with
+// the test.
+package controltest
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/etcd"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Cluster is a catalog's members, and the authority that they trust.
+type Cluster struct {
+	Authority *credentials.Authority
+	Members   []etcd.Config
+
+	t     testing.TB
+	stops []func()
+}
+
+// NewCluster starts a catalog of that many members.
+func NewCluster(t testing.TB, members int) *Cluster {
+	authority, err := credentials.OpenAuthority(t.TempDir())
+	Check(t, err)
+	c := &Cluster{Authority: authority, t: t, stops: make([]func(), members)}
+	peers := make(map[string]string)
+	for i := range members {
+		name := "catalog" + strconv.Itoa(i)
+		peers[name] = FreeAddr(t)
+		c.Members = append(c.Members, etcd.Config{
+			Name: name, Dir: filepath.Join(t.TempDir(), "etcd"), Listen: FreeAddr(t), Peer: peers[name],
+			Cluster: peers, CredentialsDir: c.Issue(id.Node(name)),
+		})
+	}
+	for i := range members {
+		c.Start(i)
+	}
+	return c
+}
+
+// Start starts a member that is stopped.
+func (c *Cluster) Start(member int) {
+	config := c.Members[member]
+	c.stops[member] = Run(c.t, func(ctx context.Context) {
+		if err := etcd.Run(ctx, config); err != nil {
+			c.t.Errorf("%s: %v", config.Name, err)
+		}
+	})
+}
+
+// Stop stops a member, and keeps its disk.
+func (c *Cluster) Stop(member int) { c.stops[member]() }
+
+// Issue returns a new directory of credentials for a node.
+func (c *Cluster) Issue(name id.Node) string {
+	dir := c.t.TempDir()
+	Check(c.t, c.Authority.Issue(name, dir))
+	return dir
+}
+
+// Config returns the configuration of a node's mirror, with an empty cache.
+func (c *Cluster) Config(self catalog.Node) catalog.Config {
+	issued, err := credentials.LoadNode(c.Issue(self.Name))
+	Check(c.t, err)
+	config := catalog.Config{
+		Self: self, TLS: issued.CatalogTLS(), Domain: "localhost",
+		CacheDir: c.t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	}
+	for _, member := range c.Members {
+		config.Endpoints = append(config.Endpoints, member.Listen)
+	}
+	return config
+}
+
+// Run calls run in a goroutine. stop, or the end of the test, ends its context
+// and waits for it.
+func Run(t testing.TB, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		run(ctx)
+	}()
+	stop = func() {
+		cancel()
+		<-done
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// FreeAddr returns a loopback address on which nothing listens. Its IP address
+// is drawn at random, so that tests that run at once do not take each other's.
+func FreeAddr(t testing.TB) string {
+	ip := net.IPv4(127, byte(1+rand.N(254)), byte(rand.N(256)), byte(1+rand.N(254)))
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
+	Check(t, err)
+	Check(t, listener.Close())
+	return listener.Addr().String()
+}
+
+// Await waits until a condition holds, and fails the test if it never does.
+func Await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	deadline, poll := time.After(time.Minute), time.Tick(10*time.Millisecond)
+	for !holds() {
+		select {
+		case <-poll:
+		case <-deadline:
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// Check fails the test at once if there is an error.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

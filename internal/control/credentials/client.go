@@ -1,0 +1,84 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// ClientConfig is the file by which commands find a cluster and prove that
+// they may use it.
+type ClientConfig struct {
+	// Endpoints need not list every node, but one of them must be reachable.
+	Endpoints []Endpoint `yaml:"endpoints"`
+	Token     string     `yaml:"token"`
+	// CA is the cluster's authority, in PEM.
+	CA string `yaml:"ca"`
+}
+
+// Endpoint is one node's admin API.
+type Endpoint struct {
+	Node id.Node `yaml:"node"`
+	// Address is host:port, as the operator's machine reaches it.
+	Address string `yaml:"address"`
+}
+
+// LoadClientConfig reads and checks a file that [ClientConfig.Save] wrote.
+func LoadClientConfig(path string) (ClientConfig, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return ClientConfig{}, err
+	}
+	var config ClientConfig
+	if err = yaml.Unmarshal(data, &config); err == nil {
+		err = config.check()
+	}
+	if err != nil {
+		return ClientConfig{}, fmt.Errorf("%s is not a cluster's configuration: %w", path, err)
+	}
+	return config, nil
+}
+
+func (c ClientConfig) check() error {
+	if len(c.Endpoints) == 0 || c.Token == "" {
+		return errors.New("it needs endpoints, a token and a ca")
+	}
+	for _, endpoint := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint.Address); err != nil {
+			return err
+		}
+	}
+	_, err := certPool([]byte(c.CA))
+	return err
+}
+
+// Save writes the configuration to a file that only its owner can read.
+func (c ClientConfig) Save(path string) error {
+	data, err := yaml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return writeSecret(path, data)
+}
+
+// TLS configures a client that trusts this cluster's nodes and nothing else.
+func (c ClientConfig) TLS() *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(c.CA))
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ClusterName}
+}
+
+func certPool(caPEM []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(caPEM) {
+		return nil, errors.New("the ca holds no PEM certificate")
+	}
+	return pool, nil
+}

@@ -1,0 +1,169 @@
+// Package credentials lays out the files with which a cluster's nodes and its
+// operators prove who they are.
+//
+// An [Authority] is a directory that stays with the operator: it holds the
+// cluster's certificate authority and the admin token. A node is given its own
+// certificate and only a hash of the token, so its disk does not give the token
+// away. Operators are given a [ClientConfig]. All files are private to their
+// owner. The package starts no goroutines.
+package credentials
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+)
+
+// ClusterName is a DNS name in every node's certificate, for clients that must
+// check one: etcd, the command line, Prometheus. It is never looked up.
+const ClusterName = "driftwell.internal"
+
+const (
+	tokenFile     = "admin-token"
+	tokenHashFile = "admin-token.sha256"
+)
+
+// Authority issues a cluster's credentials.
+type Authority struct {
+	issuer *pki.Authority
+	caPEM  []byte
+	token  []byte
+}
+
+// OpenAuthority returns the authority in dir, and first creates one if there is
+// none.
+func OpenAuthority(dir string) (*Authority, error) {
+	caFile := filepath.Join(dir, pki.AuthorityFile)
+	if _, err := os.Stat(caFile); errors.Is(err, fs.ErrNotExist) {
+		if err := createAuthority(dir); err != nil {
+			return nil, err
+		}
+	}
+	issuer, err := pki.LoadAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	caPEM, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(filepath.Join(dir, tokenFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{issuer: issuer, caPEM: caPEM, token: bytes.TrimSpace(token)}, nil
+}
+
+// createAuthority writes the certificate last, so that it marks a whole one.
+func createAuthority(dir string) error {
+	issuer, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	if err := writeSecret(filepath.Join(dir, tokenFile), []byte(rand.Text()+"\n")); err != nil {
+		return err
+	}
+	return issuer.Save(dir)
+}
+
+// Issue writes into dir all that the machine of that name needs, to run a node
+// or a member of the catalog.
+func (a *Authority) Issue(name id.Node, dir string) error {
+	issued, err := a.issuer.Issue(pki.Node, string(name), ClusterName)
+	if err != nil {
+		return err
+	}
+	if err := issued.Save(dir); err != nil {
+		return err
+	}
+	return writeSecret(filepath.Join(dir, tokenHashFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)))
+}
+
+// ClientConfig returns what an operator needs to reach those endpoints.
+func (a *Authority) ClientConfig(endpoints []Endpoint) ClientConfig {
+	return ClientConfig{Endpoints: endpoints, Token: string(a.token), CA: string(a.caPEM)}
+}
+
+// Node is what [Authority.Issue] gave to one machine.
+type Node struct {
+	*pki.Credentials
+	tokenHash []byte
+}
+
+// LoadNode reads a directory that [Authority.Issue] wrote.
+func LoadNode(dir string) (*Node, error) {
+	issued, err := pki.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, tokenHashFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	hash, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	if err != nil || len(hash) != sha256.Size {
+		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", path)
+	}
+	return &Node{Credentials: issued, tokenHash: hash}, nil
+}
+
+// Admits reports, in constant time, whether token is the admin token.
+func (n *Node) Admits(token string) bool {
+	hash := sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(hash[:], n.tokenHash) == 1
+}
+
+// AdminTLS configures the admin API's server, whose clients show a token in
+// place of a certificate.
+func (n *Node) AdminTLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: n.ServerTLS().Certificates}
+}
+
+// CatalogTLS configures a client of the cluster's own etcd.
+func (n *Node) CatalogTLS() *tls.Config { return n.ClientTLS(pki.Node, "") }
+
+// OutsideTLS configures a client of an etcd that is not Driftwell's, from the
+// ca.pem, cert.pem and key.pem in dir. Host names are checked as usual.
+func OutsideTLS(dir string) (*tls.Config, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, pki.CertFile), filepath.Join(dir, pki.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	caPEM, err := os.ReadFile(filepath.Join(dir, pki.AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	roots, err := certPool(caPEM)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, RootCAs: roots}, nil
+}
+
+// writeSecret replaces a file atomically.
+func writeSecret(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".secret-")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,57 @@
+package credentials_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/credentials"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestAReopenedAuthorityIssuesForTheSameCluster(t *testing.T) {
+	dir := t.TempDir()
+	config := must(credentials.OpenAuthority(dir)).ClientConfig([]credentials.Endpoint{{Node: "a", Address: "a:1"}})
+	path := filepath.Join(dir, "config.yaml")
+	if err := config.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if loaded := must(credentials.LoadClientConfig(path)); !reflect.DeepEqual(loaded, config) {
+		t.Errorf("loaded %+v, saved %+v", loaded, config)
+	}
+	if mode := must(os.Stat(path)).Mode(); mode != 0o600 {
+		t.Errorf("the token is in a file of mode %v", mode)
+	}
+
+	nodeDir := filepath.Join(dir, "a")
+	if err := must(credentials.OpenAuthority(dir)).Issue("a", nodeDir); err != nil {
+		t.Fatal(err)
+	}
+	node := must(credentials.LoadNode(nodeDir))
+	if !node.Admits(config.Token) || node.Admits("") || node.Admits(config.Token+"x") {
+		t.Error("the node does not admit exactly the cluster's token")
+	}
+	if _, err := credentials.OpenAuthority(nodeDir); err == nil {
+		t.Error("a node's directory was taken for an authority's")
+	}
+	must(credentials.OutsideTLS(nodeDir))
+}
+
+func TestBadClientConfigs(t *testing.T) {
+	for _, text := range []string{"", "[", "name: shop", "{endpoints: [{address: a}], token: t}", "{endpoints: [{address: 'a:1'}], token: t, ca: x}"} {
+		path := filepath.Join(t.TempDir(), "config.yaml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := credentials.LoadClientConfig(path); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
