@@ -1,0 +1,183 @@
+// Package images builds container images of the repository's own apps, with
+// neither Docker nor a registry.
+//
+// An image is a `docker save` archive that holds one static binary. Results are
+// kept in build/ at the repository's root and remade only when the binary
+// changes. Any number of processes may ask at once: a file lock orders them, and
+// results appear by rename, so a file that is in use never changes.
+package images
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+)
+
+// An App is a Go command that serves HTTP on port 8080 and keeps its state in /data.
+type App struct {
+	Name    string   // of the image, and of the binary at its root
+	Package string   // relative to the repository's root
+	Args    []string // the image's default arguments
+}
+
+var (
+	// Quaystall is the example app.
+	Quaystall = App{Name: "quaystall", Package: "./examples/quaystall", Args: []string{"serve"}}
+	// Hostile holds all of the apps in test/apps. Its first argument chooses one.
+	Hostile = App{Name: "hostile", Package: "./test/cmd/hostile", Args: []string{"cached"}}
+)
+
+// Binary returns the absolute path of the app's statically linked binary.
+func (a App) Binary(ctx context.Context) (string, error) {
+	return a.locked(ctx, func(root string) (string, error) { return a.compile(ctx, root) })
+}
+
+// Archive returns the absolute path of the app's image, build/NAME.tar.
+func (a App) Archive(ctx context.Context) (string, error) {
+	return a.locked(ctx, func(root string) (string, error) {
+		binary, err := a.compile(ctx, root)
+		if err != nil {
+			return "", err
+		}
+		archive := binary + ".tar"
+		if newer(archive, binary) {
+			return archive, nil
+		}
+		return archive, a.pack(binary, archive)
+	})
+}
+
+func (a App) locked(ctx context.Context, build func(root string) (string, error)) (string, error) {
+	out, err := goTool(ctx, "", "list", "-m", "-f", "{{.Dir}}")
+	if err != nil {
+		return "", err
+	}
+	root := strings.TrimSpace(out)
+	if err := os.MkdirAll(filepath.Join(root, "build"), 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Create(filepath.Join(root, "build", "."+a.Name+".lock"))
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	path, err := build(root)
+	if err != nil {
+		return "", fmt.Errorf("build %s: %w", a.Name, err)
+	}
+	return path, nil
+}
+
+// compile leaves staleness to the go command, which skips the link if its
+// output is current. It touches that output even then, so the output is a
+// private file, and the published binary is replaced only if they differ.
+func (a App) compile(ctx context.Context, root string) (string, error) {
+	linked := filepath.Join(root, "build", "."+a.Name+".linked")
+	if _, err := goTool(ctx, root, "build", "-trimpath", "-buildvcs=false",
+		"-tags", "netgo,osusergo,sqlite_omit_load_extension",
+		"-ldflags", "-s -w -linkmode external -extldflags -static", "-o", linked, a.Package); err != nil {
+		return "", err
+	}
+	fresh, err := os.ReadFile(linked)
+	if err != nil {
+		return "", err
+	}
+	binary := filepath.Join(root, "build", a.Name)
+	if old, err := os.ReadFile(binary); err == nil && bytes.Equal(old, fresh) {
+		return binary, nil
+	}
+	return binary, os.Rename(linked, binary)
+}
+
+func goTool(ctx context.Context, dir string, args ...string) (string, error) {
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Dir, cmd.Stderr, cmd.Env = dir, &stderr, append(os.Environ(), "CGO_ENABLED=1")
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &stderr)
+	}
+	return string(out), nil
+}
+
+func newer(path, than string) bool {
+	a, errA := os.Stat(path)
+	b, errB := os.Stat(than)
+	return errA == nil && errB == nil && a.ModTime().After(b.ModTime())
+}
+
+func (a App) pack(binary, archive string) error {
+	files, err := a.rootFiles(binary)
+	if err != nil {
+		return err
+	}
+	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(files)), nil
+	}, tarball.WithCompressionLevel(gzip.BestSpeed), tarball.WithCompressedCaching)
+	if err != nil {
+		return err
+	}
+	image, err := mutate.ConfigFile(empty.Image, &v1.ConfigFile{
+		OS: "linux", Architecture: runtime.GOARCH, RootFS: v1.RootFS{Type: "layers"},
+		Config: v1.Config{
+			Entrypoint: []string{"/" + a.Name}, Cmd: a.Args, WorkingDir: "/",
+			ExposedPorts: map[string]struct{}{"8080/tcp": {}},
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if image, err = mutate.AppendLayers(image, layer); err != nil {
+		return err
+	}
+	tag, err := name.NewTag(a.Name + ":latest")
+	if err != nil {
+		return err
+	}
+	if err := tarball.WriteToFile(archive+".new", tag, image); err != nil {
+		return err
+	}
+	return os.Rename(archive+".new", archive)
+}
+
+// rootFiles returns the image's one layer. It has no times in it, so that the
+// same binary always gives the same digest.
+func (a App) rootFiles(binary string) ([]byte, error) {
+	program, err := os.ReadFile(binary)
+	if err != nil {
+		return nil, err
+	}
+	var files bytes.Buffer
+	w := tar.NewWriter(&files)
+	for _, header := range []*tar.Header{
+		{Typeflag: tar.TypeDir, Name: "data/", Mode: 0o755},
+		{Typeflag: tar.TypeDir, Name: "tmp/", Mode: 0o1777},
+		{Typeflag: tar.TypeReg, Name: a.Name, Mode: 0o755, Size: int64(len(program))},
+	} {
+		if err := w.WriteHeader(header); err != nil {
+			return nil, err
+		}
+	}
+	_, err = w.Write(program)
+	err = errors.Join(err, w.Close())
+	return files.Bytes(), err
+}
