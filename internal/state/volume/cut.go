@@ -1,0 +1,186 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Cut is what the head changed between two versions. It pins both, committed or
+// not, until it is released or rolled back. Blocks stay in the volume and are
+// read on demand, so a cut of any size takes 16 bytes of memory for each.
+type Cut struct {
+	parent, own frozen
+	release     sync.Once
+
+	list   sync.Once
+	blocks []position
+}
+
+type position struct {
+	ino Inode
+	n   int64
+}
+
+// Seal makes the head's private layer the next tentative version, and starts a
+// new layer. It takes constant time. It returns nil if nothing has changed.
+func (w *View) Seal() (*Cut, error) {
+	if !w.isWriter {
+		return nil, errors.New("seal: the view is not the head")
+	}
+	w.lock()
+	defer w.unlock()
+	if err := w.usable(); err != nil {
+		return nil, fmt.Errorf("seal: %w", err)
+	}
+	if !w.draft.changed() {
+		// The app may have answered from a read that found damage.
+		return nil, w.volume.Err()
+	}
+	sealed, err := w.volume.extend(&w.draft)
+	if err != nil {
+		return nil, fmt.Errorf("seal: %w", err)
+	}
+	// The cut takes over the view's pin on the parent.
+	cut := &Cut{parent: frozen{w.volume, w.base}, own: frozen{w.volume, w.volume.pin(sealed)}}
+	w.base = sealed
+	return cut, nil
+}
+
+// Parent returns the version that the cut extends.
+func (c *Cut) Parent() id.Version { return c.parent.snapshot.version }
+
+// Version returns the version that the cut makes.
+func (c *Cut) Version() id.Version { return c.own.snapshot.version }
+
+// Sum returns the Sum of the whole state after the cut.
+func (c *Cut) Sum() Sum { return c.own.snapshot.sum() }
+
+// Meta encodes all of the cut but its blocks, for [Builder.Finish]: files,
+// entries, sizes and holes.
+func (c *Cut) Meta() []byte { return encodeMeta(c.parent.snapshot.state, c.own.snapshot.state) }
+
+func (c *Cut) positions() []position {
+	c.list.Do(func() {
+		diffBlocks(c.parent.snapshot.state, c.own.snapshot.state, func(ino Inode, n int64, _, r ref) {
+			if !r.isHole() {
+				c.blocks = append(c.blocks, position{ino, n})
+			}
+		})
+	})
+	return c.blocks
+}
+
+// Len returns how many blocks the cut wrote. None of them is all zeros.
+func (c *Cut) Len() int { return len(c.positions()) }
+
+// At returns where the cut's i-th block lies. Blocks are sorted by inode, then number.
+func (c *Cut) At(i int) (ino Inode, n int64) {
+	p := c.positions()[i]
+	return p.ino, p.n
+}
+
+// Block fills p, which is BlockSize long, with the cut's i-th block.
+func (c *Cut) Block(i int, p []byte) error {
+	ino, n := c.At(i)
+	return c.own.ReadBlock(ino, n, p)
+}
+
+// Base returns the blocks of the parent version.
+func (c *Cut) Base() BlockReader { return c.parent }
+
+// ReadBlock reads any block of the cut's own version.
+func (c *Cut) ReadBlock(ino Inode, n int64, p []byte) error { return c.own.ReadBlock(ino, n, p) }
+
+// Release drops the cut's pins. It has no bearing on whether the version commits.
+func (c *Cut) Release() {
+	c.release.Do(func() {
+		c.parent.volume.unpin(c.parent.snapshot)
+		c.own.volume.unpin(c.own.snapshot)
+	})
+}
+
+// Builder makes on a backup the version that a [Cut] made on the primary.
+type Builder struct {
+	view *View
+	base frozen
+}
+
+// Begin starts the version after parent, which must be the newest (I6). There
+// can be one builder at a time, and none beside a head.
+func (v *Volume) Begin(parent id.Version) (*Builder, error) {
+	view, err := v.newWriter()
+	if err != nil {
+		return nil, fmt.Errorf("extend version %d: %w", parent, err)
+	}
+	if view.base.version != parent {
+		view.Close()
+		return nil, fmt.Errorf("extend version %d: the newest is %d: %w", parent, view.base.version, ErrVersion)
+	}
+	return &Builder{view: view, base: frozen{v, view.base}}, nil
+}
+
+// Base returns the blocks of the parent version.
+func (b *Builder) Base() BlockReader { return b.base }
+
+// ReadBlock reads a block that has been put, or else the parent's.
+func (b *Builder) ReadBlock(ino Inode, n int64, p []byte) error { return b.view.ReadBlock(ino, n, p) }
+
+// PutBlock adds a copy of one of the cut's blocks. They may come in any order.
+func (b *Builder) PutBlock(ino Inode, n int64, block []byte) error {
+	if ino == 0 || ino > maxInode || n < 0 || n >= maxFileBlocks || len(block) != BlockSize {
+		return fmt.Errorf("put %d bytes as block %d of inode %d: out of range", len(block), n, ino)
+	}
+	w := b.view
+	refs := [1]ref{{checksum: checksumOf(block)}}
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	if err := w.usable(); err != nil {
+		return err
+	}
+	if err := w.volume.store.put(refs[:], block); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.draft.setBlock(ino, n, refs[0])
+	return nil
+}
+
+// Finish applies the cut's metadata and, if the state then has the cut's Sum,
+// adds it as the next tentative version. If not, it fails with [ErrDiverged] and
+// adds nothing. Either way the builder is spent.
+func (b *Builder) Finish(meta []byte, sum Sum) error {
+	defer b.Abort()
+	if err := b.finish(meta, sum); err != nil {
+		return fmt.Errorf("build version %d: %w", b.base.snapshot.version+1, err)
+	}
+	return nil
+}
+
+func (b *Builder) finish(meta []byte, sum Sum) error {
+	w := b.view
+	w.lock()
+	defer w.unlock()
+	if err := w.usable(); err != nil {
+		return err
+	}
+	if _, err := w.draft.apply(meta, holesOnly); err != nil {
+		return err
+	}
+	if got := w.draft.sum(); got != sum {
+		return fmt.Errorf("sum %016x, not %016x: %w", got, sum, ErrDiverged)
+	}
+	built, err := w.volume.extend(&w.draft)
+	if err != nil {
+		return err
+	}
+	w.volume.unpin(w.base)
+	w.base = built
+	return nil
+}
+
+// Abort drops the blocks that were put. After Finish it does nothing.
+func (b *Builder) Abort() { b.view.Close() }

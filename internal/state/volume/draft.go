@@ -1,0 +1,135 @@
+package volume
+
+import "syscall"
+
+// draft is a state being edited. Its four setters are the only code that changes
+// a state, and they keep the Sum and the counts right. Each does nothing if
+// nothing would change.
+type draft struct {
+	state
+	owner owner
+	// base is what the draft started from. The slots that base does not share
+	// are the draft's own, and go back to store as soon as they are replaced.
+	base  *state
+	store *store // nil if the slots are not the draft's to free
+}
+
+func newDraft(base *state, store *store) draft {
+	return draft{state: *base, owner: newOwner(), base: base, store: store}
+}
+
+// initialState returns version 0, which is the same on every node.
+func initialState() *state {
+	d := newDraft(&state{}, nil)
+	for _, root := range []Inode{RootInode, SystemInode} {
+		d.setMeta(root, meta{mode: syscall.S_IFDIR | 0o755, nlink: 2, parent: root})
+	}
+	return d.freeze()
+}
+
+func (d *draft) changed() bool { return d.writtenBytes != d.base.writtenBytes }
+
+// freeze returns the state so far, and goes on with that as the base.
+func (d *draft) freeze() *state {
+	frozen := d.state
+	*d = newDraft(&frozen, d.store)
+	return d.base
+}
+
+// discard frees the draft's own slots. The draft must not be used again.
+func (d *draft) discard() { d.store.freeOnlyIn(&d.state, d.base, d.base) }
+
+// edit returns a version of the file that may be changed in place.
+func (d *draft) edit(ino Inode) *file {
+	f := d.file(ino)
+	if f.owner == d.owner {
+		return f
+	}
+	if f == absent {
+		d.fileCount[ino.tree()]++
+	}
+	own := *f
+	own.owner = d.owner
+	d.files.set(d.owner, uint64(ino), &own)
+	return &own
+}
+
+// setMeta replaces a file's metadata, and drops the blocks past a smaller size.
+func (d *draft) setMeta(ino Inode, m meta) {
+	old := d.file(ino).meta
+	if old == m {
+		return
+	}
+	if m.size < old.size {
+		d.punch(ino, blocksFor(m.size), maxFileBlocks)
+	}
+	d.edit(ino).meta = m
+	d.terms += metaTerm(ino, &m) - metaTerm(ino, &old)
+	d.writtenBytes += metaBytes
+}
+
+// setEntry makes name lead to ino, or removes it if ino is 0.
+func (d *draft) setEntry(dir Inode, name string, ino Inode) {
+	old := d.file(dir).entries.get(name)
+	if old == ino {
+		return
+	}
+	f := d.edit(dir)
+	f.entries = f.entries.with(name, ino)
+	d.terms += entryTerm(dir, name, ino) - entryTerm(dir, name, old)
+	d.writtenBytes += metaBytes
+}
+
+// setBlock replaces one block, and takes over its slot.
+func (d *draft) setBlock(ino Inode, n int64, r ref) {
+	old := d.block(ino, n)
+	if old == r {
+		return
+	}
+	f := d.edit(ino)
+	f.blocks.set(d.owner, uint64(n), r)
+	d.terms += blockTerm(ino, n, r) - blockTerm(ino, n, old)
+
+	grown, written := int64(0), int64(BlockSize)
+	if old.isHole() {
+		grown = 1
+	} else if r.isHole() {
+		grown, written = -1, 1
+	}
+	f.blockCount += grown
+	d.blockCount[ino.tree()] += grown
+	d.writtenBytes += written
+
+	if d.store != nil && old.slot != 0 && old != d.base.block(ino, n) {
+		d.store.free(old.slot)
+	}
+}
+
+// remove drops a file and all that is in it.
+func (d *draft) remove(ino Inode) {
+	if d.file(ino) == absent {
+		return
+	}
+	d.punch(ino, 0, maxFileBlocks)
+	f := d.file(ino)
+	f.entries.walk("", func(name string, child Inode) bool {
+		d.terms -= entryTerm(ino, name, child)
+		return true
+	})
+	d.terms -= metaTerm(ino, &f.meta)
+	d.files.set(d.owner, uint64(ino), nil)
+	d.fileCount[ino.tree()]--
+	d.writtenBytes += metaBytes
+}
+
+// punch makes holes of the blocks from first up to end.
+func (d *draft) punch(ino Inode, first, end int64) {
+	for {
+		n, ok := d.file(ino).blocks.seek(uint64(first))
+		if !ok || int64(n) >= end {
+			return
+		}
+		d.setBlock(ino, int64(n), ref{})
+		first = int64(n) + 1
+	}
+}

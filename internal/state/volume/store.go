@@ -1,0 +1,298 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/driftwell/driftwell/internal/disk"
+)
+
+const (
+	// Free slots keep their disk space, which saves the filesystem from
+	// allocating it again, until they exceed both of these bounds.
+	minSpareSlots   = 1024
+	usedPerSpare    = 16
+	maxPunchedSlots = 8192 // at one time, because a punch stalls other I/O on the file
+)
+
+var (
+	blockPool = sync.Pool{New: func() any { return new([BlockSize]byte) }}
+	batchPool = sync.Pool{New: func() any { return new([batchBlocks * BlockSize]byte) }}
+)
+
+// store is the block file, with its free space and a write-back cache. A slot's
+// bytes never change between put and free. Most of what a database writes is
+// replaced within moments, and so is freed without ever reaching the disk.
+type store struct {
+	file       disk.File
+	cacheSlots int
+
+	mu     sync.RWMutex
+	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
+	last   slot                      // the highest slot ever handed out
+	used   int
+	spare  slotSet // free, and perhaps taking disk space
+	hollow slotSet // free, and taking none
+}
+
+// newStore returns a store in which, of the slots up to last, those in used are taken.
+func newStore(file disk.File, last slot, used *slotSet, memoryBytes int64) *store {
+	s := &store{file: file, cacheSlots: int(memoryBytes / BlockSize), last: last, used: used.count}
+	for x := last; x > 0; x-- {
+		if !used.has(x) {
+			s.spare.add(x)
+		}
+	}
+	return s
+}
+
+// slotsIn returns how many whole slots a block file holds.
+func slotsIn(file disk.File) (slot, error) {
+	size, err := file.Size()
+	return slot(min(size/BlockSize, math.MaxUint32-1)), err
+}
+
+func blockAt(data []byte, i int) []byte { return data[i*BlockSize : (i+1)*BlockSize] }
+
+// put stores the blocks of data whose refs have a checksum and no slot yet, and
+// fills in their slots. There are at most batchBlocks. On error it stores none.
+func (s *store) put(refs []ref, data []byte) error {
+	var space [batchBlocks]slot
+	fresh := space[:len(refs)]
+	cached, err := s.allocate(refs, fresh, data)
+	if err != nil || cached {
+		return err
+	}
+	for i := 0; i < len(fresh); {
+		n := runLength(fresh[i:])
+		if fresh[i] != 0 {
+			if _, err := s.file.WriteAt(data[i*BlockSize:(i+n)*BlockSize], fresh[i].offset()); err != nil {
+				s.free(fresh...)
+				return fmt.Errorf("write blocks: %w", err)
+			}
+		}
+		i += n
+	}
+	return nil
+}
+
+// allocate gives slots to the refs that need one, noting them in fresh as well,
+// and keeps their bytes in the cache if there is room for all.
+func (s *store) allocate(refs []ref, fresh []slot, data []byte) (cached bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last > math.MaxUint32-2*batchBlocks {
+		return false, fmt.Errorf("the block file is as large as it can be: %w", syscall.ENOSPC)
+	}
+	cached = len(s.cache)+len(refs) <= s.cacheSlots
+	if cached && s.cache == nil {
+		s.cache = make(map[slot]*[BlockSize]byte)
+	}
+	for i := range refs {
+		if refs[i].isHole() || refs[i].slot != 0 {
+			continue
+		}
+		fresh[i] = s.takeSlot()
+		refs[i].slot = fresh[i]
+		if cached {
+			block := blockPool.Get().(*[BlockSize]byte)
+			copy(block[:], blockAt(data, i))
+			s.cache[fresh[i]] = block
+		}
+	}
+	return cached, nil
+}
+
+func (s *store) takeSlot() slot {
+	s.used++
+	switch {
+	case s.spare.count > 0:
+		return s.spare.take()
+	case s.hollow.count > 0:
+		return s.hollow.take()
+	}
+	s.last++
+	return s.last
+}
+
+// runLength returns how many slots at the start follow one another in the file.
+// A zero slot is a run of its own.
+func runLength(slots []slot) int {
+	n := 1
+	for slots[0] != 0 && n < len(slots) && slots[n] == slots[0]+slot(n) {
+		n++
+	}
+	return n
+}
+
+// free gives slots back. It ignores zeros.
+func (s *store) free(slots ...slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, x := range slots {
+		if x != 0 {
+			s.evict(x)
+			s.spare.add(x)
+			s.used--
+		}
+	}
+}
+
+// freeOnlyIn frees the slots of gone that neither neighbour has. A slot belongs
+// to one block for an unbroken run of versions, so no other can have it either.
+func (s *store) freeOnlyIn(gone, older, newer *state) {
+	var space [2 * batchBlocks]slot
+	batch := space[:0]
+	diffBlocks(gone, newer, func(ino Inode, n int64, r, _ ref) {
+		if r.slot == 0 || r == older.block(ino, n) {
+			return
+		}
+		if batch = append(batch, r.slot); len(batch) == len(space) {
+			s.free(batch...)
+			batch = batch[:0]
+		}
+	})
+	s.free(batch...)
+}
+
+func (s *store) evict(x slot) {
+	if block := s.cache[x]; block != nil {
+		delete(s.cache, x)
+		blockPool.Put(block)
+	}
+}
+
+// read fills p with the blocks of at most batchBlocks refs, and verifies them.
+// It is safe, though it fails with ErrDamaged, if a slot is freed meanwhile.
+func (s *store) read(refs []ref, p []byte) error {
+	var space [batchBlocks]slot
+	onDisk := space[:len(refs)]
+	s.mu.RLock()
+	for i, r := range refs {
+		if r.isHole() {
+			clear(blockAt(p, i))
+		} else if block := s.cache[r.slot]; block != nil {
+			copy(blockAt(p, i), block[:])
+		} else {
+			onDisk[i] = r.slot
+		}
+	}
+	s.mu.RUnlock()
+
+	for i := 0; i < len(onDisk); {
+		n := runLength(onDisk[i:])
+		if onDisk[i] != 0 {
+			if err := readFull(s.file, p[i*BlockSize:(i+n)*BlockSize], onDisk[i].offset()); err != nil {
+				return fmt.Errorf("read slot %d: %w", onDisk[i], err)
+			}
+		}
+		i += n
+	}
+	for i, r := range refs {
+		if !r.isHole() && checksumOf(blockAt(p, i)) != r.checksum {
+			return fmt.Errorf("slot %d has the wrong checksum: %w", r.slot, ErrDamaged)
+		}
+	}
+	return nil
+}
+
+// readFull fills p from a file that should be long enough.
+func readFull(file disk.File, p []byte, offset int64) error {
+	n, err := file.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("the file is cut short: %w", ErrDamaged)
+	}
+	return err
+}
+
+// flush moves those of the slots that are in the cache to the file. The caller
+// must keep them from being freed meanwhile.
+func (s *store) flush(slots []slot) error {
+	slices.Sort(slots)
+	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
+	defer batchPool.Put(buffer)
+	for len(slots) > 0 {
+		run := slots[:runLength(slots[:min(len(slots), batchBlocks)])]
+		n := s.copyCached(run, buffer[:])
+		if n > 0 {
+			if _, err := s.file.WriteAt(buffer[:n*BlockSize], run[0].offset()); err != nil {
+				return fmt.Errorf("write blocks: %w", err)
+			}
+			s.forget(run[:n])
+		}
+		slots = slots[max(n, 1):]
+	}
+	return nil
+}
+
+// copyCached copies slots into p until it meets one that is not in the cache,
+// and returns how many it copied.
+func (s *store) copyCached(slots []slot, p []byte) int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i, x := range slots {
+		block := s.cache[x]
+		if block == nil {
+			return i
+		}
+		copy(blockAt(p, i), block[:])
+	}
+	return len(slots)
+}
+
+func (s *store) forget(slots []slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, x := range slots {
+		s.evict(x)
+	}
+	if len(s.cache) == 0 {
+		s.cache = nil // A map never shrinks, and most volumes are idle.
+	}
+}
+
+func (s *store) excessSlots() int { return s.spare.count - max(minSpareSlots, s.used/usedPerSpare) }
+
+// trim gives the filesystem the space of spare slots beyond what is worth keeping.
+func (s *store) trim() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for top := s.last; s.excessSlots() > 0; {
+		first, count := s.spare.takeRun(top, min(s.excessSlots(), maxPunchedSlots))
+		if count == 0 {
+			return
+		}
+		s.mu.Unlock()
+		// A punch that fails costs only space, which these slots will use again.
+		_ = s.file.Punch(first.offset(), int64(count)*BlockSize)
+		s.mu.Lock()
+		for i := range count {
+			s.hollow.add(first + slot(i))
+		}
+		top = first - 1
+	}
+}
+
+// usage counts slots.
+type usage struct{ used, cached, spare, excess int64 }
+
+func (s *store) usage() usage {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return usage{int64(s.used), int64(len(s.cache)), int64(s.spare.count), int64(s.excessSlots())}
+}
+
+func (s *store) close() error {
+	s.mu.Lock()
+	s.cache, s.cacheSlots = nil, 0
+	s.mu.Unlock()
+	return s.file.Close()
+}

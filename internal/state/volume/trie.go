@@ -1,0 +1,176 @@
+package volume
+
+import (
+	"iter"
+	"slices"
+	"sync/atomic"
+)
+
+// owner marks the nodes that one draft made and nothing else can see yet. The
+// draft changes those in place and copies any other, so taking a new owner
+// freezes a whole tree at no cost.
+type owner uint64
+
+var lastOwner atomic.Uint64
+
+func newOwner() owner { return owner(lastOwner.Add(1)) }
+
+const (
+	trieBits  = 5
+	trieWidth = 1 << trieBits
+)
+
+// trie is a persistent map from dense integer keys. The zero V means absent, and
+// the zero trie is empty.
+type trie[V comparable] struct {
+	root   *trieNode[V]
+	height int // levels above the leaves
+}
+
+// trieNode has kids or, as a leaf, values. Neither slice ends in a zero, which
+// keeps small files small and makes an empty node easy to see.
+type trieNode[V comparable] struct {
+	owner  owner
+	kids   []*trieNode[V]
+	values []V
+}
+
+func digit(key uint64, height int) int { return int(key >> (height * trieBits) % trieWidth) }
+
+// at returns s[i], or zero past the end.
+func at[T any](s []T, i int) (value T) {
+	if i < len(s) {
+		return s[i]
+	}
+	return value
+}
+
+// put sets s[i], and grows or shrinks s so that it does not end in a zero.
+func put[T comparable](s []T, i int, value T) []T {
+	if i >= len(s) {
+		s = append(s, make([]T, i+1-len(s))...)
+	}
+	s[i] = value
+	var zero T
+	for len(s) > 0 && s[len(s)-1] == zero {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+func (t trie[V]) reaches(key uint64) bool { return key>>((t.height+1)*trieBits) == 0 }
+
+// taller returns the same map with one more level.
+func (t trie[V]) taller() trie[V] {
+	if t.root != nil {
+		t.root = &trieNode[V]{kids: []*trieNode[V]{t.root}}
+	}
+	t.height++
+	return t
+}
+
+func (t trie[V]) get(key uint64) (value V) {
+	if !t.reaches(key) {
+		return value
+	}
+	n := t.root
+	for height := t.height; height > 0 && n != nil; height-- {
+		n = at(n.kids, digit(key, height))
+	}
+	if n == nil {
+		return value
+	}
+	return at(n.values, digit(key, 0))
+}
+
+func (t *trie[V]) set(o owner, key uint64, value V) {
+	for !t.reaches(key) {
+		*t = t.taller()
+	}
+	t.root = t.root.with(o, t.height, key, value)
+}
+
+func (n *trieNode[V]) with(o owner, height int, key uint64, value V) *trieNode[V] {
+	if n == nil {
+		n = &trieNode[V]{owner: o}
+	} else if n.owner != o {
+		n = &trieNode[V]{owner: o, kids: slices.Clone(n.kids), values: slices.Clone(n.values)}
+	}
+	if i := digit(key, height); height == 0 {
+		n.values = put(n.values, i, value)
+	} else {
+		n.kids = put(n.kids, i, at(n.kids, i).with(o, height-1, key, value))
+	}
+	if len(n.kids)+len(n.values) == 0 {
+		return nil
+	}
+	return n
+}
+
+// from yields the keys that are at least first, in order. The trie must not
+// change meanwhile.
+func (t trie[V]) from(first uint64) iter.Seq2[uint64, V] {
+	return func(yield func(uint64, V) bool) { t.root.walk(t.height, 0, first, yield) }
+}
+
+func (n *trieNode[V]) walk(height int, start, first uint64, yield func(uint64, V) bool) bool {
+	if n == nil {
+		return true
+	}
+	var zero V
+	for i, value := range n.values {
+		if key := start + uint64(i); key >= first && value != zero && !yield(key, value) {
+			return false
+		}
+	}
+	span := uint64(1) << (height * trieBits)
+	for i, kid := range n.kids {
+		if key := start + uint64(i)*span; key+span > first && !kid.walk(height-1, key, first, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// seek returns the least key that is at least first.
+func (t trie[V]) seek(first uint64) (key uint64, ok bool) {
+	for key := range t.from(first) {
+		return key, true
+	}
+	return 0, false
+}
+
+// diffTries calls visit for each key whose values differ, in order. It skips
+// shared nodes, so it costs in proportion to the difference.
+func diffTries[V comparable](a, b trie[V], visit func(key uint64, before, after V)) {
+	for a.height < b.height {
+		a = a.taller()
+	}
+	for b.height < a.height {
+		b = b.taller()
+	}
+	diffNodes(a.root, b.root, a.height, 0, visit)
+}
+
+func diffNodes[V comparable](a, b *trieNode[V], height int, start uint64, visit func(uint64, V, V)) {
+	var x, y trieNode[V]
+	if a == b {
+		return
+	}
+	if a != nil {
+		x = *a
+	}
+	if b != nil {
+		y = *b
+	}
+	for i := range max(len(x.values), len(y.values)) {
+		if before, after := at(x.values, i), at(y.values, i); before != after {
+			visit(start+uint64(i), before, after)
+		}
+	}
+	for i := range max(len(x.kids), len(y.kids)) {
+		if before, after := at(x.kids, i), at(y.kids, i); before != after {
+			diffNodes(before, after, height-1, start+uint64(i)<<(height*trieBits), visit)
+		}
+	}
+}

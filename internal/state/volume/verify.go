@@ -1,0 +1,100 @@
+package volume
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+)
+
+// Scan calls visit, in order, with every stored block of the version under the
+// private layer. The block has been verified, and is valid only during the call.
+func (w *View) Scan(ctx context.Context, visit func(ino Inode, n int64, block []byte) error) error {
+	base, err := w.pinBase()
+	if err != nil {
+		return err
+	}
+	defer w.volume.unpin(base.snapshot)
+	return frozen{w.volume, base.snapshot}.scan(ctx, visit)
+}
+
+func (f frozen) scan(ctx context.Context, visit func(ino Inode, n int64, block []byte) error) error {
+	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
+	defer batchPool.Put(buffer)
+	for e := range f.snapshot.extents(0, 0) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := f.read(e.Inode, e.First, buffer[:e.Count*BlockSize]); err != nil {
+			return err
+		}
+		for i := range e.Count {
+			if err := visit(e.Inode, e.First+i, blockAt(buffer[:], int(i))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Digest reads and verifies every byte of the version under the private layer,
+// and returns a SHA-256 of it all. Copies of one version have the same digest.
+func (w *View) Digest(ctx context.Context) (digest [sha256.Size]byte, err error) {
+	base, err := w.pinBase()
+	if err != nil {
+		return digest, err
+	}
+	defer w.volume.unpin(base.snapshot)
+	hash := sha256.New()
+	add := func(b []byte) error {
+		_, err := hash.Write(b)
+		return err
+	}
+	if err := encodeState(&state{}, base.state, 0, nil, withChecksums, add); err != nil {
+		return digest, err
+	}
+	err = frozen{w.volume, base.snapshot}.scan(ctx, func(_ Inode, _ int64, block []byte) error { return add(block) })
+	if err != nil {
+		return digest, err
+	}
+	return [sha256.Size]byte(hash.Sum(nil)), nil
+}
+
+// Scrub verifies about maxBytes more of the committed state, from where the last
+// call stopped. On reaching the end it verifies the index too, and reports that
+// it has wrapped around. Damage fails the volume.
+func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
+	v.scrubbing.Lock()
+	defer v.scrubbing.Unlock()
+	view := v.View()
+	defer view.Close()
+	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
+	defer batchPool.Put(buffer)
+	for e := range view.base.extents(v.scrubbed.Inode, v.scrubbed.First+v.scrubbed.Count) {
+		if err := view.ReadExtent(e, buffer[:]); err != nil {
+			return false, fmt.Errorf("scrub: %w", err)
+		}
+		v.scrubbed = e
+		if maxBytes -= e.Count * BlockSize; maxBytes <= 0 {
+			return false, nil
+		}
+	}
+	v.scrubbed = Extent{}
+	if err := v.verifyIndex(); err != nil {
+		return false, fmt.Errorf("scrub: %w", err)
+	}
+	return true, nil
+}
+
+func (v *Volume) verifyIndex() error {
+	v.checkpointing.Lock()
+	defer v.checkpointing.Unlock()
+	if v.closed.Load() {
+		return ErrClosed
+	}
+	err := v.index.verify()
+	if errors.Is(err, ErrDamaged) {
+		return v.fail(err)
+	}
+	return err
+}

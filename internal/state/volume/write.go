@@ -1,0 +1,164 @@
+package volume
+
+import (
+	"bytes"
+	"syscall"
+)
+
+// Modes of [View.Fallocate], with the values of fallocate(2).
+const (
+	FallocateKeepSize  = 0x01
+	FallocatePunchHole = 0x02
+	FallocateZeroRange = 0x10
+)
+
+// WriteAt writes to a file, and returns how much it wrote before any error.
+// Writing the bytes that are there already changes nothing, not even the times.
+func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	_, err := w.regular(ino, offset, int64(len(p)))
+	done := 0
+	for err == nil && done < len(p) {
+		at := offset + int64(done)
+		n, whole := nextPiece(at, len(p)-done)
+		if whole {
+			err = w.writeBatch(ino, at/BlockSize, p[done:done+n], at+int64(n), now)
+		} else {
+			err = w.writePart(ino, at, p[done:done+n], at+int64(n), now)
+		}
+		if err == nil {
+			done += n
+		}
+	}
+	return done, err
+}
+
+// writePart is writeBatch for bytes within one block.
+func (w *View) writePart(ino Inode, offset int64, p []byte, minSize, now int64) error {
+	block := blockPool.Get().(*[BlockSize]byte)
+	defer blockPool.Put(block)
+	if err := w.readBatch(ino, offset/BlockSize, block[:]); err != nil {
+		return err
+	}
+	copy(block[offset%BlockSize:], p)
+	return w.writeBatch(ino, offset/BlockSize, block[:], minSize, now)
+}
+
+// clearWithinBlock zeroes a range that lies in one block, and leaves the size
+// and the times alone.
+func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
+	if start >= end {
+		return nil
+	}
+	return w.writePart(ino, start, zeroBlock[:end-start], 0, 0)
+}
+
+// writeBatch replaces at most batchBlocks whole blocks, all or none, and makes
+// the file at least minSize long. The caller holds writing.
+func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int64) error {
+	var space [batchBlocks]ref
+	refs := space[:len(data)/BlockSize]
+	grownBlocks, err := w.planBatch(ino, first, data, refs)
+	if err == nil {
+		err = w.checkQuota(ino, grownBlocks*BlockSize)
+	}
+	if err == nil {
+		err = w.volume.store.put(refs, data)
+	}
+	if err != nil {
+		return err
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	before := w.draft.writtenBytes
+	for i, r := range refs {
+		w.draft.setBlock(ino, first+int64(i), r)
+	}
+	if m := w.draft.file(ino).meta; minSize > m.size || w.draft.writtenBytes != before {
+		m.size = max(m.size, minSize)
+		m.touch(now)
+		w.draft.setMeta(ino, m)
+	}
+	return nil
+}
+
+// planBatch fills refs for data: the old ref where the bytes are the same, and
+// otherwise one with no slot yet. It returns how many blocks the file will gain.
+func (w *View) planBatch(ino Inode, first int64, data []byte, refs []ref) (grownBlocks int64, err error) {
+	w.draft.locate(ino, first, refs)
+	for i, old := range refs {
+		r := ref{checksum: checksumOf(blockAt(data, i))}
+		switch {
+		case r.isHole() && old.isHole():
+		case r.isHole():
+			grownBlocks--
+		case old.isHole():
+			grownBlocks++
+		case r.checksum == old.checksum:
+			// The checksum is not built to resist an enemy, and the app's users choose its bytes.
+			if same, err := w.holdsBytes(ino, first+int64(i), blockAt(data, i)); err != nil {
+				return 0, err
+			} else if same {
+				r = old
+			}
+		}
+		refs[i] = r
+	}
+	return grownBlocks, nil
+}
+
+func (w *View) holdsBytes(ino Inode, n int64, want []byte) (bool, error) {
+	block := blockPool.Get().(*[BlockSize]byte)
+	defer blockPool.Put(block)
+	err := w.readBatch(ino, n, block[:])
+	return bytes.Equal(block[:], want), err
+}
+
+// Fallocate extends a file, or zeroes a range of it, as fallocate(2) does. It
+// checks the quota but reserves nothing: zeros are never stored.
+func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) error {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	f, err := w.regular(ino, offset, length)
+	if err != nil {
+		return err
+	}
+	size, end := f.size, offset+length
+	zeroes, grows := mode&^FallocateKeepSize != 0, mode&FallocateKeepSize == 0 && end > size
+	switch {
+	case length == 0:
+		return syscall.EINVAL
+	case zeroes && mode != FallocatePunchHole|FallocateKeepSize && mode&^FallocateKeepSize != FallocateZeroRange:
+		return syscall.EOPNOTSUPP
+	case grows:
+		if err := w.checkQuota(ino, end-max(size, offset)); err != nil {
+			return err
+		}
+		size = end
+	case !zeroes:
+		return nil
+	}
+
+	firstWhole, endWhole := blocksFor(offset), end/BlockSize
+	if zeroes {
+		headEnd := min(end, firstWhole*BlockSize)
+		if err := w.clearWithinBlock(ino, offset, headEnd); err != nil {
+			return err
+		}
+		if err := w.clearWithinBlock(ino, max(headEnd, endWhole*BlockSize), end); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if zeroes {
+		w.draft.punch(ino, firstWhole, endWhole)
+	}
+	w.amend(ino, now, func(m *meta) {
+		m.size = size
+		m.touch(now)
+	})
+	return nil
+}
