@@ -1,0 +1,176 @@
+package capture
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// maxStoreBytes is how much one Advance copies into the page cache, which saves
+// the app a round trip for each page. Beyond it, pages are dropped instead.
+const maxStoreBytes = 4 << 20
+
+var (
+	// ErrLockHeld means that the app holds a lock which the primary's does not,
+	// so it may be in the middle of something. The mount has not moved.
+	ErrLockHeld = errors.New("the reader holds a lock that the primary does not")
+	// ErrOutdated means that what the app remembers can no longer be trusted.
+	ErrOutdated = errors.New("the reader's app must start again")
+)
+
+// HoldLocks holds, in the name of the primary's app, the locks in its report.
+// The reader's app then never takes itself for a file's first or last user, who
+// would recover or checkpoint it.
+func (m *Mount) HoldLocks(primary locks.Report) { m.fs.locks.SetProxies(primary.Held) }
+
+// Advance moves a following mount to the version of another view of its volume,
+// undoing whatever the app changed, and brings the kernel's caches into line.
+// The report's Held is that version's, and its Taken covers all versions since
+// the mount's. The app must be serving no request; it can take no lock meanwhile.
+//
+// After any error but [ErrLockHeld], the app's answers must not be used.
+func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	m.fs.lockGate.Lock()
+	defer m.fs.lockGate.Unlock()
+	if err := m.checkLocks(primary); err != nil {
+		return err
+	}
+	// A page that the app stored to must reach the view, or it would not be
+	// among those that differ, and would stay in the cache.
+	if err := m.flush(); err != nil {
+		return err
+	}
+	changes, err := m.advanceView(to)
+	if err == nil {
+		err = m.refreshKernel(changes)
+	}
+	if err != nil {
+		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))
+		return m.fs.err()
+	}
+	m.HoldLocks(primary)
+	return m.checkOpenFiles(changes)
+}
+
+func (m *Mount) checkLocks(primary locks.Report) error {
+	held := m.fs.locks.Held()
+	if i := slices.IndexFunc(held, func(l locks.Lock) bool { return !primary.Covers(l) }); i >= 0 {
+		return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(held[i].Inode)))
+	}
+	if i := slices.IndexFunc(held, primary.Taken.Overlaps); i >= 0 {
+		return fmt.Errorf("%w: the primary took a write lock on %s where the reader holds a lock",
+			ErrOutdated, m.fs.describe(volume.Inode(held[i].Inode)))
+	}
+	return nil
+}
+
+func (m *Mount) advanceView(to *volume.View) ([]volume.Change, error) {
+	m.fs.gate.Lock()
+	defer m.fs.gate.Unlock()
+	return m.fs.view.Advance(to)
+}
+
+// checkOpenFiles fails if the app has a file open that has lost a name.
+func (m *Mount) checkOpenFiles(changes []volume.Change) error {
+	deadline := time.Now().Add(releaseGrace)
+	check := func(inode volume.Inode) error {
+		for {
+			if n, _ := m.fs.nodes.get(inode); n.handles == 0 {
+				return nil
+			} else if time.Now().After(deadline) {
+				return fmt.Errorf("%w: %q was removed or replaced while the reader had it open", ErrOutdated, n.name)
+			}
+			time.Sleep(releaseGrace / 200)
+		}
+	}
+	var err error
+	for _, c := range changes {
+		if c.After.Mode == 0 {
+			m.fs.tampering.disown(c.Inode)
+			err = cmp.Or(err, check(c.Inode))
+		}
+		for _, e := range c.Entries {
+			err = cmp.Or(err, check(e.Before))
+		}
+	}
+	return err
+}
+
+// refreshKernel tells the kernel what differs. It holds no gate, because each
+// notification may wait for a request of the app's to be answered.
+func (m *Mount) refreshKernel(changes []volume.Change) error {
+	var resized []uint64
+	cached := changes[:0:0]
+	for _, c := range changes {
+		if _, known := m.fs.nodes.get(c.Inode); !known {
+			continue
+		}
+		cached = append(cached, c)
+		for _, e := range c.Entries {
+			if err := notified(m.server.EntryNotify(uint64(c.Inode), e.Name)); err != nil {
+				return err
+			}
+		}
+		const attributesOnly = -1
+		if err := notified(m.server.InodeNotify(uint64(c.Inode), attributesOnly, 0)); err != nil {
+			return err
+		}
+		if c.After.IsRegular() && c.After.Size != c.Before.Size {
+			resized = append(resized, uint64(c.Inode))
+		}
+	}
+	// The kernel asks for no new size before a page fault, nor before a read
+	// that falls within the old one.
+	if len(resized) > 0 {
+		if err := m.link.Stat(resized); err != nil {
+			return err
+		}
+	}
+	return m.refreshPages(cached)
+}
+
+func (m *Mount) refreshPages(changes []volume.Change) error {
+	budget := int64(maxStoreBytes)
+	var buf []byte
+	for _, c := range changes {
+		for _, r := range c.Blocks {
+			offset := r.First * volume.BlockSize
+			length := min(r.Count*volume.BlockSize, c.After.Size-offset)
+			var status fuse.Status
+			switch {
+			case length <= 0:
+			case length > budget:
+				status = m.server.InodeNotify(uint64(c.Inode), offset, length)
+			default:
+				budget -= length
+				buf = slices.Grow(buf[:0], int(length))[:length]
+				if _, err := m.fs.view.ReadAt(c.Inode, buf, offset); err != nil {
+					return err
+				}
+				status = m.server.InodeNotifyStoreCache(uint64(c.Inode), offset, buf)
+			}
+			if err := notified(status); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// notified accepts the kernel's answer that it has nothing cached.
+func notified(status fuse.Status) error {
+	if status.Ok() || status == fuse.ENOENT {
+		return nil
+	}
+	return fmt.Errorf("notify the kernel: %w", syscall.Errno(status))
+}

@@ -1,0 +1,127 @@
+package capture
+
+import (
+	"errors"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// follower is a following mount of a primary's volume, with a puppet in it.
+type follower struct {
+	*Mount
+	*app
+	advance func() error // commits a cut on the primary and moves to it
+}
+
+func follow(t *testing.T, p *primary) *follower {
+	report := parseReport(t, p.commit())
+	m := mountView(t, p.volume.View(), Options{Follow: true, Locks: true})
+	m.HoldLocks(report)
+	return &follower{Mount: m, app: startApp(t, "puppet", m.Dir()), advance: func() error {
+		report := parseReport(t, p.commit())
+		view := p.volume.View()
+		defer view.Close()
+		return m.Advance(view, report)
+	}}
+}
+
+func startPair(t *testing.T, setUp ...call) (*primary, *follower) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(setUp...)
+	return p, follow(t, p)
+}
+
+// The follower's tree is read after each step, so the kernel has all of it cached.
+func TestFollowerSeesEachVersion(t *testing.T) {
+	r := newRand(t)
+	p, f := startPair(t)
+	for range 400 {
+		for range r.IntN(20) {
+			p.try(randomCall(r))
+		}
+		for range r.IntN(10) * r.IntN(2) {
+			f.try(randomCall(r))
+		}
+		for slot := range 4 {
+			f.try(call{Op: "close", Slot: slot})
+			f.try(call{Op: "munmap", Slot: slot})
+		}
+		check(t, f.advance())
+		sameTree(t, "the follower", f.must(call{Op: "tree"}).Tree, committedTree(t, p.volume))
+	}
+}
+
+func TestAdvanceRefreshesMappings(t *testing.T) {
+	p, f := startPair(t, create(0, "f"), call{Op: "write", Text: "one"})
+	expect := func(offset int64, want string) {
+		t.Helper()
+		check(t, f.advance())
+		if got := f.must(call{Op: "load", Offset: offset, Len: int64(len(want))}).Text; got != want {
+			t.Fatalf("the mapping shows %q, want %q", got, want)
+		}
+	}
+	f.must(create(0, "f"), call{Op: "mmap"}, call{Op: "store", Text: "own"})
+	expect(0, "one") // the reader's store is undone, though the primary changed nothing
+	p.must(call{Op: "write", Text: "two"})
+	expect(0, "two")
+	p.must(call{Op: "ftruncate", Len: 1 << 16})
+	expect(1<<15, "\x00") // a fault asks for no new size
+	p.must(call{Op: "write", Len: 2 * maxStoreBytes}, call{Op: "write", Text: "big"})
+	expect(0, "big")
+	if got := f.Tampering(); got != "" {
+		t.Errorf("a store through mmap counts as tampering: %s", got)
+	}
+}
+
+func TestAdvanceRefusesAnUnsafeReader(t *testing.T) {
+	for name, test := range map[string]struct {
+		reader, primary []call
+		want            error
+	}{
+		"same lock":       {reader: []call{lock(unix.F_RDLCK, 1, 2)}},
+		"lock of its own": {reader: []call{lock(unix.F_RDLCK, 5, 1)}, want: ErrLockHeld},
+		"write lock came and went": {
+			reader:  []call{lock(unix.F_RDLCK, 0, 1)},
+			primary: []call{lock(unix.F_WRLCK, 0, 1), lock(unix.F_RDLCK, 0, 1)},
+			want:    ErrOutdated,
+		},
+		"open file unlinked":   {primary: []call{{Op: "unlink", Path: "f"}}, want: ErrOutdated},
+		"open file replaced":   {primary: []call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "f"}}, want: ErrOutdated},
+		"closed file replaced": {reader: []call{{Op: "close"}}, primary: []call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "f"}}},
+		"own file open":        {reader: []call{create(1, "own")}, want: ErrOutdated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, f := startPair(t, create(0, "f"), lock(unix.F_RDLCK, 0, 3))
+			f.must(create(0, "f"))
+			f.must(test.reader...)
+			p.must(test.primary...)
+			if err := f.advance(); !errors.Is(err, test.want) {
+				t.Fatalf("got %v, want %v", err, test.want)
+			}
+		})
+	}
+}
+
+func TestTampering(t *testing.T) {
+	_, f := startPair(t, call{Op: "put", Path: "f", Text: "given"})
+	f.must(create(0, "f"), call{Op: "chown", Path: "f"}, call{Op: "ftruncate", Len: 5},
+		call{Op: "put", Path: "own", Text: "x"}, call{Op: "rename", Path: "own", To: "mine"})
+	for _, test := range []struct {
+		call
+		want string
+	}{
+		{call{Op: "read", Len: 1}, ""},
+		{call{Op: "write", Text: "x"}, `wrote to "f"`},
+		{call{Op: "ftruncate"}, `truncated "f"`},
+		{call{Op: "unlink", Path: "f"}, `removed or renamed "f"`},
+		{call{Op: "truncate", Path: "mine"}, `truncated "own"`}, // it has been settled since
+	} {
+		if f.must(test.call); f.Tampering() != test.want {
+			t.Errorf("after %s: got %q, want %q", test.Op, f.Tampering(), test.want)
+		}
+		f.Settle()
+	}
+}

@@ -1,0 +1,257 @@
+package capture
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A process must not use a mount that it serves, so the tests drive a puppet:
+// a child that makes the system calls it is sent, in its working directory.
+
+// call is one step for the puppet. Each Op uses the fields that it needs.
+type call struct {
+	Op          string
+	Path, To    string `json:",omitempty"`
+	Slot        int    `json:",omitempty"` // names a descriptor, and a mapping
+	Flags       int    `json:",omitempty"`
+	Mode        uint32 `json:",omitempty"`
+	Offset, Len int64  `json:",omitempty"`
+	Seed        uint64 `json:",omitempty"` // for Len bytes of data, unless Text is set
+	Text        string `json:",omitempty"`
+}
+
+type outcome struct {
+	Errno syscall.Errno
+	Text  string
+	Tree  tree
+}
+
+// tree maps each path to a description of all that is replicated about it.
+type tree map[string]fileState
+
+type fileState struct {
+	Mode, UID, GID, Nlink uint32
+	Size, Mtime           int64
+	Content               string // a checksum, or a symlink's target
+}
+
+func checksum(b []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(b)) }
+
+func (c call) data() []byte {
+	if c.Text != "" {
+		return []byte(c.Text)
+	}
+	b := make([]byte, c.Len)
+	_, _ = rand.NewChaCha8([32]byte{byte(c.Seed), byte(c.Seed >> 8)}).Read(b)
+	return b
+}
+
+const mappingBytes = 1 << 20
+
+type puppet struct {
+	fds      map[int]int
+	mappings map[int][]byte
+}
+
+func runPuppet() error {
+	p := puppet{fds: map[int]int{}, mappings: map[int][]byte{}}
+	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for {
+		var c call
+		if err := in.Decode(&c); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var o outcome
+		if err := p.do(c, &o); err != nil && !errors.As(err, &o.Errno) {
+			return err
+		}
+		if err := out.Encode(o); err != nil {
+			return err
+		}
+	}
+}
+
+func (p puppet) do(c call, o *outcome) (err error) {
+	switch c.Op {
+	case "open":
+		if old, open := p.fds[c.Slot]; open {
+			delete(p.fds, c.Slot)
+			_ = unix.Close(old)
+		}
+		fd, err := unix.Open(c.Path, c.Flags|unix.O_NONBLOCK, c.Mode)
+		if err == nil {
+			p.fds[c.Slot] = fd
+		}
+		return err
+	case "mkdir":
+		return unix.Mkdir(c.Path, c.Mode)
+	case "mknod":
+		return unix.Mknod(c.Path, c.Mode, c.Flags)
+	case "symlink":
+		return unix.Symlink(c.To, c.Path)
+	case "link":
+		return unix.Link(c.Path, c.To)
+	case "unlink":
+		return unix.Unlink(c.Path)
+	case "rmdir":
+		return unix.Rmdir(c.Path)
+	case "rename":
+		return unix.Renameat2(unix.AT_FDCWD, c.Path, unix.AT_FDCWD, c.To, uint(c.Flags))
+	case "truncate":
+		return unix.Truncate(c.Path, c.Len)
+	case "chmod":
+		return unix.Chmod(c.Path, c.Mode)
+	case "chown":
+		return unix.Lchown(c.Path, int(c.Offset), int(c.Len))
+	case "utimes":
+		t := unix.NsecToTimespec(c.Offset)
+		return unix.UtimesNanoAt(unix.AT_FDCWD, c.Path, []unix.Timespec{t, t}, unix.AT_SYMLINK_NOFOLLOW)
+	case "cat":
+		b, err := os.ReadFile(c.Path)
+		o.Text = string(b)
+		return err
+	case "put":
+		return os.WriteFile(c.Path, c.data(), 0o666)
+	case "tree":
+		o.Tree, err = readTree()
+		return err
+	case "statfs":
+		var st unix.Statfs_t
+		err := unix.Statfs(".", &st)
+		o.Text = fmt.Sprint(int64(st.Blocks)*st.Bsize, st.Bavail < st.Blocks, st.Flags&unix.ST_NOSUID != 0, st.Flags&unix.ST_NODEV != 0)
+		return err
+	case "become":
+		return errors.Join(syscall.Setgroups(nil), syscall.Setgid(c.Flags), syscall.Setuid(c.Flags))
+	case "socket":
+		return talkOverSocket(c.Path)
+	case "munmap":
+		mapping := p.mappings[c.Slot]
+		delete(p.mappings, c.Slot)
+		return unix.Munmap(mapping)
+	case "store", "load":
+		return p.touchMapping(c, o)
+	}
+	fd, open := p.fds[c.Slot]
+	if !open {
+		return unix.EBADF
+	}
+	return p.doOnFile(fd, c, o)
+}
+
+func (p puppet) doOnFile(fd int, c call, o *outcome) error {
+	switch c.Op {
+	case "close":
+		delete(p.fds, c.Slot)
+		return unix.Close(fd)
+	case "write":
+		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
+		return err
+	case "read":
+		b := pageAligned(make([]byte, c.Len))
+		n, err := unix.Pread(fd, b, c.Offset)
+		o.Text = checksum(b[:max(n, 0)])
+		return err
+	case "ftruncate":
+		return unix.Ftruncate(fd, c.Len)
+	case "fallocate":
+		return unix.Fallocate(fd, c.Mode, c.Offset, c.Len)
+	case "fsync":
+		return unix.Fsync(fd)
+	case "mmap":
+		_ = unix.Munmap(p.mappings[c.Slot])
+		mapping, err := unix.Mmap(fd, 0, mappingBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		p.mappings[c.Slot] = mapping
+		return err
+	case "flock":
+		return unix.Flock(fd, c.Flags)
+	case "fcntl":
+		lock := unix.Flock_t{Type: int16(c.Mode), Start: c.Offset, Len: c.Len}
+		err := unix.FcntlFlock(uintptr(fd), c.Flags, &lock)
+		if c.Flags == unix.F_GETLK {
+			o.Text = fmt.Sprint(lock.Type != unix.F_UNLCK)
+		}
+		return err
+	}
+	return fmt.Errorf("unknown call %q", c.Op)
+}
+
+// touchMapping answers EFAULT where the page is past the end of the file.
+func (p puppet) touchMapping(c call, o *outcome) (err error) {
+	mapping := p.mappings[c.Slot]
+	if mapping == nil {
+		return unix.EINVAL
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = unix.EFAULT
+		}
+	}()
+	if c.Op == "load" {
+		o.Text = string(mapping[c.Offset : c.Offset+c.Len])
+		return nil
+	}
+	// Past the end of a file, its last page reads as zeros, and what is stored
+	// there is undefined. Random data has few zeros, so leave those alone.
+	for i, b := range c.data() {
+		if at := &mapping[c.Offset+int64(i)]; c.Text != "" || *at != 0 {
+			*at = b
+		}
+	}
+	return nil
+}
+
+// pageAligned copies b to where O_DIRECT can use it.
+func pageAligned(b []byte) []byte {
+	buf := make([]byte, len(b)+4096)
+	skip := -int(uintptr(unsafe.Pointer(&buf[0]))) & 4095
+	return append(buf[skip:skip], b...)
+}
+
+func talkOverSocket(path string) error {
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return err
+	}
+	conn, err := net.Dial("unix", path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(conn.Close(), listener.Close())
+}
+
+func readTree() (tree, error) {
+	found := tree{}
+	return found, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		var st unix.Stat_t
+		if err = errors.Join(err, unix.Lstat(path, &st)); err != nil {
+			return err
+		}
+		state := fileState{Mode: st.Mode, UID: st.Uid, GID: st.Gid, Nlink: uint32(st.Nlink), Mtime: st.Mtim.Nano()}
+		switch st.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
+			var b []byte
+			b, err = os.ReadFile(path)
+			state.Size, state.Content = st.Size, checksum(b)
+		case unix.S_IFLNK:
+			state.Content, err = os.Readlink(path)
+		}
+		found[path] = state
+		return err
+	})
+}

@@ -1,0 +1,179 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// passesBeforeFreeze is how long a cut hopes for a pause in the app's writes.
+	passesBeforeFreeze = 6
+	// maxFrozenPasses allows for writes that a frozen app has queued (AIO, io_uring).
+	maxFrozenPasses = 1000
+
+	// Writes to the page cache are invisible until flushed, so a mount with
+	// writable files probes for them, less often the longer it finds none.
+	minProbeGap = 50 * time.Millisecond
+	maxProbeGap = time.Second
+)
+
+// Freezer stops and resumes all the processes that use a mount.
+type Freezer interface {
+	Freeze() error
+	Thaw() error
+}
+
+// Cut calls seal once, while the view holds a state in which kill -9 could have
+// left the app's files at some instant after Cut was called. Changes wait while
+// seal runs, so it must be brief, and must not close the mount. Cut returns
+// seal's error, or else why seal was not called. It looks at ctx between passes.
+func (m *Mount) Cut(ctx context.Context, freezer Freezer, seal func() error) error {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	m.fs.cutting.Store(true)
+	sealed, err := m.trySeal(ctx, passesBeforeFreeze, seal)
+	if !sealed && err == nil {
+		sealed, err = m.sealFrozen(ctx, freezer, seal)
+	}
+	if !sealed {
+		m.fs.cutting.Store(false)
+		m.fs.activity.raise()
+	}
+	return err
+}
+
+func (m *Mount) sealFrozen(ctx context.Context, freezer Freezer, seal func() error) (sealed bool, err error) {
+	m.freezes.Add(1)
+	defer func() { // after a failed freeze too, which may have stopped some processes
+		if thawErr := freezer.Thaw(); thawErr != nil {
+			err = errors.Join(err, fmt.Errorf("thaw the app: %w", thawErr))
+		}
+	}()
+	// An empty pass is proof enough, so the passes are worth making either way.
+	freezeErr := freezer.Freeze()
+	if sealed, err = m.trySeal(ctx, maxFrozenPasses, seal); !sealed && err == nil {
+		err = errors.Join(errors.New("the app's files keep changing in spite of the freezer"), freezeErr)
+	}
+	return sealed, err
+}
+
+// trySeal makes passes until one is empty. The package comment says why the
+// order of the steps matters.
+func (m *Mount) trySeal(ctx context.Context, passes int, seal func() error) (sealed bool, err error) {
+	for range passes {
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
+		m.passes.Add(1)
+		changes := m.fs.changes.Load()
+		m.noteLocks()
+		if err := m.flush(); err != nil {
+			return false, err
+		}
+		if m.fs.changes.Load() != changes {
+			continue
+		}
+		if sealed, err := m.sealIfUnchanged(changes, seal); sealed || err != nil {
+			return sealed, err
+		}
+	}
+	return false, nil
+}
+
+func (m *Mount) sealIfUnchanged(changes uint64, seal func() error) (sealed bool, err error) {
+	if !m.connected() {
+		m.fs.fail(errAborted)
+	}
+	m.fs.gate.Lock()
+	defer m.fs.gate.Unlock()
+	if err := m.fs.err(); err != nil || m.fs.changes.Load() != changes {
+		return false, err
+	}
+	m.cuts.Add(1)
+	m.fs.activity.clear()
+	m.fs.cutting.Store(false)
+	return true, seal()
+}
+
+// flush makes one pass over the writable files. The caller holds flushMu.
+func (m *Mount) flush() error {
+	if err := m.fs.err(); err != nil {
+		return err
+	}
+	var err error
+	if files, changed := m.fs.nodes.takeWritable(); changed {
+		m.tracking = len(files) > 0
+		err = m.link.Track(files)
+	} else if m.tracking {
+		err = m.link.Flush()
+	}
+	if err != nil {
+		m.fs.fail(err)
+	}
+	return m.fs.err() // the first failure, which knows more than the flusher does
+}
+
+// Activity receives when the view has changes that no cut has covered, or when
+// the mount has failed. It costs nothing while no file is open for writing, and
+// one flush a second while an idle app keeps some open.
+func (m *Mount) Activity() <-chan struct{} { return m.fs.activity }
+
+// probe brings writes that nobody is waiting for out of the page cache.
+func (m *Mount) probe() {
+	defer close(m.probed)
+	if m.fs.opts.Follow {
+		return
+	}
+	gap, seen := minProbeGap, m.fs.changes.Load()
+	timer := time.NewTimer(gap)
+	defer timer.Stop()
+	for {
+		cuts := m.cuts.Load()
+		select {
+		case <-m.closing:
+			return
+		case <-timer.C:
+		}
+		m.flushMu.Lock()
+		if m.cuts.Load() == cuts {
+			_ = m.flush() // a failure raises Activity, and the next cut reports it
+		}
+		idle := !m.tracking && m.fs.nodes.countWritable() == 0
+		m.flushMu.Unlock()
+
+		gap = min(2*gap, maxProbeGap)
+		if changes := m.fs.changes.Load(); changes != seen {
+			gap, seen = minProbeGap, changes
+		}
+		if idle {
+			select {
+			case <-m.closing:
+				return
+			case <-m.fs.nodes.opened:
+				gap = minProbeGap
+			}
+		}
+		timer.Reset(gap)
+	}
+}
+
+// signal is a flag that can be waited for.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) clear() {
+	select {
+	case <-s:
+	default:
+	}
+}

@@ -1,0 +1,60 @@
+// Package capture mounts a view of a volume with FUSE, and finds moments at which
+// the view can be sealed.
+//
+// # The promise (I1)
+//
+// When [Mount.Cut] calls seal, the view holds the app's files as kill -9 would
+// have left them at one instant after Cut was called. That includes stores
+// through mmap, and does not depend on the app ever calling fsync, which the
+// mount answers at once.
+//
+// # Why it holds
+//
+// What kill -9 leaves is the view overlaid with the kernel's dirty pages and
+// times. Everything else (create, rename, unlink, truncate, chmod) reaches the
+// view before the call returns, so on its own the view is ahead of the data: it
+// may show a rename without the bytes that were written before it. Flushing
+// once does not mend that, because the app goes on writing to the files that
+// have been flushed while the rest are.
+//
+// So a cut repeats passes. A pass reads the count of changes made to the view,
+// then lists the files that are open for writing, and calls fsync on each. The
+// cut seals only if, with further changes locked out, the count is still the
+// same. Take the instant t between reading the count and listing the files, and
+// suppose that a page or time was dirty at t, or on its way here.
+//
+//   - If its file is on the list, fsync returned only after the page had been
+//     stored in the view, which moved the count. A page that is mapped is no
+//     exception: writeback write-protects it, so a later store dirties it anew.
+//   - If not, the last writable handle was released after t, or the file has no
+//     name left. The kernel writes a file out before it releases a handle, which
+//     again moved the count, and a mapping keeps its handle after close. A file
+//     with no name does not survive kill -9.
+//
+// So at t the kernel held nothing that the view lacked, and the view has not
+// changed since: it is the app's state at t. A call still running at t counts
+// as done if the view has it, and otherwise as not begun or, for a write, cut
+// short, just as kill -9 would have it. The count must include writes that
+// change no byte: a page that was dirty at t may have been changed back since.
+//
+// An app that never pauses keeps every pass from being empty, so after a few
+// the cut freezes it. The proof does not rest on the freezer, only progress does.
+//
+// # Failure
+//
+// The app cannot be told that writeback failed, and the kernel then counts the
+// page as clean. So such an error, like any fault of the volume, fails the mount
+// for good: no later cut is sealed.
+//
+// # Readers
+//
+// A mount made with [Options.Follow] takes no cuts. It notices an app that
+// changes what it was given, and [Mount.Advance] moves it to a later version
+// beneath the running app.
+//
+// # Goroutines
+//
+// A Mount owns the FUSE server's goroutines and one that probes for background
+// writes; Close ends them. The process that serves a mount must not use it, and
+// must not change the app's files except through it: see package flusher.
+package capture

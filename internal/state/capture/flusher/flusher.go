@@ -1,0 +1,152 @@
+// Package flusher makes the system calls that a FUSE server needs made on its
+// own mounts, from a second process.
+//
+// The server cannot make them itself. A thread that waits for a FUSE reply
+// ignores SIGKILL and keeps its process's descriptors open, /dev/fuse among
+// them, so a node killed in mid-flush would wait for itself for ever. The
+// flusher never holds /dev/fuse. It is also the node's undertaker: when the
+// node starts to die it aborts all of the node's mounts, which frees any thread
+// that was stuck on one for another reason, such as a cache notification.
+//
+// One flusher serves the whole node. It is started by the first [Attach], again
+// by the next one if it dies, and ends with the node. One goroutine of the node
+// waits for it.
+package flusher
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// processName is argv[0] of the flusher, by which Init knows it.
+	processName = "driftwell-flusher"
+	// controlFD is the flusher's end of the socket on which links arrive.
+	controlFD = 3
+	// deathSignal tells the flusher that the node is dying. The control socket
+	// cannot: it stays open for as long as one thread of the node is stuck.
+	deathSignal = syscall.SIGUSR1
+)
+
+// shared is the node's end of the running flusher's control socket, or nil.
+var shared struct {
+	sync.Mutex
+	control *os.File
+}
+
+// Link is the flusher's hold on one mount. It is safe for concurrent use, but
+// runs one call at a time. Calls end when the mount answers or is aborted.
+type Link struct {
+	mu   sync.Mutex
+	conn *os.File // blocking, because waking through the poller takes longer than a flush
+}
+
+// Attach makes the flusher open the mount at dir, which must be being served.
+func Attach(dir string) (*Link, error) {
+	ours, theirs, err := socketPair(unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(handOver(dir, theirs), theirs.Close())
+	if err == nil {
+		err = readResult(ours)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("attach the flusher to %s: %w", dir, err), ours.Close())
+	}
+	return &Link{conn: ours}, nil
+}
+
+// Track replaces the set of files that the flusher keeps open, by node ID, and
+// then does what [Link.Flush] does.
+func (l *Link) Track(nodes []uint64) error { return l.call(request{opTrack, nodes}) }
+
+// Flush returns once the server has answered for every page and time of the
+// tracked files that was dirty or being written when Flush was called.
+func (l *Link) Flush() error { return l.call(request{op: opFlush}) }
+
+// Stat makes the kernel fetch the attributes of those nodes that it caches.
+func (l *Link) Stat(nodes []uint64) error { return l.call(request{opStat, nodes}) }
+
+// Close makes the flusher abort the mount, if it still exists, and let go of it.
+func (l *Link) Close() error { return l.conn.Close() }
+
+func (l *Link) call(r request) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := writeRequest(l.conn, r); err != nil {
+		return fmt.Errorf("reach the flusher: %w", err)
+	}
+	return readResult(l.conn)
+}
+
+// handOver sends one end of a new link to the flusher, starting one if need be.
+func handOver(dir string, link *os.File) error {
+	shared.Lock()
+	defer shared.Unlock()
+	send := func() error {
+		rights := unix.UnixRights(int(link.Fd()))
+		return unix.Sendmsg(int(shared.control.Fd()), []byte(dir), rights, nil, unix.MSG_NOSIGNAL)
+	}
+	if shared.control != nil {
+		if send() == nil {
+			return nil
+		}
+		_ = shared.control.Close() // its flusher has died
+	}
+	var err error
+	if shared.control, err = start(); err != nil {
+		return fmt.Errorf("start the flusher: %w", err)
+	}
+	return send()
+}
+
+func start() (*os.File, error) {
+	if os.Args[0] == processName {
+		return nil, errors.New("this program does not call capture.Init")
+	}
+	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return nil, err
+	}
+	cmd := &exec.Cmd{
+		Path:       "/proc/self/exe",
+		Args:       []string{processName},
+		Dir:        "/",
+		Stderr:     os.Stderr,
+		ExtraFiles: []*os.File{theirs},
+		// Its own process group keeps it clear of signals meant for the node's.
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal},
+	}
+	started := make(chan error)
+	go func() {
+		// The death signal follows the thread that forked, so that thread must
+		// live as long as the node and never touch a mount.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		started <- err
+		if err == nil {
+			_ = cmd.Wait() // each link finds out for itself
+		}
+	}()
+	if err := errors.Join(<-started, theirs.Close()); err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
+	return ours, nil
+}
+
+func socketPair(kind int) (a, b *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	return os.NewFile(uintptr(fds[0]), "flusher"), os.NewFile(uintptr(fds[1]), "flusher"), nil
+}

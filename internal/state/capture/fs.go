@@ -1,0 +1,237 @@
+package capture
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// cacheTime can be long because the view changes only through the kernel,
+	// or with the kernel told.
+	cacheTime = 24 * time.Hour
+
+	// What statfs reports as free where there is no limit.
+	unlimitedBytes  = 1 << 40
+	unlimitedInodes = 1 << 32
+)
+
+// fileSystem answers the kernel's requests from a view. Node IDs are the
+// volume's inode numbers. The embedded default answers ENOSYS, on which the
+// kernel does the job itself (lseek, copy_file_range, poll) or, for fsync,
+// stops asking.
+type fileSystem struct {
+	fuse.RawFileSystem
+	view  *volume.View
+	opts  Options
+	nodes *nodeTable
+
+	gate     sync.RWMutex  // shared by each change to the view; a seal excludes them
+	changes  atomic.Uint64 // counts them, each before the kernel hears that it is done
+	cutting  atomic.Bool   // a cut will cover them, so they are no news
+	activity signal
+	failure  atomic.Pointer[error]
+
+	locks     locks.Table
+	lockGate  sync.RWMutex // shared by each grant of a lock; Advance excludes them
+	writeHeld atomic.Bool  // the last report showed a write lock held
+	tampering tampering
+
+	bytesWritten atomic.Uint64
+}
+
+func newFileSystem(view *volume.View, opts Options) *fileSystem {
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		view:          view,
+		opts:          opts,
+		nodes:         newNodeTable(),
+		activity:      newSignal(),
+	}
+}
+
+func (fs *fileSystem) String() string { return "driftwell" }
+
+func (fs *fileSystem) err() error {
+	if err := fs.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fail ends the mount's useful life. The first cause is kept.
+func (fs *fileSystem) fail(cause error) {
+	if fs.failure.CompareAndSwap(nil, &cause) {
+		fs.activity.raise()
+	}
+}
+
+// status turns the view's answer into the kernel's. A bare errno is the app's
+// business; anything else is a fault.
+func (fs *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, ok := err.(syscall.Errno); ok { //nolint:errorlint // a wrapped errno is the disk's
+		return fuse.Status(errno)
+	}
+	fs.fail(fmt.Errorf("serve the app's files: %w", err))
+	return fuse.EIO
+}
+
+// change runs op, which may change the view, so that a cut cannot miss it.
+func (fs *fileSystem) change(op func(now int64) error) fuse.Status {
+	fs.gate.RLock()
+	defer fs.gate.RUnlock()
+	defer fs.changes.Add(1)
+	if fs.err() != nil {
+		return fuse.EIO
+	}
+	status := fs.status(op(time.Now().UnixNano()))
+	if status.Ok() && !fs.cutting.Load() {
+		fs.activity.raise()
+	}
+	return status
+}
+
+// enter gives the kernel an inode, which it will later Forget.
+func (fs *fileSystem) enter(attr volume.Attr, name string, out *fuse.EntryOut) error {
+	if err := fs.view.Hold(attr.Inode); err != nil {
+		return err
+	}
+	if first := fs.nodes.remember(attr.Inode, name); !first {
+		fs.view.Release(attr.Inode)
+	}
+	out.NodeId = uint64(attr.Inode)
+	out.Attr = fuseAttr(attr)
+	out.SetEntryTimeout(cacheTime)
+	out.SetAttrTimeout(cacheTime)
+	return nil
+}
+
+// Forget needs no gate: it can only drop a file that has no name.
+func (fs *fileSystem) Forget(nodeID, lookups uint64) {
+	if n := fs.nodes.forget(volume.Inode(nodeID), lookups); n != nil {
+		fs.view.Release(volume.Inode(nodeID))
+		if n.orphan {
+			fs.tampering.disown(volume.Inode(nodeID))
+			fs.activity.raise()
+		}
+	}
+}
+
+func (fs *fileSystem) releaseNodes() {
+	for _, inode := range fs.nodes.forgetAll() {
+		fs.view.Release(inode)
+	}
+}
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
+	out.Attr = fuseAttr(attr)
+	out.SetTimeout(cacheTime)
+	return fs.status(err)
+}
+
+func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	inode := volume.Inode(in.NodeId)
+	return fs.change(func(now int64) error {
+		update := fs.attrUpdate(in, now)
+		if fs.opts.Follow && update.Fields&volume.SetSize != 0 {
+			if before, err := fs.view.GetAttr(inode); err == nil && before.Size != update.Size {
+				fs.noteTampering("truncated", inode)
+			}
+		}
+		attr, err := fs.view.SetAttr(inode, update)
+		out.Attr = fuseAttr(attr)
+		out.SetTimeout(cacheTime)
+		return err
+	})
+}
+
+// attrUpdate prefers the kernel's times to the clock: under the writeback cache
+// the kernel keeps a file's times, and what it sends is what the app sees.
+func (fs *fileSystem) attrUpdate(in *fuse.SetAttrIn, now int64) volume.Update {
+	u := volume.Update{Fields: volume.SetCtime, Atime: now, Mtime: now, Ctime: now}
+	has := func(flag uint32) bool { return in.Valid&flag != 0 }
+	if has(fuse.FATTR_MODE) {
+		u.Fields, u.Mode = u.Fields|volume.SetMode, in.Mode&0o7777
+	}
+	if has(fuse.FATTR_UID) {
+		u.Fields, u.UID = u.Fields|volume.SetUID, in.Uid
+	}
+	if has(fuse.FATTR_GID) {
+		u.Fields, u.GID = u.Fields|volume.SetGID, in.Gid
+	}
+	if has(fuse.FATTR_SIZE) {
+		u.Fields, u.Size = u.Fields|volume.SetSize, int64(in.Size)
+		if fs.opts.Follow {
+			u.Fields |= volume.SetMtime
+		}
+	}
+	if has(fuse.FATTR_ATIME) {
+		u.Fields |= volume.SetAtime
+		if !has(fuse.FATTR_ATIME_NOW) {
+			u.Atime = joinTime(in.Atime, in.Atimensec)
+		}
+	}
+	if has(fuse.FATTR_MTIME) {
+		u.Fields |= volume.SetMtime
+		if !has(fuse.FATTR_MTIME_NOW) {
+			u.Mtime = joinTime(in.Mtime, in.Mtimensec)
+		}
+	}
+	if has(fuse.FATTR_CTIME) {
+		u.Ctime = joinTime(in.Ctime, in.Ctimensec)
+	}
+	return u
+}
+
+func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	used, quota, inodes := fs.view.Usage()
+	if quota == 0 {
+		quota = used + unlimitedBytes
+	}
+	free := uint64(max(quota-used, 0) / volume.BlockSize)
+	*out = fuse.StatfsOut{
+		Bsize: volume.BlockSize, Frsize: volume.BlockSize, NameLen: volume.MaxNameBytes,
+		Blocks: uint64(quota / volume.BlockSize), Bfree: free, Bavail: free,
+		Files: uint64(inodes) + unlimitedInodes, Ffree: unlimitedInodes,
+	}
+	return fuse.OK
+}
+
+func fuseAttr(a volume.Attr) fuse.Attr {
+	out := fuse.Attr{
+		Ino:     uint64(a.Inode),
+		Size:    uint64(a.Size),
+		Blocks:  uint64(a.Blocks) * (volume.BlockSize / 512),
+		Mode:    a.Mode,
+		Nlink:   a.Nlink,
+		Owner:   fuse.Owner{Uid: a.UID, Gid: a.GID},
+		Blksize: volume.BlockSize,
+	}
+	out.Atime, out.Atimensec = splitTime(a.Atime)
+	out.Mtime, out.Mtimensec = splitTime(a.Mtime)
+	out.Ctime, out.Ctimensec = splitTime(a.Ctime)
+	return out
+}
+
+// Seconds are signed in all but their type.
+func splitTime(unixNanos int64) (seconds uint64, nanos uint32) {
+	t := time.Unix(0, unixNanos)
+	return uint64(t.Unix()), uint32(t.Nanosecond())
+}
+
+func joinTime(seconds uint64, nanos uint32) int64 {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return max(-limit, min(int64(seconds), limit))*int64(time.Second) + int64(nanos)
+}

@@ -1,0 +1,77 @@
+package capture
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	*out = fs.open(volume.Inode(in.NodeId), in.Flags)
+	return fuse.OK
+}
+
+func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
+	out := fuse.OpenOut{
+		Fh:        fs.nodes.open(inode, flags&syscall.O_ACCMODE != syscall.O_RDONLY),
+		OpenFlags: fuse.FOPEN_KEEP_CACHE,
+	}
+	if !fs.opts.Locks {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	return out
+}
+
+func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if fs.opts.Locks {
+		fs.locks.ReleaseHandle(in.NodeId, in.Fh)
+		fs.noteUnlock()
+	}
+	fs.nodes.release(in.Fh)
+}
+
+func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	n, err := fs.view.ReadAt(volume.Inode(in.NodeId), buf[:in.Size], int64(in.Offset))
+	if err != nil {
+		return nil, fs.status(err)
+	}
+	return fuse.ReadResultData(buf[:n]), fuse.OK
+}
+
+func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	inode, writeback := volume.Inode(in.NodeId), in.WriteFlags&fuse.WRITE_CACHE != 0
+	var n int
+	status := fs.change(func(now int64) (err error) {
+		if !writeback {
+			fs.noteTampering("wrote to", inode)
+		}
+		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
+		if err != nil && writeback {
+			// Wrapped, the error is a fault. The app's write succeeded long ago.
+			return fmt.Errorf("write back inode %d: %w", inode, err)
+		}
+		return err
+	})
+	fs.bytesWritten.Add(uint64(n))
+	return uint32(n), status
+}
+
+func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	inode := volume.Inode(in.NodeId)
+	return fs.change(func(now int64) error {
+		fs.noteTampering("allocated or freed space in", inode)
+		return fs.view.Fallocate(inode, in.Mode, int64(in.Offset), int64(in.Length), fs.dataTime(now))
+	})
+}
+
+// dataTime is the mtime that a change of data sets: none under the writeback
+// cache, where the kernel sends the true one by itself.
+func (fs *fileSystem) dataTime(now int64) int64 {
+	if fs.opts.Follow {
+		return now
+	}
+	return 0
+}

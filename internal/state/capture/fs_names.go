@@ -1,0 +1,155 @@
+package capture
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
+	if err == nil {
+		return fs.status(fs.enter(attr, name, out))
+	}
+	if status := fs.status(err); status != fuse.ENOENT {
+		return status
+	}
+	out.SetEntryTimeout(cacheTime) // with no node ID, the kernel caches the absence
+	return fuse.OK
+}
+
+func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {
+	file.UID, file.GID = in.Uid, in.Gid
+	return fs.change(func(now int64) error {
+		attr, err := fs.view.Create(volume.Inode(in.NodeId), name, file, now)
+		if err != nil {
+			return err
+		}
+		if fs.opts.Follow {
+			fs.tampering.own(attr.Inode)
+		}
+		return fs.enter(attr, name, out)
+	})
+}
+
+func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	status := fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
+	if status.Ok() {
+		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
+	}
+	return status
+}
+
+func (fs *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFDIR | in.Mode&0o7777}, out)
+}
+
+func (fs *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if kind := in.Mode & syscall.S_IFMT; kind == syscall.S_IFCHR || kind == syscall.S_IFBLK {
+		return fuse.EPERM
+	}
+	return fs.create(&in.InHeader, name, volume.NewFile{Mode: in.Mode}, out)
+}
+
+func (fs *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.create(in, name, volume.NewFile{Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+}
+
+func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	target, err := fs.view.Readlink(volume.Inode(in.NodeId))
+	return []byte(target), fs.status(err)
+}
+
+func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.change(func(now int64) error {
+		attr, err := fs.view.Link(volume.Inode(in.Oldnodeid), volume.Inode(in.NodeId), name, now)
+		if err != nil {
+			return err
+		}
+		return fs.enter(attr, name, out)
+	})
+}
+
+func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	dir := volume.Inode(in.NodeId)
+	return fs.change(func(now int64) error {
+		return fs.displace(dir, name, func() error { return fs.view.Unlink(dir, name, now) })
+	})
+}
+
+func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	dir := volume.Inode(in.NodeId)
+	return fs.change(func(now int64) error {
+		return fs.displace(dir, name, func() error { return fs.view.Rmdir(dir, name, now) })
+	})
+}
+
+func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
+	return fs.change(func(now int64) error {
+		return fs.displace(fromDir, from, func() error {
+			return fs.displace(toDir, to, func() error { return fs.view.Rename(fromDir, from, toDir, to, in.Flags, now) })
+		})
+	})
+}
+
+// displace runs op, which takes a name from whatever file has it. The kernel
+// has the directory and that file locked.
+func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) error {
+	attr, err := fs.view.Lookup(dir, name)
+	if errors.Is(err, syscall.ENOENT) {
+		return op()
+	} else if err != nil {
+		return err
+	}
+	if err := op(); err != nil {
+		return err
+	}
+	fs.noteTampering("removed or renamed", attr.Inode)
+	if after, err := fs.view.GetAttr(attr.Inode); err == nil && after.Nlink == 0 {
+		fs.nodes.orphan(attr.Inode)
+	}
+	return nil
+}
+
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.Fh = fs.nodes.open(volume.Inode(in.NodeId), false)
+	return fuse.OK
+}
+
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.nodes.release(in.Fh) }
+
+// ReadDir lists the directory as it was when the handle last read from the
+// start, so that offsets stay good while entries come and go.
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	var entries []volume.Entry
+	fs.nodes.withHandle(in.Fh, func(h *handle) { entries = h.entries })
+	if entries == nil || in.Offset == 0 {
+		var err error
+		if entries, err = fs.list(volume.Inode(in.NodeId)); err != nil {
+			return fs.status(err)
+		}
+		fs.nodes.withHandle(in.Fh, func(h *handle) { h.entries = entries })
+	}
+	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
+		if !out.AddDirEntry(fuse.DirEntry{Name: e.Name, Ino: uint64(e.Inode), Mode: e.Mode}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) list(dir volume.Inode) ([]volume.Entry, error) {
+	attr, err := fs.view.GetAttr(dir)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := fs.view.ReadDir(dir, "", 0)
+	return append([]volume.Entry{
+		{Name: ".", Inode: dir, Mode: syscall.S_IFDIR},
+		{Name: "..", Inode: max(attr.Parent, volume.RootInode), Mode: syscall.S_IFDIR},
+	}, entries...), err
+}

@@ -1,0 +1,111 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const scannedBytes = 256 << 10
+
+// runScanner keeps reads in flight, and so pages locked.
+func runScanner() error {
+	fd, err := unix.Open("scanned", unix.O_RDONLY, 0)
+	fmt.Println("{}")
+	for buf := make([]byte, scannedBytes); err == nil; {
+		_, err = unix.Pread(fd, buf, 0)
+		err = errors.Join(err, unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED))
+	}
+	return err
+}
+
+// runNode cuts one mount and advances another as fast as it can, each beneath a
+// busy app. The apps share its stdout, which so ends when all three are gone.
+func runNode() error {
+	v, err := volume.Create(crashdisk.New(1), "/volume", volume.Options{})
+	if err != nil {
+		return err
+	}
+	head, err := v.Head()
+	if err != nil {
+		return err
+	}
+	scanned, err := head.Create(volume.RootInode, "scanned", volume.NewFile{Mode: 0o644}, 1)
+	if err != nil {
+		return err
+	}
+	rewrite := func() error {
+		_, err := head.WriteAt(scanned.Inode, call{Len: scannedBytes, Seed: rand.Uint64()}.data(), 0, 1)
+		return errors.Join(err, sealAndCommit(v, head))
+	}
+	if err := rewrite(); err != nil {
+		return err
+	}
+	dir := os.Args[1]
+	leader, leaderErr := New(dir+"/leader", head, Options{})
+	follower, followerErr := New(dir+"/follower", v.View(), Options{Follow: true})
+	relay, scanner := child("relay", dir+"/leader"), child("scanner", dir+"/follower")
+	relay.Stdout, scanner.Stdout = os.Stdout, os.Stdout
+	relay.Stderr = nil // it may die of SIGBUS, loudly
+	err = errors.Join(leaderErr, followerErr, relay.Start(), scanner.Start())
+	go func() {
+		for leader.Cut(context.Background(), noFreezer{}, func() error { return nil }) == nil || leader.Err() == nil {
+			continue
+		}
+	}()
+	for err == nil {
+		err = rewrite()
+		view := v.View()
+		err = errors.Join(err, follower.Advance(view, locks.Report{}))
+		view.Close()
+	}
+	return err
+}
+
+type noFreezer struct{}
+
+func (noFreezer) Freeze() error { return nil }
+func (noFreezer) Thaw() error   { return nil }
+
+func TestKilledNodeLeavesNothingHanging(t *testing.T) {
+	r := newRand(t)
+	for range 25 {
+		dir := t.TempDir()
+		t.Cleanup(func() { check(t, errors.Join(abort(dir+"/leader"), abort(dir+"/follower"))) })
+		node := startApp(t, "node", dir)
+		node.receive()
+		node.receive()
+		killed := time.AfterFunc(time.Duration(r.Int64N(int64(20*time.Millisecond))), func() { _ = node.cmd.Process.Kill() })
+		gone := make(chan struct{})
+		go func() {
+			defer close(gone)
+			_, _ = io.Copy(io.Discard, node.out)
+		}()
+		select {
+		case <-gone:
+		case <-time.After(patience):
+			_ = errors.Join(abort(dir+"/leader"), abort(dir+"/follower"))
+			t.Fatal("the node or one of its apps hangs")
+		}
+		if killed.Stop() {
+			t.Fatal("the node ended by itself")
+		}
+		eventually(t, "the mounts are gone", func() bool {
+			mounts, err := os.ReadFile("/proc/self/mounts")
+			check(t, err)
+			return !strings.Contains(string(mounts), dir)
+		})
+	}
+}

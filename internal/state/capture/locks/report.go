@@ -1,0 +1,166 @@
+package locks
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// EndOfFile is the End of a lock that reaches past any size.
+const EndOfFile = math.MaxInt64
+
+// Lock is a lock on a range of a file, whoever holds it.
+type Lock struct {
+	Inode      uint64
+	Start, End uint64 // both included
+	Write      bool
+	Flock      bool // taken by flock(2), so it never meets one taken by fcntl(2)
+}
+
+func (l Lock) overlaps(o Lock) bool {
+	return l.Inode == o.Inode && l.Flock == o.Flock && l.Start <= o.End && o.Start <= l.End
+}
+
+const (
+	flagWrite = 1 << iota
+	flagFlock
+	flagToEnd
+)
+
+func (l Lock) flags() (flags byte) {
+	if l.Write {
+		flags |= flagWrite
+	}
+	if l.Flock {
+		flags |= flagFlock
+	}
+	return flags
+}
+
+// merged sorts locks and joins those of one kind that overlap or touch.
+func merged(locks []Lock) []Lock {
+	slices.SortFunc(locks, func(a, b Lock) int {
+		return cmp.Or(cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.flags(), b.flags()), cmp.Compare(a.Start, b.Start))
+	})
+	out := locks[:0]
+	for _, l := range locks {
+		if n := len(out) - 1; n >= 0 && out[n].Inode == l.Inode && out[n].flags() == l.flags() && l.Start <= out[n].End+1 {
+			out[n].End = max(out[n].End, l.End)
+		} else {
+			out = append(out, l)
+		}
+	}
+	return out
+}
+
+// maxHistory bounds a History, and so a report, for an app that locks ever new ranges.
+const maxHistory = 256
+
+// History is the set of ranges that were write-locked during some stretch of
+// time. It may overstate the set, but never understates it. The zero value is empty.
+type History struct {
+	ranges []Lock
+	all    bool
+}
+
+// Everything returns the History that has to be assumed when the true one is unknown.
+func Everything() History { return History{all: true} }
+
+func (h *History) add(l Lock) {
+	if h.all || slices.Contains(h.ranges, l) {
+		return
+	}
+	if h.ranges = append(h.ranges, l); len(h.ranges) > maxHistory {
+		*h = Everything()
+	}
+}
+
+// Merge adds another stretch of time.
+func (h *History) Merge(other History) {
+	if other.all {
+		*h = Everything()
+	}
+	for _, l := range other.ranges {
+		h.add(l)
+	}
+}
+
+// Overlaps reports whether any part of l was write-locked.
+func (h History) Overlaps(l Lock) bool { return h.all || slices.ContainsFunc(h.ranges, l.overlaps) }
+
+// Report is what a cut says about the locks of the primary's app.
+type Report struct {
+	Held  []Lock  // at the cut; sorted and merged
+	Taken History // since the report before
+}
+
+// WriteHeld reports whether the app was changing a file under a lock.
+func (r Report) WriteHeld() bool {
+	return slices.ContainsFunc(r.Held, func(l Lock) bool { return l.Write })
+}
+
+// Covers reports whether the app held all of l's range, in l's mode.
+func (r Report) Covers(l Lock) bool {
+	return slices.ContainsFunc(r.Held, func(h Lock) bool {
+		return h.Inode == l.Inode && h.flags() == l.flags() && h.Start <= l.Start && l.End <= h.End
+	})
+}
+
+// Encode returns the report as it travels in the log. It is never empty.
+func (r Report) Encode() []byte {
+	var w wire.Writer
+	writeLocks(&w, r.Held)
+	writeLocks(&w, merged(slices.Clone(r.Taken.ranges)))
+	w.Bool(r.Taken.all)
+	return w
+}
+
+// ParseReport reverses [Report.Encode].
+func ParseReport(b []byte) (Report, error) {
+	in := wire.NewReader(b)
+	r := Report{Held: readLocks(in, maxLocks)}
+	r.Taken.ranges = readLocks(in, maxHistory)
+	r.Taken.all = in.Bool()
+	if err := in.Finish(); err != nil {
+		return Report{}, fmt.Errorf("parse lock report: %w", err)
+	}
+	return r, nil
+}
+
+func writeLocks(w *wire.Writer, locks []Lock) {
+	w.Uint(uint64(len(locks)))
+	for _, l := range locks {
+		w.Uint(l.Inode)
+		w.Uint(l.Start)
+		if l.End == EndOfFile {
+			w.Byte(l.flags() | flagToEnd)
+		} else {
+			w.Byte(l.flags())
+			w.Uint(l.End - l.Start)
+		}
+	}
+}
+
+func readLocks(in *wire.Reader, limit int) (locks []Lock) {
+	n := in.Count()
+	if n > limit {
+		in.Fail()
+		return nil
+	}
+	for range n {
+		l := Lock{Inode: in.Uint(), Start: in.Uint(), End: EndOfFile}
+		flags := in.Byte()
+		l.Write, l.Flock = flags&flagWrite != 0, flags&flagFlock != 0
+		if flags&flagToEnd == 0 {
+			l.End = l.Start + in.Uint()
+		}
+		if l.End < l.Start || l.End > EndOfFile || flags >= flagToEnd<<1 {
+			in.Fail()
+		}
+		locks = append(locks, l)
+	}
+	return locks
+}

@@ -1,0 +1,112 @@
+package capture
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+func lock(kind uint32, start, length int64) call {
+	return call{Op: "fcntl", Flags: unix.F_SETLK, Mode: kind, Offset: start, Len: length}
+}
+
+func TestLocksMatchTheKernels(t *testing.T) {
+	r := newRand(t)
+	p, plainDir := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true}), t.TempDir()
+	var mounted, plain [3]*app
+	for i := range mounted {
+		mounted[i], plain[i] = startApp(t, "puppet", p.Dir()), startApp(t, "puppet", plainDir)
+	}
+	for range 2000 {
+		c := lock(pick[uint32](r, unix.F_RDLCK, unix.F_WRLCK, unix.F_UNLCK), r.Int64N(20), r.Int64N(6))
+		switch n := r.IntN(20); {
+		case n < 1:
+			c = create(0, pick(r, "a", "a", "b"))
+		case n < 5:
+			c = call{Op: "flock", Flags: pick(r, unix.LOCK_SH, unix.LOCK_EX, unix.LOCK_UN) | unix.LOCK_NB}
+		case n < 8 && c.Mode != unix.F_UNLCK:
+			c.Flags = unix.F_GETLK
+		case n < 12:
+			c.Flags = unix.F_OFD_SETLK
+		}
+		c.Slot = r.IntN(2)
+		i := r.IntN(len(mounted))
+		if got, want := mounted[i].try(c), plain[i].try(c); got.Errno != want.Errno || got.Text != want.Text {
+			t.Fatalf("%+v: the mount gave %+v, the kernel %+v", c, got, want)
+		}
+	}
+}
+
+func TestWaitingForALock(t *testing.T) {
+	wait := lock(unix.F_WRLCK, 0, 1)
+	wait.Flags = unix.F_SETLKW
+	for _, served := range []bool{false, true} {
+		for _, take := range []call{wait, {Op: "flock", Flags: unix.LOCK_EX}} {
+			t.Run(fmt.Sprintf("served=%v/%s", served, take.Op), func(t *testing.T) {
+				p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: served})
+				doomed, waiter := startApp(t, "puppet", p.Dir()), startApp(t, "puppet", p.Dir())
+				p.must(create(0, "f"), take)
+				for _, a := range []*app{doomed, waiter} {
+					a.must(create(0, "f"))
+					a.send(take)
+				}
+				p.commit()    // a waiter holds up no cut
+				doomed.kill() // and can be killed
+				p.kill()
+				if errno := waiter.receive().Errno; errno != 0 {
+					t.Fatal(errno)
+				}
+			})
+		}
+	}
+}
+
+func parseReport(t *testing.T, encoded []byte) locks.Report {
+	t.Helper()
+	report, err := locks.ParseReport(encoded)
+	check(t, err)
+	return report
+}
+
+func TestCutsReportLocks(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5), lock(unix.F_WRLCK, 20, 1), lock(unix.F_UNLCK, 20, 1))
+	file, err := p.head.Lookup(volume.RootInode, "f")
+	check(t, err)
+	shared, brief := locks.Lock{Inode: uint64(file.Inode), Start: 10, End: 14}, locks.Lock{Inode: uint64(file.Inode), Start: 20, End: 20}
+
+	check(t, p.Cut(t.Context(), p, func() error { return nil })) // asks for no report, so must not use it up
+	if r := parseReport(t, p.commit()); !slices.Equal(r.Held, []locks.Lock{shared}) || !r.Taken.Overlaps(brief) || r.Taken.Overlaps(shared) {
+		t.Errorf("first report: %+v", r)
+	}
+	p.must(lock(unix.F_WRLCK, 30, 1))
+	if r := parseReport(t, p.commit()); !r.WriteHeld() || r.Taken.Overlaps(brief) {
+		t.Errorf("second report: %+v", r)
+	}
+	p.must(lock(unix.F_UNLCK, 30, 1))
+	eventually(t, "the unlock is noticed", func() bool { return len(p.Activity()) > 0 })
+	check(t, p.Cut(t.Context(), p, func() error {
+		if !p.LocksDue() || parseReport(t, p.Locks()).WriteHeld() || p.LocksDue() {
+			t.Error("the unlock should be due once")
+		}
+		return nil
+	}))
+}
+
+func TestProxyLocksExcludeWriters(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5))
+	f := follow(t, p)
+	f.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5))
+	f.mustFail(syscall.EAGAIN, lock(unix.F_WRLCK, 12, 1))
+	p.must(lock(unix.F_UNLCK, 0, 0))
+	f.must(lock(unix.F_UNLCK, 0, 0))
+	check(t, f.advance())
+	f.must(lock(unix.F_WRLCK, 12, 1))
+}

@@ -1,0 +1,242 @@
+package capture
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// patience is how long a test waits for what must happen.
+const patience = 30 * time.Second
+
+// TestMain also runs the tests' children, as `role dir`.
+func TestMain(m *testing.M) {
+	Init()
+	roles := map[string]func() error{"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "node": runNode}
+	role := roles[os.Args[0]]
+	if role == nil {
+		os.Exit(m.Run())
+	}
+	err := os.Chdir(os.Args[1]) // after exec, when the parent can serve it
+	if err == nil {
+		err = role()
+	}
+	if err != nil {
+		fmt.Println(os.Args[0], "ended:", err)
+		os.Exit(1)
+	}
+}
+
+func child(role string, args ...string) *exec.Cmd {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{role}, args...), Stderr: os.Stderr}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	tick, timeout := time.Tick(time.Millisecond), time.After(patience)
+	for !done() {
+		select {
+		case <-tick:
+		case <-timeout:
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+func newRand(t testing.TB) *rand.Rand {
+	seed, err := strconv.ParseUint(os.Getenv("SEED"), 10, 64)
+	if err != nil {
+		seed = rand.Uint64()
+	}
+	t.Logf("SEED=%d", seed)
+	return rand.New(rand.NewPCG(seed, 0))
+}
+
+// app is a running child. As a Freezer it uses SIGSTOP.
+type app struct {
+	t   testing.TB
+	cmd *exec.Cmd
+	in  *json.Encoder
+	out io.Reader
+	dec *json.Decoder
+}
+
+func startApp(t testing.TB, role string, args ...string) *app {
+	t.Helper()
+	a := &app{t: t, cmd: child(role, args...)}
+	in, err := a.cmd.StdinPipe()
+	check(t, err)
+	a.out, err = a.cmd.StdoutPipe()
+	check(t, err)
+	a.in, a.dec = json.NewEncoder(in), json.NewDecoder(a.out)
+	check(t, a.cmd.Start())
+	t.Cleanup(a.kill)
+	return a
+}
+
+func (a *app) kill() {
+	_ = a.cmd.Process.Kill()
+	_ = a.cmd.Wait()
+}
+
+func (a *app) Freeze() error { return a.cmd.Process.Signal(syscall.SIGSTOP) }
+func (a *app) Thaw() error   { return a.cmd.Process.Signal(syscall.SIGCONT) }
+
+func (a *app) send(c call) { a.t.Helper(); check(a.t, a.in.Encode(c)) }
+
+func (a *app) receive() (o outcome) {
+	a.t.Helper()
+	check(a.t, a.dec.Decode(&o))
+	return o
+}
+
+func (a *app) try(c call) outcome {
+	a.t.Helper()
+	a.send(c)
+	return a.receive()
+}
+
+// must makes calls that have to succeed, and returns the last one's outcome.
+func (a *app) must(calls ...call) (o outcome) {
+	a.t.Helper()
+	for _, c := range calls {
+		if o = a.try(c); o.Errno != 0 {
+			a.t.Fatalf("%+v: %v", c, o.Errno)
+		}
+	}
+	return o
+}
+
+func (a *app) mustFail(want syscall.Errno, c call) {
+	a.t.Helper()
+	if got := a.try(c).Errno; got != want {
+		a.t.Fatalf("%+v: got %q, want %q", c, got, want)
+	}
+}
+
+func create(slot int, path string) call {
+	return call{Op: "open", Slot: slot, Path: path, Flags: os.O_RDWR | os.O_CREATE, Mode: 0o666}
+}
+
+func newVolume(t testing.TB, opts volume.Options) *volume.Volume {
+	t.Helper()
+	v, err := volume.Create(crashdisk.New(1), "/volume", opts)
+	check(t, err)
+	t.Cleanup(func() { _ = v.Close() })
+	return v
+}
+
+func mountView(t testing.TB, view *volume.View, opts Options) *Mount {
+	t.Helper()
+	m, err := New(filepath.Join(t.TempDir(), "mount"), view, opts)
+	check(t, err)
+	t.Cleanup(func() { check(t, m.Close()) })
+	return m
+}
+
+// primary is a mounted head with a puppet in it.
+type primary struct {
+	*Mount
+	*app
+	volume *volume.Volume
+	head   *volume.View
+}
+
+func startPrimary(t testing.TB, v *volume.Volume, opts Options) *primary {
+	t.Helper()
+	head, err := v.Head()
+	check(t, err)
+	m := mountView(t, head, opts)
+	return &primary{Mount: m, app: startApp(t, "puppet", m.Dir()), volume: v, head: head}
+}
+
+// commit takes a cut and commits it. It returns the cut's lock report.
+func (p *primary) commit() (report []byte) {
+	p.t.Helper()
+	check(p.t, p.Cut(p.t.Context(), p, func() error {
+		report = p.Locks()
+		return sealAndCommit(p.volume, p.head)
+	}))
+	return report
+}
+
+func sealAndCommit(v *volume.Volume, head *volume.View) error {
+	cut, err := head.Seal()
+	if cut == nil {
+		return err
+	}
+	defer cut.Release()
+	return v.Commit(cut.Version(), nil)
+}
+
+func readFile(view *volume.View, name string) ([]byte, error) {
+	attr, err := view.Lookup(volume.RootInode, name)
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, attr.Size)
+	_, err = view.ReadAt(attr.Inode, b, 0)
+	return b, err
+}
+
+// committedTree describes a volume as readTree describes a directory.
+func committedTree(t testing.TB, v *volume.Volume) tree {
+	t.Helper()
+	view := v.View()
+	defer view.Close()
+	found := tree{}
+	var walk func(name string, inode volume.Inode)
+	walk = func(name string, inode volume.Inode) {
+		a, err := view.GetAttr(inode)
+		check(t, err)
+		state := fileState{Mode: a.Mode, UID: a.UID, GID: a.GID, Nlink: a.Nlink, Mtime: a.Mtime}
+		switch {
+		case a.IsRegular():
+			b := make([]byte, a.Size)
+			_, err = view.ReadAt(inode, b, 0)
+			state.Size, state.Content = a.Size, checksum(b)
+		case a.IsSymlink():
+			state.Content, err = view.Readlink(inode)
+		case a.IsDir():
+			var entries []volume.Entry
+			entries, err = view.ReadDir(inode, "", 0)
+			for _, e := range entries {
+				walk(path.Join(name, e.Name), e.Inode)
+			}
+		}
+		check(t, err)
+		found[name] = state
+	}
+	walk(".", volume.RootInode)
+	return found
+}
+
+func sameTree(t testing.TB, what string, got, want tree) {
+	t.Helper()
+	for _, names := range []tree{got, want} {
+		for name := range names {
+			if got[name] != want[name] {
+				t.Fatalf("%s differs at %q:\n got %+v\nwant %+v", what, name, got[name], want[name])
+			}
+		}
+	}
+}

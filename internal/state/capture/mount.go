@@ -1,0 +1,208 @@
+package capture
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// maxRequestBytes is also the buffer that each idle server goroutine holds.
+	maxRequestBytes = 128 << 10
+	// maxBackgroundRequests bounds the writeback and readahead in flight.
+	maxBackgroundRequests = 64
+)
+
+var (
+	// ErrClosed reports the use of a mount after Close.
+	ErrClosed = errors.New("the mount is closed")
+
+	errAborted = errors.New("the mount's connection to the kernel was aborted")
+)
+
+// Init must be the first call in main, and in the TestMain of any test that
+// mounts. It never returns in the process that flushes the node's mounts.
+func Init() { flusher.Init() }
+
+// Options say what a mount is for. The zero value suits a primary.
+type Options struct {
+	// Follow makes a reader's mount. It writes through the page cache, since with
+	// the writeback cache the kernel would not hear of new sizes and times.
+	Follow bool
+	// Locks serves fcntl and flock locks here and not in the kernel, at the cost
+	// of a round trip for each. Live readers need it at both ends.
+	Locks  bool
+	Logger *slog.Logger
+}
+
+// Stats counts a mount's work.
+type Stats struct {
+	Cuts, Passes, Freezes uint64
+	BytesWritten          uint64 // as the kernel delivered them: whole pages, mostly
+	WritableFiles         int
+}
+
+// Mount is a view mounted at a directory. It is safe for concurrent use.
+type Mount struct {
+	dir    string
+	fs     *fileSystem
+	server *fuse.Server
+	device *os.File // a duplicate of the server's, by which to see an abort
+	link   *flusher.Link
+
+	served, probed, closing chan struct{}
+	close                   func() error
+
+	flushMu  sync.Mutex   // held for a whole cut, probe or advance
+	tracking bool         // the flusher has files open
+	report   locks.Report // for the cut being taken
+
+	cuts, passes, freezes atomic.Uint64
+}
+
+// New mounts view at dir, making dir and clearing any dead mount from it. The
+// caller keeps view, and closes it after the Mount.
+func New(dir string, view *volume.View, opts Options) (*Mount, error) {
+	if opts.Logger == nil {
+		opts.Logger = slog.New(slog.DiscardHandler)
+	}
+	m := &Mount{
+		dir:     dir,
+		fs:      newFileSystem(view, opts),
+		served:  make(chan struct{}),
+		probed:  make(chan struct{}),
+		closing: make(chan struct{}),
+	}
+	m.close = sync.OnceValue(m.shutDown)
+	if err := m.serve(); err != nil {
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
+	}
+	var err error
+	if m.link, err = flusher.Attach(dir); err != nil {
+		return nil, errors.Join(err, abort(dir), m.device.Close())
+	}
+	go m.probe()
+	return m, nil
+}
+
+// serve mounts by hand, because go-fuse would let /dev/fuse leak into any child
+// forked meanwhile, and would then touch the mount from this process.
+func (m *Mount) serve() error {
+	if err := abort(m.dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(m.dir, 0o755); err != nil {
+		return err
+	}
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open /dev/fuse (Driftwell needs root, and a kernel with FUSE): %w", err)
+	}
+	m.device = os.NewFile(uintptr(fd), "/dev/fuse")
+	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other,default_permissions",
+		fd, unix.S_IFDIR, os.Geteuid(), os.Getegid(), maxRequestBytes)
+	if err := unix.Mount("driftwell", m.dir, "fuse.driftwell", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, data); err != nil {
+		return errors.Join(err, m.device.Close())
+	}
+	if fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 3); err == nil {
+		m.server, err = fuse.NewServer(m.fs, fmt.Sprintf("/dev/fd/%d", fd), m.fs.mountOptions())
+	}
+	if err != nil {
+		return errors.Join(err, abort(m.dir), m.device.Close())
+	}
+	go func() {
+		defer close(m.served)
+		m.server.Serve()
+		m.fs.fail(errAborted)
+		m.fs.releaseNodes()
+	}()
+	return nil
+}
+
+func (fs *fileSystem) mountOptions() *fuse.MountOptions {
+	opts := &fuse.MountOptions{
+		MaxWrite:                 maxRequestBytes,
+		MaxBackground:            maxBackgroundRequests,
+		EnableLocks:              fs.opts.Locks,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		DisableXAttrs:            true,
+		DisableReadDirPlus:       true,
+		DisableSplice:            true,
+		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
+		PanicHandler: func(cause any) fuse.Status {
+			return fs.status(fmt.Errorf("panic while serving a request: %v", cause))
+		},
+	}
+	if !fs.opts.Follow {
+		opts.ExtraCapabilities = fuse.CAP_WRITEBACK_CACHE
+	}
+	return opts
+}
+
+// abort fails all requests to the mount at dir and detaches it, if there is one.
+func abort(dir string) error {
+	err := unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+	if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("unmount %s: %w", dir, err)
+	}
+	return nil
+}
+
+// Dir returns where the view is mounted.
+func (m *Mount) Dir() string { return m.dir }
+
+// Err returns why the mount has failed, or nil.
+func (m *Mount) Err() error { return m.fs.err() }
+
+// Stats returns the mount's counters.
+func (m *Mount) Stats() Stats {
+	return Stats{
+		Cuts:          m.cuts.Load(),
+		Passes:        m.passes.Load(),
+		Freezes:       m.freezes.Load(),
+		BytesWritten:  m.fs.bytesWritten.Load(),
+		WritableFiles: m.fs.nodes.countWritable(),
+	}
+}
+
+// Close aborts the connection, which drops the kernel's dirty pages and fails
+// whatever still uses the mount, a Cut in progress included. It may be repeated.
+func (m *Mount) Close() error { return m.close() }
+
+func (m *Mount) shutDown() error {
+	m.fs.fail(ErrClosed)
+	close(m.closing)
+	err := abort(m.dir)
+	// If someone detached the mount first, it is out of reach and lasts until its
+	// last user goes. Having failed, it changes the view no more.
+	if !m.connected() {
+		<-m.served
+	}
+	<-m.probed
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	return errors.Join(err, m.link.Close(), m.device.Close())
+}
+
+// connected reports whether the kernel still talks to the server. After an
+// abort, cached writes succeed and so can a flush, though it delivers nothing.
+func (m *Mount) connected() bool {
+	fds := []unix.PollFd{{Fd: int32(m.device.Fd())}}
+	for {
+		if _, err := unix.Poll(fds, 0); !errors.Is(err, unix.EINTR) {
+			return err == nil && fds[0].Revents == 0
+		}
+	}
+}

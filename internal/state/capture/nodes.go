@@ -1,0 +1,183 @@
+package capture
+
+import (
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// node is an inode that the kernel knows of. It is held in the view meanwhile,
+// so that it outlives its last name for as long as anything can refer to it.
+type node struct {
+	name    string // the latest, for messages
+	lookups uint64
+	handles int
+	writers int
+	orphan  bool
+}
+
+// handle is an open file or directory.
+type handle struct {
+	inode    volume.Inode
+	writable bool
+	closed   bool           // some descriptor of it was closed, so its release may be near
+	entries  []volume.Entry // a directory's, as of the first read
+}
+
+// nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
+type nodeTable struct {
+	opened signal // raised when a file becomes writable
+
+	mu         sync.Mutex
+	nodes      map[volume.Inode]*node
+	handles    map[uint64]*handle
+	lastHandle uint64
+	writable   map[volume.Inode]struct{} // the named files that can have dirty pages
+	changed    bool                      // writable has, since takeWritable
+}
+
+func newNodeTable() *nodeTable {
+	return &nodeTable{
+		opened:   newSignal(),
+		nodes:    map[volume.Inode]*node{volume.RootInode: {name: "."}},
+		handles:  make(map[uint64]*handle),
+		writable: make(map[volume.Inode]struct{}),
+	}
+}
+
+// remember counts one lookup, and reports whether it is the first.
+func (t *nodeTable) remember(inode volume.Inode, name string) (first bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n, known := t.nodes[inode]
+	if !known {
+		n = new(node)
+		t.nodes[inode] = n
+	}
+	n.name = name
+	n.lookups++
+	return !known
+}
+
+// forget takes back lookups, and returns the node if they were its last.
+func (t *nodeTable) forget(inode volume.Inode, lookups uint64) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.nodes[inode]
+	if n == nil || inode == volume.RootInode {
+		return nil
+	}
+	if n.lookups -= min(lookups, n.lookups); n.lookups > 0 {
+		return nil
+	}
+	delete(t.nodes, inode)
+	return n
+}
+
+// forgetAll returns the inodes that were still held.
+func (t *nodeTable) forgetAll() (held []volume.Inode) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for inode := range t.nodes {
+		if inode != volume.RootInode {
+			held = append(held, inode)
+			delete(t.nodes, inode)
+		}
+	}
+	return held
+}
+
+// get returns a copy of a node, if the kernel knows it.
+func (t *nodeTable) get(inode volume.Inode) (node, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.nodes[inode]; n != nil {
+		return *n, true
+	}
+	return node{}, false
+}
+
+// update changes a node that the kernel knows. The caller holds mu.
+func (t *nodeTable) update(inode volume.Inode, change func(*node)) {
+	n := t.nodes[inode]
+	if n == nil {
+		n = new(node) // a release that its forget overtook
+	}
+	change(n)
+	_, was := t.writable[inode]
+	switch is := n.writers > 0 && !n.orphan; {
+	case is && !was:
+		t.writable[inode], t.changed = struct{}{}, true
+		t.opened.raise()
+	case was && !is:
+		delete(t.writable, inode)
+		t.changed = true
+	}
+}
+
+// orphan notes that a file has lost its last name, so that no cut flushes it.
+func (t *nodeTable) orphan(inode volume.Inode) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.update(inode, func(n *node) { n.orphan = true })
+}
+
+func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastHandle++
+	t.handles[t.lastHandle] = &handle{inode: inode, writable: writable}
+	t.update(inode, func(n *node) {
+		n.handles++
+		if writable {
+			n.writers++
+		}
+	})
+	return t.lastHandle
+}
+
+func (t *nodeTable) release(id uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.handles[id]
+	if h == nil {
+		return
+	}
+	delete(t.handles, id)
+	t.update(h.inode, func(n *node) {
+		n.handles--
+		if h.writable {
+			n.writers--
+		}
+	})
+}
+
+// withHandle calls use on a handle that is still open.
+func (t *nodeTable) withHandle(id uint64, use func(*handle)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.handles[id]; h != nil {
+		use(h)
+	}
+}
+
+// takeWritable lists the writable files, if they have changed since the last call.
+func (t *nodeTable) takeWritable() (files []uint64, changed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.changed {
+		return nil, false
+	}
+	t.changed = false
+	files = make([]uint64, 0, len(t.writable))
+	for inode := range t.writable {
+		files = append(files, uint64(inode))
+	}
+	return files, true
+}
+
+func (t *nodeTable) countWritable() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.writable)
+}

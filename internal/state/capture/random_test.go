@@ -1,0 +1,162 @@
+package capture
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// randomCall needs no knowledge of the tree, so many calls fail: they must do
+// so in the same way on the mount as on a plain directory.
+func randomCall(r *rand.Rand) call {
+	name := func() string {
+		if r.IntN(8) == 0 {
+			return pick(r, "d", "e", "d/e")
+		}
+		return pick(r, "", "", "", "d/", "d/e/") + pick(r, "a", "b", "c", "f")
+	}
+	size := func() int64 { return pick(r, r.Int64N(100), r.Int64N(10_000), r.Int64N(8)*4096, r.Int64N(300_000)) }
+	c := call{Path: name(), To: name(), Slot: r.IntN(4), Offset: size(), Len: 1 + size(), Seed: r.Uint64()}
+	c.Op = pick(r, "open", "open", "open", "open", "write", "write", "write", "write", "write", "write", "read", "put",
+		"mmap", "mmap", "store", "store", "store", "store", "munmap", "close", "ftruncate", "truncate", "fallocate",
+		"rename", "rename", "link", "unlink", "unlink", "mkdir", "rmdir", "symlink", "chmod", "chown", "utimes", "fsync")
+	switch c.Op {
+	case "open":
+		c.Mode = 0o644
+		c.Flags = pick(r, os.O_RDWR, os.O_RDWR, os.O_RDWR, os.O_WRONLY|os.O_APPEND, os.O_RDWR|os.O_TRUNC, os.O_RDWR|os.O_EXCL) | os.O_CREATE
+	case "store":
+		c.Offset, c.Len = pick(r, 0, c.Offset), min(c.Len, 9000)
+	case "fallocate":
+		c.Mode = pick[uint32](r, 0, unix.FALLOC_FL_KEEP_SIZE, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE)
+	case "rename":
+		c.Flags = pick(r, 0, 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE)
+	case "mkdir", "rmdir":
+		c.Path, c.Mode = pick(r, "d", "e", "d/e"), 0o755
+	case "symlink":
+		c.To = pick(r, "a", "b", "nowhere")
+	case "chmod":
+		c.Mode = r.Uint32N(0o4000)
+	case "chown":
+		c.Offset, c.Len = r.Int64N(3), r.Int64N(3)
+	case "utimes":
+		c.Offset = r.Int64N(2e18) - 1e17
+	}
+	return c
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// twins runs calls on a mount at once, and on a plain directory only when a cut
+// has covered them. So the directory is always what a backup should hold.
+type twins struct {
+	t        *testing.T
+	opts     Options
+	primary  *primary
+	backup   *volume.Volume
+	plain    *app
+	plainDir string
+	pending  []call
+	outcomes []outcome
+}
+
+// crashApp stands in pending for a kill -9 of the app.
+var crashApp = call{Op: "crash"}
+
+func (w *twins) do(c call) {
+	var o outcome
+	if c == crashApp {
+		w.primary.kill()
+		w.primary.app = startApp(w.t, "puppet", w.primary.Dir())
+	} else {
+		o = w.primary.try(c)
+	}
+	w.pending, w.outcomes = append(w.pending, c), append(w.outcomes, o)
+}
+
+func (w *twins) restartPlain() {
+	w.plain.kill()
+	w.plain = startApp(w.t, "puppet", w.plainDir)
+}
+
+func (w *twins) cutAndCompare() {
+	t, p := w.t, w.primary
+	var cut *volume.Cut
+	check(t, p.Cut(t.Context(), p, func() (err error) {
+		cut, err = p.head.Seal()
+		return err
+	}))
+	if cut != nil {
+		w.replicate(cut)
+	}
+	for i, c := range w.pending {
+		if c == crashApp {
+			w.restartPlain()
+		} else if got, want := w.outcomes[i], w.plain.try(c); got.Errno != want.Errno || got.Text != want.Text {
+			t.Fatalf("%+v: the mount gave %+v, a plain directory %+v", c, got, want)
+		}
+	}
+	w.pending, w.outcomes = nil, nil
+
+	backup, plain := committedTree(t, w.backup), w.plain.must(call{Op: "tree"}).Tree
+	sameTree(t, "the backup, against the mount,", backup, p.must(call{Op: "tree"}).Tree)
+	for name, state := range plain {
+		state.Mtime = backup[name].Mtime // the calls ran at another time
+		plain[name] = state
+	}
+	sameTree(t, "the backup, against a plain directory,", backup, plain)
+}
+
+// failOver loses all that no cut has covered, and swaps the copies' roles.
+func (w *twins) failOver() {
+	old := w.primary
+	check(w.t, old.Close())
+	old.kill()
+	old.volume.Rollback()
+	w.primary, w.backup = startPrimary(w.t, w.backup, w.opts), old.volume
+	w.pending, w.outcomes = nil, nil
+	w.restartPlain()
+}
+
+func TestBackupMatchesPlainDirectory(t *testing.T) {
+	for _, opts := range []Options{{}, {Locks: true}} {
+		t.Run(fmt.Sprintf("locks=%v", opts.Locks), func(t *testing.T) {
+			r := newRand(t)
+			w := &twins{t: t, opts: opts, backup: newVolume(t, volume.Options{}), plainDir: t.TempDir()}
+			check(t, os.Chmod(w.plainDir, 0o755))
+			w.primary = startPrimary(t, newVolume(t, volume.Options{}), opts)
+			w.plain = startApp(t, "puppet", w.plainDir)
+			for range 10_000 {
+				switch n := r.IntN(1000); {
+				case n < 1:
+					w.failOver()
+				case n < 3:
+					w.do(crashApp)
+				case n < 50:
+					w.cutAndCompare()
+				default:
+					w.do(randomCall(r))
+				}
+			}
+			w.cutAndCompare()
+		})
+	}
+}
+func (w *twins) replicate(cut *volume.Cut) {
+	defer cut.Release()
+	b, err := w.backup.Begin(cut.Parent())
+	check(w.t, err)
+	buf := make([]byte, 4096)
+	for i := range cut.Len() {
+		ino, n := cut.At(i)
+		check(w.t, cut.Block(i, buf))
+		check(w.t, b.PutBlock(ino, n, buf))
+	}
+	check(w.t, b.Finish(cut.Meta(), cut.Sum()))
+	check(w.t, w.primary.volume.Commit(cut.Version(), nil))
+	check(w.t, w.backup.Commit(cut.Version(), nil))
+}
