@@ -225,15 +225,34 @@ func (x *index) load() (last checkpoint, err error) {
 	if last.snapshot == nil || x.size < floor {
 		return last, fmt.Errorf("the records are unreadable after byte %d: %w", x.size, ErrDamaged)
 	}
-	// If only the process died, what was just read may not be on the disk yet. It
-	// must be, before the slots of the checkpoint that it replaced are used again.
-	if err := cutOff(file, x.size); err != nil {
+	if err := x.settle(file, max(floor, headerBytes)); err != nil {
 		return last, err
 	}
 	if err := x.fs.RemoveAll(x.path(newIndexName)); err != nil {
 		return last, err
 	}
 	return last, x.fs.SyncDir(x.dir)
+}
+
+// settle makes the records above the floor durable, as they must be before the
+// slots of the checkpoints that they replaced are used again. If the process died
+// or a sync failed they may be only in the kernel's cache, and in the second case
+// no sync will save them unless they are written anew.
+func (x *index) settle(file disk.File, floor int64) error {
+	buffer := make([]byte, min(x.size-floor, frameBytes))
+	for offset := floor; offset < x.size; offset += frameBytes {
+		part := buffer[:min(x.size-offset, frameBytes)]
+		if err := readFull(file, part, offset); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(part, offset); err != nil {
+			return err
+		}
+	}
+	if err := cutOff(file, x.size); err != nil {
+		return err
+	}
+	return writeHeader(file, x.size)
 }
 
 // verify checks that the file still holds all that was written to it.
