@@ -1,0 +1,121 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// A message is a kind, a 32-bit length and a body. The source answers each
+// stream's requests in order.
+const (
+	// askManifest pins the committed version, and is answered by its manifest's frames.
+	askManifest byte = iota + 1
+	// askUnpin releases that pin. It has no answer.
+	askUnpin
+	// askBlocks carries a request, and is answered by the blocks.
+	askBlocks
+
+	sayPlain
+	sayCompressed
+	// sayError gives the reason why the source is ending the stream.
+	sayError
+)
+
+const (
+	headerBytes      = 5
+	maxBodyBytes     = volume.MaxFrameBytes
+	maxRequestBlocks = 64
+)
+
+func writeMessage(w io.Writer, buffer *[]byte, kind byte, body []byte) error {
+	header := binary.LittleEndian.AppendUint32(append((*buffer)[:0], kind), uint32(len(body)))
+	*buffer = append(header, body...)
+	_, err := w.Write(*buffer)
+	return err
+}
+
+// readMessage returns a body that is valid until buffer is used again. It
+// returns io.EOF only between messages.
+func readMessage(r io.Reader, buffer *[]byte) (kind byte, body []byte, err error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	length := int(binary.LittleEndian.Uint32(header[1:]))
+	if length > maxBodyBytes {
+		return 0, nil, fmt.Errorf("a message of %d bytes: %w", length, wire.ErrMalformed)
+	}
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	_, err = io.ReadFull(r, *buffer)
+	return header[0], *buffer, unexpected(err)
+}
+
+// unexpected turns the end of a stream into an error, where more was due.
+func unexpected(err error) error {
+	if err == io.EOF { //nolint:errorlint // Readers return it bare.
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// request asks for blocks: of a version that another stream pins, or else the newest.
+type request struct {
+	pinned  bool
+	version id.Version
+	extents []volume.Extent
+}
+
+func (q request) bytes() (n int) {
+	for _, e := range q.extents {
+		n += int(e.Count) * volume.BlockSize
+	}
+	return n
+}
+
+func (q request) encode() []byte {
+	var w wire.Writer
+	w.Bool(q.pinned)
+	w.Uint(uint64(q.version))
+	for _, e := range q.extents {
+		w.Uint(uint64(e.Inode))
+		w.Uint(uint64(e.First))
+		w.Uint(uint64(e.Count))
+	}
+	return w
+}
+
+func decodeRequest(body []byte) (request, error) {
+	r := wire.NewReader(body)
+	q := request{pinned: r.Bool(), version: id.Version(r.Uint())}
+	for room := uint64(maxRequestBlocks); r.Len() > 0; {
+		ino, first, count := r.Uint(), r.Uint(), r.Uint()
+		if first > volume.MaxFileBytes/volume.BlockSize || count == 0 || count > room {
+			r.Fail()
+		}
+		room -= count
+		q.extents = append(q.extents, volume.Extent{Inode: volume.Inode(ino), Range: volume.Range{First: int64(first), Count: int64(count)}})
+	}
+	return q, r.Finish()
+}
+
+// All copies on a node share these, which bounds the cores and memory that they take.
+const codecConcurrency = 4
+
+var (
+	sharedEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(maxBodyBytes), zstd.WithEncoderConcurrency(codecConcurrency))
+	})
+	sharedDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(codecConcurrency))
+	})
+)

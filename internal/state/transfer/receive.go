@@ -1,0 +1,292 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const (
+	// 16 streams of 12 requests of 256 KiB keep 48 MiB on the way, twice what a
+	// link of 1 Gbit/s and 200 ms holds.
+	defaultStreams   = 16
+	requestsInFlight = 12
+
+	// The source's disk grows by what the app writes during the pinned round. So
+	// that round waits until what is missing is small, or has stopped shrinking.
+	pinnedBytes = 8 << 20
+	pinnedShare = 16
+	maxRounds   = 10
+
+	// Syncing as the copy goes keeps it from piling up gigabytes of dirty pages
+	// in front of other services' syncs.
+	syncEveryBytes = 64 << 20
+)
+
+// ErrNoSpace reports, before anything is changed, that the copy cannot fit.
+var ErrNoSpace = volume.ErrNoSpace
+
+// Dial opens a stream whose other end is given to [Send]. During one [Receive]
+// it must always lead to the same volume. It is called in parallel.
+type Dial = func(ctx context.Context) (io.ReadWriteCloser, error)
+
+// Options tunes a copy. The zero value is good.
+type Options struct {
+	// Volume is for the volume that results.
+	Volume volume.Options
+	// Streams is the most that are opened; zero means 16. Too few leave a long,
+	// fast link idle. Each takes about 1 MiB at either end.
+	Streams int
+	// Pace, if set, is called before each request with the bytes that its answer
+	// should take on the wire, at most MaxPaceBytes. It may block, and it is
+	// called in parallel.
+	Pace func(ctx context.Context, bytes int) error
+}
+
+// MaxPaceBytes is the most that one call of [Options.Pace] asks for.
+const MaxPaceBytes = maxRequestBlocks * volume.BlockSize
+
+// Progress says how far a copy has come.
+type Progress struct {
+	Round       int
+	TotalBytes  int64
+	DoneBytes   int64 // falls back a little each round, by what has changed
+	ReusedBytes int64 // found in the directory at the start
+	WireBytes   int64
+}
+
+// Receive makes dir a copy of the source's committed state, with its mark, and
+// opens it. No volume may be open on dir. Whatever dir holds is left alone until
+// the source has answered and the copy is known to fit.
+//
+// Calls of progress, which may be nil, never overlap and must be quick.
+func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial, progress func(Progress)) (*volume.Volume, error) {
+	restorer, err := volume.NewRestorer(ctx, fsys, dir, o.Volume)
+	if err != nil {
+		return nil, fmt.Errorf("receive a copy: %w", err)
+	}
+	r := receiver{
+		restorer: restorer, dial: dial, pace: o.Pace, report: progress,
+		links: make([]*link, cmp.Or(max(o.Streams, 0), defaultStreams)), syncDue: make(chan struct{}, 1),
+	}
+	var v *volume.Volume
+	if err = r.run(ctx); err == nil {
+		v, err = restorer.Finish()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("receive a copy: %w", err), restorer.Close())
+	}
+	return v, nil
+}
+
+type receiver struct {
+	restorer *volume.Restorer
+	dial     Dial
+	pace     func(context.Context, int) error
+	report   func(Progress)
+	links    []*link // opened as needed; the first also carries manifests and the pin
+	syncDue  chan struct{}
+	// abort ends the context, which closes every stream. The first cause wins.
+	abort context.CancelCauseFunc
+
+	mu            sync.Mutex
+	progress      Progress
+	unsyncedBytes int
+	wireShare     float64 // of its blocks' size, how much the last answer took
+}
+
+// run fetches until the restorer has all of one version.
+func (r *receiver) run(ctx context.Context) error {
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	var syncer sync.WaitGroup
+	syncer.Go(func() {
+		for range r.syncDue {
+			r.check(r.restorer.Sync())
+		}
+	})
+	r.wireShare = 1
+	r.check(r.rounds(ctx))
+	for _, l := range r.links {
+		if l != nil {
+			l.close()
+		}
+	}
+	close(r.syncDue)
+	syncer.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *receiver) check(err error) {
+	if err != nil {
+		r.abort(err)
+	}
+}
+
+func (r *receiver) rounds(ctx context.Context) (err error) {
+	if r.links[0], err = openLink(ctx, r.dial); err != nil {
+		return err
+	}
+	var previous volume.Plan
+	for round := 1; ; round++ {
+		plan, err := r.plan(round)
+		if err != nil {
+			return err
+		}
+		stalled := round > 1 && plan.MissingBytes > previous.MissingBytes*3/4
+		last := stalled || round == maxRounds || plan.MissingBytes <= max(pinnedBytes, plan.TotalBytes/pinnedShare)
+		if !last {
+			if err := r.links[0].ask(askUnpin, nil); err != nil {
+				return err
+			}
+		}
+		if err := r.fetch(ctx, split(plan, last)); err != nil || last {
+			return err
+		}
+		previous = plan
+	}
+}
+
+// plan has the source pin and describe its committed version.
+func (r *receiver) plan(round int) (plan volume.Plan, err error) {
+	if err := r.links[0].ask(askManifest, nil); err != nil {
+		return plan, err
+	}
+	wireBytes := 0
+	for last := false; !last; {
+		frame, n, err := r.links[0].answer()
+		if err == nil {
+			last, err = r.restorer.Apply(frame)
+		}
+		if err != nil {
+			return plan, err
+		}
+		wireBytes += n
+	}
+	if plan, err = r.restorer.Plan(); err != nil {
+		return plan, err
+	}
+	r.update(func(p *Progress) {
+		p.Round, p.TotalBytes, p.DoneBytes = round, plan.TotalBytes, plan.TotalBytes-plan.MissingBytes
+		p.WireBytes += int64(wireBytes)
+		if round == 1 {
+			p.ReusedBytes = p.DoneBytes
+		}
+	})
+	return plan, nil
+}
+
+func (r *receiver) update(change func(*Progress)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.progress)
+	if r.report != nil {
+		r.report(r.progress)
+	}
+}
+
+// split packs what a plan lacks into requests.
+func split(plan volume.Plan, pinned bool) (requests []request) {
+	for rest := plan.Missing; len(rest) > 0; {
+		n := 0
+		for blocks := int64(0); n < len(rest) && blocks+rest[n].Count <= maxRequestBlocks; n++ {
+			blocks += rest[n].Count
+		}
+		requests = append(requests, request{pinned: pinned, version: plan.Version, extents: rest[:n]})
+		rest = rest[n:]
+	}
+	return requests
+}
+
+// fetch shares the requests among the streams, each taking more as it has room.
+func (r *receiver) fetch(ctx context.Context, requests []request) error {
+	queue := make(chan request, len(requests))
+	for _, q := range requests {
+		queue <- q
+	}
+	close(queue)
+	var workers sync.WaitGroup
+	for i := range min(len(r.links), (len(requests)+requestsInFlight-1)/requestsInFlight) {
+		// One more than the channel holds is being received, and one being asked.
+		asked := make(chan request, requestsInFlight-2)
+		workers.Go(func() {
+			defer close(asked)
+			r.check(r.askAll(ctx, i, queue, asked))
+		})
+		workers.Go(func() { r.check(r.storeAll(i, asked)) })
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, asked chan<- request) (err error) {
+	if r.links[i] == nil {
+		if r.links[i], err = openLink(ctx, r.dial); err != nil {
+			return err
+		}
+	}
+	for q := range queue {
+		if r.pace != nil {
+			if err := r.pace(ctx, r.expectedWireBytes(q)); err != nil {
+				return err
+			}
+		}
+		if err := r.links[i].ask(askBlocks, q.encode()); err != nil {
+			return err
+		}
+		select {
+		case asked <- q:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (r *receiver) expectedWireBytes(q request) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return int(min(r.wireShare, 1) * float64(q.bytes()))
+}
+
+func (r *receiver) storeAll(i int, asked <-chan request) error {
+	for q := range asked {
+		data, wireBytes, err := r.links[i].answer()
+		if err != nil {
+			return err
+		}
+		if len(data) != q.bytes() {
+			return fmt.Errorf("%d bytes in answer to a request for %d: %w", len(data), q.bytes(), wire.ErrMalformed)
+		}
+		for _, e := range q.extents {
+			if err := r.restorer.Put(e, data[:e.Count*volume.BlockSize]); err != nil {
+				return err
+			}
+			data = data[e.Count*volume.BlockSize:]
+		}
+		r.stored(q.bytes(), wireBytes)
+	}
+	return nil
+}
+
+func (r *receiver) stored(bytes, wireBytes int) {
+	r.update(func(p *Progress) {
+		p.DoneBytes += int64(bytes)
+		p.WireBytes += int64(wireBytes)
+		r.wireShare = float64(wireBytes) / float64(bytes)
+		if r.unsyncedBytes += bytes; r.unsyncedBytes >= syncEveryBytes {
+			r.unsyncedBytes = 0
+			select {
+			case r.syncDue <- struct{}{}:
+			default:
+			}
+		}
+	})
+}

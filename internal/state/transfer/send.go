@@ -1,0 +1,135 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// After an answer that would not compress, this many are sent without trying.
+const plainAnswers = 7
+
+// Send serves one of a receiver's streams until the receiver closes it or the
+// context ends. It closes the stream. One copy opens several.
+func Send(ctx context.Context, v *volume.Volume, stream io.ReadWriteCloser) error {
+	// Closing only unblocks and tidies: the receiver alone knows whether it has all.
+	hangUp := func() { _ = stream.Close() }
+	stop := context.AfterFunc(ctx, hangUp)
+	defer func() {
+		if stop() {
+			hangUp()
+		}
+	}()
+
+	s := sender{volume: v, stream: stream}
+	err := s.serve()
+	s.unpin()
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	// The stream may be what failed, and then the receiver knows already.
+	_ = writeMessage(stream, &s.out, sayError, []byte(err.Error()))
+	return fmt.Errorf("send a copy: %w", err)
+}
+
+type sender struct {
+	volume    *volume.Volume
+	stream    io.ReadWriter
+	pin       *volume.View
+	described volume.Outline
+
+	plainLeft                   int
+	in, out, blocks, compressed []byte
+}
+
+func (s *sender) serve() error {
+	for {
+		kind, body, err := readMessage(s.stream, &s.in)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+		case s.volume.Err() != nil:
+			err = s.volume.Err()
+		case kind == askManifest:
+			s.unpin()
+			s.pin = s.volume.View()
+			s.described, err = s.pin.Describe(s.described, s.answer)
+		case kind == askUnpin:
+			s.unpin()
+		case kind == askBlocks:
+			err = s.sendBlocks(body)
+		default:
+			err = fmt.Errorf("a request of kind %d: %w", kind, wire.ErrMalformed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) unpin() {
+	if s.pin != nil {
+		s.pin.Close()
+		s.pin = nil
+	}
+}
+
+func (s *sender) sendBlocks(body []byte) error {
+	q, err := decodeRequest(body)
+	if err != nil {
+		return err
+	}
+	if err := s.readBlocks(q); err != nil {
+		return err
+	}
+	return s.answer(s.blocks)
+}
+
+// readBlocks holds its view only for the reading, not while a slow link drains.
+func (s *sender) readBlocks(q request) (err error) {
+	var view *volume.View
+	if !q.pinned {
+		view = s.volume.View()
+	} else if view, err = s.volume.ViewAt(q.version); err != nil {
+		return err
+	}
+	defer view.Close()
+	s.blocks = slices.Grow(s.blocks[:0], q.bytes())[:q.bytes()]
+	rest := s.blocks
+	for _, e := range q.extents {
+		if err := view.ReadExtent(e, rest); err != nil {
+			return err
+		}
+		rest = rest[e.Count*volume.BlockSize:]
+	}
+	return nil
+}
+
+// answer sends a body, compressed if that saves a thirty-second part or more.
+func (s *sender) answer(body []byte) error {
+	if s.plainLeft > 0 {
+		s.plainLeft--
+		return writeMessage(s.stream, &s.out, sayPlain, body)
+	}
+	encoder, err := sharedEncoder()
+	if err != nil {
+		return err
+	}
+	s.compressed = encoder.EncodeAll(body, s.compressed[:0])
+	if len(s.compressed) < len(body)-len(body)/32 {
+		return writeMessage(s.stream, &s.out, sayCompressed, s.compressed)
+	}
+	if len(body) > volume.BlockSize { // A short body says little about the next.
+		s.plainLeft = plainAnswers
+	}
+	return writeMessage(s.stream, &s.out, sayPlain, body)
+}
