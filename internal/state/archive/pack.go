@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"archive/tar"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// Smaller holes travel as zeros, which keeps most streams plain tar.
+const minHoleBytes = 1 << 20
+
+// entry describes one name in a tree.
+type entry struct {
+	path           string // relative, with slashes
+	mode, uid, gid uint32
+	mtime          int64
+	size           int64
+	storedBytes    int64  // less than size if there are holes
+	target         string // of a symbolic link
+	// identity is the same for all names of a file, and zero if it has only one.
+	identity [2]uint64
+}
+
+func (e entry) is(kind uint32) bool { return e.mode&syscall.S_IFMT == kind }
+
+// contents is an open regular file.
+type contents interface {
+	io.ReaderAt
+	// nextData returns the first run of data at or after offset, or an empty one.
+	nextData(offset int64) (start, end int64, err error)
+}
+
+// packer writes entries as a stream. A directory must come before its contents.
+type packer struct {
+	out       *tar.Writer
+	firstName map[[2]uint64]string
+	buffer    []byte
+}
+
+func newPacker(w io.Writer) *packer {
+	return &packer{out: tar.NewWriter(w), firstName: map[[2]uint64]string{}, buffer: make([]byte, bufferBytes)}
+}
+
+// add writes an entry. It reads data only for a regular file's first name.
+func (p *packer) add(ctx context.Context, e entry, data contents) error {
+	if err := ctx.Err(); err != nil || e.is(syscall.S_IFSOCK) {
+		return err
+	}
+	h := &tar.Header{
+		Format: tar.FormatPAX, Name: e.path, Mode: int64(e.mode & 0o7777),
+		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime),
+	}
+	first, seen := p.firstName[e.identity]
+	if !seen && e.identity != [2]uint64{} {
+		p.firstName[e.identity] = e.path
+	}
+	switch {
+	case seen:
+		h.Typeflag, h.Linkname = tar.TypeLink, first
+	case e.is(syscall.S_IFDIR):
+		h.Typeflag, h.Name = tar.TypeDir, e.path+"/"
+	case e.is(syscall.S_IFLNK):
+		h.Typeflag, h.Linkname = tar.TypeSymlink, e.target
+	case e.is(syscall.S_IFIFO):
+		h.Typeflag = tar.TypeFifo
+	case !e.is(syscall.S_IFREG):
+		return errDevice
+	case e.size-e.storedBytes >= minHoleBytes:
+		return p.addSparse(ctx, h, e.size, data)
+	default:
+		return p.addRun(ctx, h, data, 0, e.size)
+	}
+	return p.out.WriteHeader(h)
+}
+
+func (p *packer) addSparse(ctx context.Context, h *tar.Header, size int64, data contents) error {
+	h.PAXRecords = map[string]string{sizeRecord: strconv.FormatInt(size, 10)}
+	if err := p.addRun(ctx, h, data, 0, 0); err != nil {
+		return err
+	}
+	for offset := int64(0); ; {
+		start, end, err := data.nextData(offset)
+		if end = min(end, size); err != nil || start >= end {
+			return err
+		}
+		h.PAXRecords = map[string]string{offsetRecord: strconv.FormatInt(start, 10)}
+		if err := p.addRun(ctx, h, data, start, end); err != nil {
+			return err
+		}
+		offset = end
+	}
+}
+
+func (p *packer) addRun(ctx context.Context, h *tar.Header, data contents, start, end int64) error {
+	h.Typeflag, h.Size = tar.TypeReg, end-start
+	if err := p.out.WriteHeader(h); err != nil {
+		return err
+	}
+	for start < end {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		part := p.buffer[:min(end-start, bufferBytes)]
+		if n, err := data.ReadAt(part, start); n < len(part) {
+			return fmt.Errorf("read at byte %d of %d: %w", start+int64(n), end, err)
+		}
+		if _, err := p.out.Write(part); err != nil {
+			return err
+		}
+		start += int64(len(part))
+	}
+	return nil
+}

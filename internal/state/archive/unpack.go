@@ -1,0 +1,248 @@
+package archive
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+var (
+	errDevice  = errors.New("only files, directories, links and named pipes can be replicated")
+	errEscapes = errors.New("the path leads outside the archive")
+)
+
+// tree is where a stream is unpacked. Every path is clean and local, and leads
+// through nothing but directories that create has accepted.
+type tree interface {
+	// create makes a file of e's type and size, which is the current file until the
+	// next call. It accepts a directory that is there, and nothing else that is.
+	create(e entry) error
+	// writeAt writes to the current file, where it is still all zeros.
+	writeAt(p []byte, offset int64) error
+	link(oldPath, newPath string) error
+	// setAttrs applies e's mode, owner and time.
+	setAttrs(e entry) error
+}
+
+type unpacker struct {
+	tree   tree
+	skip   []string
+	buffer []byte
+
+	isDir map[string]bool
+	// Attributes are set last, because filling a file or a directory would change
+	// its time, and its mode may forbid that.
+	dirs    []entry
+	current entry // a regular file that may get more data
+}
+
+// unpack fills a tree from a stream, leaving out the skipped directories.
+func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
+	u := unpacker{tree: t, skip: skip, buffer: make([]byte, bufferBytes), isDir: map[string]bool{rootPath: true}}
+	source := &countingReader{ctx: ctx, r: r}
+	in := tar.NewReader(source)
+	for {
+		before := source.bytes
+		h, err := in.Next()
+		if errors.Is(err, io.EOF) {
+			// Package tar takes a missing end marker for a proper end.
+			if source.bytes-before < endMarkerBytes {
+				return fmt.Errorf("the archive has no end marker: %w", io.ErrUnexpectedEOF)
+			}
+			return u.finish()
+		}
+		if err != nil {
+			return err
+		}
+		if err = u.add(h, in); err == nil {
+			_, err = io.Copy(io.Discard, in)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", h.Name, err)
+		}
+	}
+}
+
+const endMarkerBytes = 1024
+
+type countingReader struct {
+	ctx   context.Context
+	r     io.Reader
+	bytes int64
+}
+
+func (c *countingReader) Read(p []byte) (int, error) {
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := c.r.Read(p)
+	c.bytes += int64(n)
+	return n, err
+}
+
+// maxPathBytes is PATH_MAX. It also bounds how deep a stream can make us recurse.
+const maxPathBytes = 4096
+
+func localPath(name string) (string, error) {
+	switch {
+	case len(name) > maxPathBytes:
+		return "", syscall.ENAMETOOLONG
+	case path.IsAbs(name) || slices.Contains(strings.Split(name, "/"), ".."):
+		return "", errEscapes
+	}
+	return path.Clean(name), nil
+}
+
+func (u *unpacker) skips(name string) bool {
+	return slices.ContainsFunc(u.skip, func(dir string) bool { return strings.HasPrefix(name, path.Clean(dir)+"/") })
+}
+
+func (u *unpacker) add(h *tar.Header, data io.Reader) error {
+	if h.Typeflag == tar.TypeXGlobalHeader {
+		return nil
+	}
+	name, err := localPath(h.Name)
+	if err != nil || u.skips(name) {
+		return err
+	}
+	if offset, ok := h.PAXRecords[offsetRecord]; ok {
+		return u.addRun(name, offset, h.Size, data)
+	}
+	if err := u.finishFile(); err != nil {
+		return err
+	}
+	if err := u.makeDir(path.Dir(name)); err != nil {
+		return err
+	}
+	if h.Typeflag == tar.TypeLink {
+		return u.addLink(h.Linkname, name)
+	}
+	e, err := describe(name, h)
+	if err != nil {
+		return err
+	}
+	if e.is(syscall.S_IFDIR) {
+		u.dirs = append(u.dirs, e)
+		return u.makeDir(name)
+	}
+	if err := u.tree.create(e); err != nil {
+		return err
+	}
+	if !e.is(syscall.S_IFREG) {
+		return u.tree.setAttrs(e)
+	}
+	u.current = e
+	return u.fill(0, h.Size, data)
+}
+
+func describe(name string, h *tar.Header) (e entry, err error) {
+	if h.Uid < 0 || h.Gid < 0 || max(h.Uid, h.Gid) >= math.MaxUint32 {
+		return e, fmt.Errorf("owner %d:%d is out of range", h.Uid, h.Gid)
+	}
+	e = entry{path: name, mode: uint32(h.Mode & 0o7777), uid: uint32(h.Uid), gid: uint32(h.Gid), mtime: h.ModTime.UnixNano()}
+	switch h.Typeflag {
+	case tar.TypeDir:
+		e.mode |= syscall.S_IFDIR
+	case tar.TypeSymlink:
+		e.mode, e.target = e.mode|syscall.S_IFLNK, h.Linkname
+	case tar.TypeFifo:
+		e.mode |= syscall.S_IFIFO
+	case tar.TypeReg, tar.TypeGNUSparse:
+		e.mode, e.size = e.mode|syscall.S_IFREG, h.Size
+		if size, ok := h.PAXRecords[sizeRecord]; ok {
+			e.size, err = strconv.ParseInt(size, 10, 64)
+		}
+	default:
+		err = errDevice
+	}
+	return e, err
+}
+
+// makeDir makes a directory and its parents, which a stream need not list.
+func (u *unpacker) makeDir(name string) error {
+	if u.isDir[name] {
+		return nil
+	}
+	if err := u.makeDir(path.Dir(name)); err != nil {
+		return err
+	}
+	if err := u.tree.create(entry{path: name, mode: syscall.S_IFDIR | 0o755}); err != nil {
+		return fmt.Errorf("make directory %s: %w", name, err)
+	}
+	u.isDir[name] = true
+	return nil
+}
+
+func (u *unpacker) addLink(target, name string) error {
+	target, err := localPath(target)
+	if err != nil {
+		return err
+	}
+	if !u.isDir[path.Dir(target)] || u.skips(target) {
+		return fmt.Errorf("it is a hard link to %s, which is left out or not in the archive", target)
+	}
+	return u.tree.link(target, name)
+}
+
+func (u *unpacker) addRun(name, offsetText string, length int64, data io.Reader) error {
+	offset, err := strconv.ParseInt(offsetText, 10, 64)
+	if err != nil {
+		return err
+	}
+	if name != u.current.path {
+		return errors.New("data comes apart from its file")
+	}
+	return u.fill(offset, length, data)
+}
+
+func (u *unpacker) fill(offset, length int64, data io.Reader) error {
+	if offset < 0 || length > u.current.size || offset > u.current.size-length {
+		return errors.New("data lies outside its file")
+	}
+	for end := offset + length; offset < end; offset += bufferBytes {
+		part := u.buffer[:min(end-offset, bufferBytes)]
+		if _, err := io.ReadFull(data, part); err != nil {
+			return err
+		}
+		if err := u.tree.writeAt(part, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *unpacker) finishFile() error {
+	e := u.current
+	if e.path == "" {
+		return nil
+	}
+	u.current = entry{}
+	return u.setAttrs(e)
+}
+
+func (u *unpacker) setAttrs(e entry) error {
+	if err := u.tree.setAttrs(e); err != nil {
+		return fmt.Errorf("set the attributes of %s: %w", e.path, err)
+	}
+	return nil
+}
+
+func (u *unpacker) finish() error {
+	if err := u.finishFile(); err != nil {
+		return err
+	}
+	for _, e := range slices.Backward(u.dirs) {
+		if err := u.setAttrs(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
