@@ -53,3 +53,14 @@ func ParseLevel(name string) (Level, error) {
 	}
 	return "", fmt.Errorf("%q is not a consistency level; choose one of %s", name, strings.Join(names, ", "))
 }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (l Level) MarshalText() ([]byte, error) { return []byte(l), nil }
+
+// UnmarshalText is [ParseLevel], except that empty text leaves the level unset.
+func (l *Level) UnmarshalText(text []byte) (err error) {
+	if *l = ""; len(text) > 0 {
+		*l, err = ParseLevel(string(text))
+	}
+	return err
+}

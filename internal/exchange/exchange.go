@@ -6,7 +6,8 @@
 // changes. Every other error, [*Unknown] or not, means that a write may yet take
 // effect. [Forward] and [Register] keep these apart across the network.
 //
-// The package starts no goroutines.
+// The package starts no goroutines. A timer frees each large answer that its
+// gateway never came for.
 package exchange
 
 import (

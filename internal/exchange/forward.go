@@ -1,0 +1,119 @@
+package exchange
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// A request with a small body is one call. One with a large body is a stream:
+// the lengths of its head and its body, and then both. A reply is the same either
+// way, and holds the answer's body if that is small, or else a ticket with which
+// to collect it over a stream. So bulk never delays other requests.
+const (
+	serveMethod   = "exchange.serve"
+	collectMethod = "exchange.collect"
+	headRoomBytes = 512 // enough for most heads
+)
+
+// Forward makes one attempt at another node, whose [Server] was set with
+// [Register]. Its error is a [*Refused], a [*Final] or an [*Unknown].
+func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req *Request) (*Answer, error) {
+	send := call
+	if req.Body.Len() > smallBytes {
+		send = upload
+	}
+	reply, err := send(ctx, mesh, to, req)
+	if errors.Is(err, peer.ErrNotSent) {
+		return nil, &Refused{Code: Unreachable, Reason: err.Error()}
+	} else if err != nil {
+		return nil, &Unknown{Reason: err.Error()}
+	}
+
+	answer, parked, err := decodeReply(reply)
+	if err != nil || parked.number == 0 {
+		return answer, err
+	}
+	// The request has run, so from here on nothing is a refusal.
+	if answer.Body, err = collect(ctx, mesh, spool, to, parked); err != nil {
+		return nil, &Unknown{Reason: "collect the answer's body: " + err.Error()}
+	}
+	return answer, nil
+}
+
+func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byte, error) {
+	body, err := req.Body.Bytes()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, err)
+	}
+	w := make(wire.Writer, 0, headRoomBytes+len(body))
+	encodeRequest(&w, req)
+	w.Bytes(body)
+	return mesh.Call(ctx, to, serveMethod, w)
+}
+
+func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byte, error) {
+	stream, err := mesh.Stream(ctx, to, serveMethod)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+
+	var head, w wire.Writer
+	encodeRequest(&head, req)
+	w.Fixed64(uint64(len(head)))
+	w.Fixed64(uint64(req.Body.Len()))
+	w.Raw(head)
+	if _, err = stream.Write(w); err == nil {
+		_, err = io.Copy(stream, req.Body.NewReader())
+	}
+	// A member that refuses early closes the stream, and its reply says why.
+	if err != nil && !errors.Is(err, io.ErrClosedPipe) {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(stream, peer.MaxMessageBytes))
+}
+
+func decodeReply(reply []byte) (*Answer, ticket, error) {
+	r := wire.NewReader(reply)
+	answer, err := decodeOutcome(r)
+	var parked ticket
+	if answer != nil {
+		if parked.number = r.Uint(); parked.number == 0 {
+			answer.Body = NewBody(r.Bytes())
+		} else {
+			parked.size = r.Int()
+		}
+	}
+	if r.Finish() != nil {
+		return nil, ticket{}, &Unknown{Reason: "the member's reply is malformed"}
+	}
+	return answer, parked, err
+}
+
+func collect(ctx context.Context, mesh *peer.Mesh, spool *Spool, from id.Node, parked ticket) (*Body, error) {
+	stream, err := mesh.Stream(ctx, from, collectMethod)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+	if _, err := stream.Write(binary.LittleEndian.AppendUint64(nil, parked.number)); err != nil {
+		return nil, err
+	}
+	return readExactly(spool, stream, parked.size)
+}
+
+func readExactly(spool *Spool, r io.Reader, size int64) (*Body, error) {
+	body, err := spool.Read(io.LimitReader(r, size), size)
+	if err == nil && body.Len() != size {
+		body.Close()
+		return nil, io.ErrUnexpectedEOF
+	}
+	return body, err
+}

@@ -1,0 +1,148 @@
+package exchange
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// parkFor is how long a large answer waits for its gateway to collect it.
+const parkFor = 15 * time.Second
+
+// Register lets other nodes reach server by [Forward].
+func Register(mesh *peer.Mesh, spool *Spool, server Server) {
+	e := &endpoint{server: server, spool: spool, parked: map[uint64]parkedBody{}}
+	mesh.Handle(serveMethod, e.serveCall)
+	mesh.HandleStream(serveMethod, e.serveUpload)
+	mesh.HandleStream(collectMethod, e.serveCollect)
+}
+
+// endpoint is the member's end of [Forward].
+type endpoint struct {
+	server Server
+	spool  *Spool
+
+	mu     sync.Mutex
+	parked map[uint64]parkedBody // bounded by the spool that holds the bodies
+}
+
+// ticket stands in a reply for a body that is too large to go with it.
+type ticket struct {
+	number uint64 // zero if there is none
+	size   int64
+}
+
+type parkedBody struct {
+	body   *Body
+	expiry *time.Timer
+}
+
+func (e *endpoint) serveCall(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
+	r := wire.NewReader(data)
+	req := decodeRequest(r)
+	req.Body = NewBody(r.Bytes())
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return e.reply(e.server.Serve(ctx, req)), nil
+}
+
+func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
+	req, err := readUpload(e.spool, stream)
+	var answer *Answer
+	switch {
+	case errors.Is(err, ErrSpoolFull):
+		err = &Refused{Code: Overloaded, Reason: err.Error()}
+	case err != nil:
+		return err
+	default:
+		defer req.Body.Close()
+		answer, err = e.server.Serve(ctx, req)
+	}
+	_, err = stream.Write(e.reply(answer, err))
+	return err
+}
+
+func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
+	var lengths struct{ Head, Body int64 }
+	if err := binary.Read(stream, binary.LittleEndian, &lengths); err != nil {
+		return nil, err
+	}
+	head, err := io.ReadAll(io.LimitReader(stream, min(lengths.Head, peer.MaxMessageBytes)))
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(head)
+	req := decodeRequest(r)
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	req.Body, err = readExactly(spool, stream, lengths.Body)
+	return req, err
+}
+
+// reply encodes the outcome of an attempt, and takes over the answer's body.
+func (e *endpoint) reply(answer *Answer, err error) []byte {
+	var small []byte
+	if err == nil && answer.Body.Len() <= smallBytes {
+		small, err = answer.Body.Bytes()
+		answer.Body.Close()
+	}
+	w := make(wire.Writer, 0, headRoomBytes+len(small))
+	if err != nil {
+		encodeError(&w, err)
+		return w
+	}
+	encodeAnswer(&w, answer)
+	if size := answer.Body.Len(); size > smallBytes {
+		w.Uint(e.park(answer.Body))
+		w.Int(size)
+	} else {
+		w.Uint(0)
+		w.Bytes(small)
+	}
+	return w
+}
+
+func (e *endpoint) park(body *Body) (number uint64) {
+	// Random, so that a ticket from before a restart gets nobody else's body.
+	number = rand.Uint64() | 1
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.parked[number] = parkedBody{body, time.AfterFunc(parkFor, func() { e.unpark(number).Close() })}
+	return number
+}
+
+// unpark returns nil if the body is no longer there.
+func (e *endpoint) unpark(number uint64) *Body {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	p, ok := e.parked[number]
+	if ok {
+		p.expiry.Stop()
+		delete(e.parked, number)
+	}
+	return p.body
+}
+
+func (e *endpoint) serveCollect(_ context.Context, _ id.Node, stream io.ReadWriter) error {
+	var number uint64
+	if err := binary.Read(stream, binary.LittleEndian, &number); err != nil {
+		return err
+	}
+	body := e.unpark(number)
+	if body == nil {
+		return errors.New("the answer is no longer kept")
+	}
+	defer body.Close()
+	_, err := io.Copy(stream, body.NewReader())
+	return err
+}

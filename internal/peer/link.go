@@ -1,0 +1,177 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+)
+
+const (
+	// handshakeTimeout bounds one attempt at TCP and TLS.
+	handshakeTimeout = 5 * time.Second
+	// maxFrameBytes is the largest gRPC message: a full batch of messages that
+	// ends with one of the largest size.
+	maxFrameBytes = MaxMessageBytes + 2*batchBytes
+)
+
+// dialer makes connections to one node.
+type dialer struct {
+	addr    string
+	source  net.Addr // or nil
+	tls     *tls.Config
+	traffic traffic
+}
+
+// handshake is the result of one attempt to connect.
+type handshake struct {
+	conn *tls.Conn
+	took time.Duration
+	err  error
+}
+
+// dial returns a link that lasts no longer than ctx.
+//
+// An attempt begun during a partition hangs, and TCP's own retries come seconds
+// apart. So another starts each stagger, and the first to finish, well or badly,
+// decides.
+func (d *dialer) dial(ctx context.Context, stagger time.Duration) (*link, error) {
+	race, decided := context.WithCancel(ctx)
+	defer decided()
+	results := make(chan handshake)
+	ticker := time.NewTicker(stagger)
+	defer ticker.Stop()
+	for {
+		go func() {
+			h := d.attempt(race)
+			select {
+			case results <- h:
+			case <-race.Done():
+				if h.err == nil {
+					_ = h.conn.NetConn().Close()
+				}
+			}
+		}()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case h := <-results:
+			if h.err != nil {
+				return nil, h.err
+			}
+			return newLink(ctx, h)
+		}
+	}
+}
+
+func (d *dialer) attempt(ctx context.Context) handshake {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	start := time.Now()
+	tcp := net.Dialer{LocalAddr: d.source, Control: tuneSocket, KeepAliveConfig: keepAlive}
+	raw, err := tcp.DialContext(ctx, "tcp", d.addr)
+	if err != nil {
+		return handshake{err: err}
+	}
+	conn := tls.Client(countedConn{raw, &d.traffic}, d.tls)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return handshake{err: fmt.Errorf("TLS with %s: %w", d.addr, err)}
+	}
+	return handshake{conn: conn, took: time.Since(start)}
+}
+
+// link is gRPC over exactly one connection. gRPC cannot reconnect it, and so has
+// nowhere to resend a call.
+type link struct {
+	client        *grpc.ClientConn
+	handshakeTook time.Duration
+	// spent is set once no new stream can be opened.
+	spent atomic.Bool
+}
+
+func newLink(ctx context.Context, h handshake) (*link, error) {
+	l := &link{handshakeTook: h.took}
+	ctx, cancel := context.WithCancel(ctx)
+	conn := &watchedConn{Conn: h.conn, onClose: func() {
+		l.spent.Store(true)
+		cancel()
+	}}
+	var taken atomic.Bool
+	client, err := grpc.NewClient("passthrough:///peer",
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if taken.Swap(true) {
+				l.spent.Store(true)
+				return nil, errors.New("the connection has ended")
+			}
+			return conn, nil
+		}),
+		// conn already is TLS, with the peer's identity checked.
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+		// Fixed windows also switch off the pings by which gRPC would size them.
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxFrameBytes)),
+	)
+	if err != nil {
+		cancel()
+		_ = h.conn.NetConn().Close()
+		return nil, err
+	}
+	l.client = client
+	client.Connect()
+	context.AfterFunc(ctx, func() {
+		// The socket goes first: a polite goodbye would wait for a dead peer.
+		_ = h.conn.NetConn().Close()
+		_ = client.Close()
+	})
+	return l, nil
+}
+
+var (
+	oneEachWay  = &grpc.StreamDesc{}
+	manyEachWay = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+)
+
+// rawCodec passes byte slices through gRPC as they are.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "raw" }
+
+func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	data, ok := v.([]byte)
+	if !ok {
+		return nil, fmt.Errorf("cannot send a %T", v)
+	}
+	return mem.BufferSlice{mem.SliceBuffer(data)}, nil
+}
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	out, ok := v.(*[]byte)
+	if !ok {
+		return fmt.Errorf("cannot receive into a %T", v)
+	}
+	*out = data.Materialize()
+	return nil
+}
+
+// frames is what gRPC's client and server streams have in common.
+type frames interface {
+	SendMsg(any) error
+	RecvMsg(any) error
+}
+
+func receive(f frames) (frame []byte, err error) {
+	err = f.RecvMsg(&frame)
+	return frame, err
+}

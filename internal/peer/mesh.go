@@ -1,0 +1,249 @@
+// Package peer connects the nodes of a cluster: messages, calls and streams over
+// mutual TLS, and liveness and round trips between nodes.
+//
+// A node dials each peer and keeps a session with it. Heartbeats, messages,
+// calls and streams use separate TCP connections, so that none waits behind
+// another. The package promises that:
+//
+//   - Only node certificates of the cluster's authority are accepted, and a
+//     connection reaches the node that was asked for or nobody.
+//   - A peer is alive only while it answers heartbeats, which takes both
+//     directions. When it stops, the session and all that is in flight on it end
+//     at once, without waiting for TCP. No session outlives the peer's process,
+//     so every restart is seen as down and then up.
+//   - Nothing is ever resent. A call that fails with [ErrNotSent] was not
+//     handled; after any other failure it may have been.
+//   - Messages of one topic arrive in order, or not at all.
+//
+// A [Mesh] owns a few goroutines for each peer, which end by [Mesh.Close].
+// Handlers run on the server's goroutines, and their contexts end with the
+// caller's, with the connection, or at Close.
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+)
+
+// MaxMessageBytes bounds a message, and each direction of a call.
+const MaxMessageBytes = 16 << 20
+
+// Config describes one node's end of the mesh.
+type Config struct {
+	// Credentials must have the role [pki.Node]. They name this node.
+	Credentials *pki.Credentials
+	// Listen is the host and port that peers connect to.
+	Listen string
+	// SourceIP, if set, is the address that connections come from.
+	SourceIP string
+	// DownAfter is how long a peer may leave heartbeats unanswered. All of it is
+	// added to a failover; too little takes a lost packet or a busy peer for a
+	// failure. It need not cover the round trip. Default 600 ms.
+	DownAfter time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Mesh is one node's connections to all others. It is safe for concurrent use.
+type Mesh struct {
+	self        id.Node
+	boot        uint64
+	credentials *pki.Credentials
+	source      net.Addr
+	downAfter   time.Duration
+	log         *slog.Logger
+	server      *server
+
+	sessions atomic.Uint64 // numbers this process's sessions, in order
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+
+	mu       sync.RWMutex
+	remotes  map[id.Node]*remote
+	watchers []func(id.Node)
+	changed  chan struct{} // closed and replaced at each change of liveness
+}
+
+// New listens and serves at once, with no peers until [Mesh.SetPeers].
+func New(cfg Config) (*Mesh, error) {
+	if cfg.Credentials == nil || cfg.Credentials.Identity().Role != pki.Node {
+		return nil, errors.New("peer: the credentials are not a node's")
+	}
+	m := &Mesh{
+		self:        id.Node(cfg.Credentials.Identity().Name),
+		boot:        rand.Uint64() | 1,
+		credentials: cfg.Credentials,
+		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
+		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		changed:     make(chan struct{}),
+	}
+	if cfg.SourceIP != "" {
+		ip := net.ParseIP(cfg.SourceIP)
+		if ip == nil {
+			return nil, fmt.Errorf("peer: source %q is not an IP address", cfg.SourceIP)
+		}
+		m.source = &net.TCPAddr{IP: ip}
+	}
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.server = newServer(listener, cfg.Credentials, m.boot, m.log)
+	m.running.Go(m.server.serve)
+	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	return m, nil
+}
+
+// Close ends every session and stops serving. It does not wait for handlers.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.server.stop()
+	m.running.Wait()
+	return nil
+}
+
+// Self returns this node's name.
+func (m *Mesh) Self() id.Node { return m.self }
+
+// Addr returns the address that this node listens on.
+func (m *Mesh) Addr() string { return m.server.listener.Addr().String() }
+
+// SetPeers replaces the nodes to keep sessions with. Those whose address has not
+// changed are not disturbed, and an entry for this node is ignored.
+func (m *Mesh) SetPeers(addrs map[id.Node]string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	for node, r := range m.remotes {
+		if addr, ok := addrs[node]; node != m.self && (!ok || addr != r.dialer.addr) {
+			r.stop()
+			delete(m.remotes, node)
+		}
+	}
+	for node, addr := range addrs {
+		if m.remotes[node] == nil {
+			m.remotes[node] = m.startRemote(node, addr)
+		}
+	}
+}
+
+// remote returns nil for a node that is not a peer.
+func (m *Mesh) remote(node id.Node) *remote {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.remotes[node]
+}
+
+// Alive reports whether node and this node hear each other. A node is always
+// alive to itself.
+func (m *Mesh) Alive(node id.Node) bool {
+	r := m.remote(node)
+	return r != nil && r.session.Load() != nil
+}
+
+// RTT returns the least of the recent round trips to node. It keeps its value
+// while node is down, and is zero for this node and for one never heard.
+func (m *Mesh) RTT(node id.Node) time.Duration {
+	if r := m.remote(node); r != nil {
+		return time.Duration(r.rtt.Load())
+	}
+	return 0
+}
+
+// Boot returns a number that differs for each start of node's process, as last
+// heard, or zero if it was never heard.
+func (m *Mesh) Boot(node id.Node) uint64 {
+	if r := m.remote(node); r != nil {
+		return r.boot.Load()
+	}
+	return 0
+}
+
+// OnChange adds a function to be called whenever a peer goes down or comes up.
+// [Mesh.Alive] stays as it is until fn returns, so fn must not block. Calls for
+// different peers may overlap.
+func (m *Mesh) OnChange(fn func(id.Node)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watchers = append(m.watchers, fn)
+}
+
+func (m *Mesh) announce(node id.Node) {
+	m.mu.Lock()
+	watchers := m.watchers
+	close(m.changed)
+	m.changed = make(chan struct{})
+	m.mu.Unlock()
+	for _, fn := range watchers {
+		fn(node)
+	}
+}
+
+// Await returns once node is alive.
+func (m *Mesh) Await(ctx context.Context, node id.Node) error {
+	for {
+		m.mu.RLock()
+		changed := m.changed
+		m.mu.RUnlock()
+		if m.Alive(node) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for node %s: %w", node, ctx.Err())
+		case <-m.ctx.Done():
+			return fmt.Errorf("wait for node %s: %w", node, net.ErrClosed)
+		}
+	}
+}
+
+// Stats describes this node's dealings with one peer.
+type Stats struct {
+	Node  id.Node
+	Alive bool
+	RTT   time.Duration
+	// Problem is why the peer is down. It is empty while the peer is alive.
+	Problem string
+	// Downs counts the times that the peer went from alive to down.
+	Downs uint64
+	// SentBytes and ReceivedBytes count all TCP payload on the connections that
+	// this node dialled.
+	SentBytes, ReceivedBytes uint64
+	// QueuedBytes are the messages that wait to be sent.
+	QueuedBytes int
+	// DroppedMessages counts those that never left this node.
+	DroppedMessages uint64
+}
+
+// Stats describes each peer, in order of name.
+func (m *Mesh) Stats() []Stats {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var all []Stats
+	for _, node := range slices.Sorted(maps.Keys(m.remotes)) {
+		if node != m.self {
+			all = append(all, m.remotes[node].stats())
+		}
+	}
+	return all
+}

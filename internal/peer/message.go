@@ -1,0 +1,181 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const (
+	messagesPath = "/peer/messages"
+	// maxTopics bounds the table of one connection. Both ends start it afresh
+	// when it is full.
+	maxTopics = 1 << 14
+)
+
+var errSuperseded = errors.New("a later session has taken over")
+
+// Send queues msg for a node and takes it over. It never blocks, and gives no
+// word of delivery. Messages are dropped when the node goes down, when it stays
+// down for a second, and when too many wait; those that arrive do so in the
+// order in which they were sent to their topic.
+func (m *Mesh) Send(to id.Node, topic string, msg []byte) {
+	if r := m.remote(to); r != nil {
+		r.outbox.put(topic, msg)
+	}
+}
+
+// OnMessage sets the one function that is given all messages, to keep. Those
+// from the same node wait while it runs.
+func (m *Mesh) OnMessage(fn func(from id.Node, topic string, msg []byte)) {
+	m.server.onMessage.Store(&fn)
+}
+
+// sendMessages empties the outbox until the session ends. The stream begins with
+// the session's place among this process's, and then has one frame for each batch.
+func (s *session) sendMessages() error {
+	l, err := s.dial()
+	if err != nil {
+		return err
+	}
+	stream, err := l.client.NewStream(s.ctx, manyEachWay, messagesPath)
+	if err != nil {
+		return err
+	}
+	// The peer sends nothing, so a receive returns only with the stream's end.
+	ctx, broken := context.WithCancelCause(s.ctx)
+	defer broken(nil)
+	go func() {
+		_, err := receive(stream)
+		broken(err)
+	}()
+
+	var frame wire.Writer
+	frame.Fixed64(s.remote.mesh.boot)
+	frame.Uint(s.remote.mesh.sessions.Add(1))
+	s.remote.outbox.expire(keepUnsent)
+	topics := topicEncoder{}
+	for stream.SendMsg([]byte(frame)) == nil {
+		batch := s.remote.outbox.next(ctx)
+		if batch == nil {
+			break
+		}
+		frame = topics.encode(batch)
+	}
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// sender keeps one node's messages in order across its sessions: what an old
+// connection delivers late must not come after what a new one has delivered.
+type sender struct {
+	mu      sync.Mutex
+	current origin
+}
+
+type origin struct{ boot, session uint64 }
+
+func (s *server) receiveMessages(from id.Node, stream frames) error {
+	hello, err := receive(stream)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(hello)
+	o := origin{boot: r.Fixed64(), session: r.Uint()}
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	sender := s.sender(from)
+	sender.admit(o)
+
+	var topics topicDecoder
+	for {
+		frame, err := receive(stream)
+		if err != nil {
+			return err
+		}
+		batch, err := topics.decode(frame)
+		if err != nil {
+			return err
+		}
+		if !sender.ifCurrent(o, func() { s.deliver(from, batch) }) {
+			return errSuperseded
+		}
+	}
+}
+
+func (s *sender) admit(o origin) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o.boot != s.current.boot || o.session > s.current.session {
+		s.current = o
+	}
+}
+
+func (s *sender) ifCurrent(o origin, fn func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o != s.current {
+		return false
+	}
+	fn()
+	return true
+}
+
+func (s *server) deliver(from id.Node, batch []message) {
+	if fn := s.onMessage.Load(); fn != nil {
+		for _, m := range batch {
+			(*fn)(from, m.topic, m.data)
+		}
+	}
+}
+
+// topicEncoder spells a topic out, after a zero, only the first time. From then
+// on it writes the topic's number, counted from one.
+type topicEncoder map[string]uint64
+
+func (e topicEncoder) encode(batch []message) []byte {
+	size := 0
+	for _, m := range batch {
+		size += m.cost()
+	}
+	w := make(wire.Writer, 0, size)
+	for _, m := range batch {
+		number := e[m.topic]
+		w.Uint(number)
+		if number == 0 {
+			if len(e) == maxTopics {
+				clear(e)
+			}
+			e[m.topic] = uint64(len(e) + 1)
+			w.Text(m.topic)
+		}
+		w.Bytes(m.data)
+	}
+	return w
+}
+
+type topicDecoder []string
+
+func (d *topicDecoder) decode(frame []byte) ([]message, error) {
+	var batch []message
+	r := wire.NewReader(frame)
+	for r.Len() > 0 {
+		number := r.Uint()
+		if number == 0 {
+			if len(*d) == maxTopics {
+				*d = nil
+			}
+			*d = append(*d, r.Text())
+			number = uint64(len(*d))
+		}
+		if number > uint64(len(*d)) || len((*d)[number-1]) > maxTopicBytes || len(batch) > batchBytes/overheadBytes {
+			return nil, wire.ErrMalformed
+		}
+		batch = append(batch, message{topic: (*d)[number-1], data: r.Bytes()})
+	}
+	return batch, r.Finish()
+}

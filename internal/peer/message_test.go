@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTopicsTakeTurns(t *testing.T) {
+	o := newOutbox()
+	for range 10 {
+		o.put("backlog", make([]byte, batchBytes))
+	}
+	o.put("commit", []byte("x"))
+	o.take()
+	if got := o.take()[0].topic; got != "commit" {
+		t.Errorf("the second batch begins with %q", got)
+	}
+}
+
+func TestOutboxIsBounded(t *testing.T) {
+	o := newOutbox()
+	big := make([]byte, 1<<20)
+	for range 100 {
+		o.put("greedy", big)
+	}
+	queued, dropped := o.stats()
+	o.put("modest", big)
+	if after, _ := o.stats(); queued > maxTopicQueueBytes || dropped == 0 || after == queued {
+		t.Errorf("one topic queued %d bytes and dropped %d messages; another then added %d", queued, dropped, after-queued)
+	}
+	for n := range 1000 {
+		o.put(fmt.Sprint(n), big)
+	}
+	if queued, _ := o.stats(); queued > maxQueueBytes {
+		t.Errorf("%d bytes are queued", queued)
+	}
+	o.expire(0)
+	if queued, _ := o.stats(); queued != 0 || o.take() != nil {
+		t.Errorf("%d bytes outlived their expiry", queued)
+	}
+}
+
+func TestTopicTableSurvivesOverflow(t *testing.T) {
+	encoder, decoder := topicEncoder{}, topicDecoder{}
+	for n := range 3 * maxTopics {
+		sent := []message{{topic: fmt.Sprint(n)}, {topic: fmt.Sprint(n / 2)}}
+		got, err := decoder.decode(encoder.encode(sent))
+		if err != nil || len(got) != 2 || got[0].topic != sent[0].topic || got[1].topic != sent[1].topic {
+			t.Fatalf("sent %v, got %v: %v", sent, got, err)
+		}
+	}
+}
+
+func TestKnownTopicCostsOneByte(t *testing.T) {
+	encoder := topicEncoder{}
+	batch := []message{{topic: "quaystall@1", data: []byte("ack")}}
+	encoder.encode(batch)
+	if got := encoder.encode(batch); len(got) != 2+len("ack") {
+		t.Errorf("encoded as %q", got)
+	}
+}
+
+func TestLateSessionCannotOvertake(t *testing.T) {
+	var s sender
+	old, current, restarted := origin{1, 4}, origin{1, 5}, origin{2, 1}
+	s.admit(current)
+	s.admit(old)
+	if s.ifCurrent(old, func() {}) || !s.ifCurrent(current, func() {}) {
+		t.Error("an earlier session displaced a later one")
+	}
+	s.admit(restarted)
+	if s.ifCurrent(current, func() {}) || !s.ifCurrent(restarted, func() {}) {
+		t.Error("a restarted node did not displace its old process")
+	}
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add(topicEncoder{}.encode([]message{{topic: "a", data: []byte("x")}, {topic: "a"}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		batch, err := new(topicDecoder).decode(frame)
+		if err != nil {
+			return
+		}
+		again, err := new(topicDecoder).decode(topicEncoder{}.encode(batch))
+		if err != nil || fmt.Sprint(again) != fmt.Sprint(batch) {
+			t.Errorf("%v came back as %v: %v", batch, again, err)
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package pki
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// connects reports whether both ends accept each other.
+func connects(t *testing.T, client, server *tls.Config) bool {
+	t.Helper()
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", server))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = io.WriteString(conn, "welcome")
+			_ = conn.Close()
+		}
+	}()
+	conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), client)
+	defer func() { _ = conn.Close() }()
+	got, _ := io.ReadAll(conn)
+	return string(got) == "welcome"
+}
+
+func TestWhoMayConnect(t *testing.T) {
+	ours, theirs := must(NewAuthority()), must(NewAuthority())
+	a, b := must(ours.Issue(Node, "a")), must(ours.Issue(Node, "b"))
+	admin := must(ours.Issue(Admin, "b"))
+	impostor := must(theirs.Issue(Node, "b"))
+	impostor.authority = ours.cert
+	anonymous := a.ClientTLS(Node, "b")
+	anonymous.Certificates = nil
+
+	for name, test := range map[string]struct {
+		client, server *tls.Config
+		want           bool
+	}{
+		"node to node":        {a.ClientTLS(Node, "b"), b.ServerTLS(Node), true},
+		"to any node":         {admin.ClientTLS(Node, ""), b.ServerTLS(Node, Admin), true},
+		"wrong server name":   {a.ClientTLS(Node, "c"), b.ServerTLS(Node), false},
+		"wrong server role":   {a.ClientTLS(Node, "b"), admin.ServerTLS(Node), false},
+		"wrong client role":   {admin.ClientTLS(Node, "b"), b.ServerTLS(Node), false},
+		"foreign server":      {a.ClientTLS(Node, "b"), impostor.ServerTLS(Node), false},
+		"foreign client":      {impostor.ClientTLS(Node, "a"), a.ServerTLS(Node), false},
+		"without certificate": {anonymous, b.ServerTLS(Node), false},
+	} {
+		if got := connects(t, test.client, test.server); got != test.want {
+			t.Errorf("%s: connected is %v", name, got)
+		}
+	}
+}
+
+func TestSaveAndLoad(t *testing.T) {
+	caDir, nodeDir := t.TempDir(), t.TempDir()
+	first := must(NewAuthority())
+	if err := first.Save(caDir); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(must(LoadAuthority(caDir)).Issue(Node, "a", "10.0.0.1", "a.example")).Save(nodeDir); err != nil {
+		t.Fatal(err)
+	}
+	a := must(Load(nodeDir))
+	if !connects(t, must(first.Issue(Node, "b")).ClientTLS(Node, "a"), a.ServerTLS(Node)) {
+		t.Error("loaded credentials were not accepted")
+	}
+	if a.cert.VerifyHostname("10.0.0.1") != nil || a.cert.VerifyHostname("a.example") != nil {
+		t.Error("the certificate lacks its hosts")
+	}
+	if mode := must(os.Stat(filepath.Join(nodeDir, KeyFile))).Mode(); mode.Perm() != 0o600 {
+		t.Errorf("the key's mode is %v", mode)
+	}
+
+	if err := must(NewAuthority()).Save(nodeDir); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(nodeDir); err == nil {
+		t.Error("loaded a certificate beside another cluster's authority")
+	}
+}

@@ -1,0 +1,153 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+)
+
+const (
+	// redialInterval is the time between attempts to reach a peer that is down.
+	// It never grows: the attempts cost less than heartbeats would.
+	redialInterval = 200 * time.Millisecond
+	// keepUnsent is how long a message waits for a peer that is down. The two
+	// ends do not come up at the same moment, and the first to do so should get
+	// its replies.
+	keepUnsent = time.Second
+)
+
+// remote is all that this node keeps about one peer, across sessions.
+type remote struct {
+	mesh   *Mesh
+	node   id.Node
+	dialer dialer
+	outbox *outbox
+	stop   context.CancelFunc
+
+	session atomic.Pointer[session] // nil while the peer is down
+	problem atomic.Pointer[string]  // why the last session or attempt ended
+	rtt     atomic.Int64
+	boot    atomic.Uint64
+	downs   atomic.Uint64
+}
+
+func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
+	ctx, stop := context.WithCancel(m.ctx)
+	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
+	r.dialer.addr = addr
+	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
+	r.dialer.tls.NextProtos = []string{"h2"}
+	return ctx, r
+}
+
+func (m *Mesh) startRemote(node id.Node, addr string) *remote {
+	ctx, r := m.newRemote(node, addr)
+	r.dialer.source = m.source
+	m.running.Go(func() { r.run(ctx) })
+	return r
+}
+
+// startSelf gives this node one endless session with itself, without heartbeats,
+// so that calls and streams to it behave like any others.
+func (m *Mesh) startSelf() *remote {
+	ctx, r := m.newRemote(m.self, m.Addr())
+	r.boot.Store(m.boot)
+	r.session.Store(&session{ctx: ctx, remote: r})
+	m.running.Go(func() {
+		for batch := r.outbox.next(ctx); batch != nil; batch = r.outbox.next(ctx) {
+			m.server.deliver(m.self, batch)
+		}
+	})
+	return r
+}
+
+// run keeps a session with the peer until ctx ends.
+func (r *remote) run(ctx context.Context) {
+	for {
+		pause := time.NewTimer(redialInterval)
+		err := r.runSession(ctx)
+		wasAlive := r.session.Swap(nil) != nil
+		if ctx.Err() == nil {
+			r.report(err, wasAlive)
+		}
+		if wasAlive {
+			r.goDown(err)
+		}
+		r.outbox.expire(keepUnsent)
+		select {
+		case <-pause.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runSession returns why the session ended, or why none could be had.
+func (r *remote) runSession(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	heartbeats, err := r.dialer.dial(ctx, redialInterval)
+	if err != nil {
+		return err
+	}
+	s := &session{ctx: ctx, remote: r}
+	s.requestLane() // so that the first call does not wait for handshakes
+
+	var wg sync.WaitGroup
+	// Losing messages takes the peer down, which tells their senders to repeat.
+	wg.Go(func() { end(fmt.Errorf("messages: %w", s.sendMessages())) })
+	s.exchangeHeartbeats(heartbeats, end)
+	wg.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *remote) goUp(s *session, boot uint64) {
+	last := r.boot.Swap(boot)
+	r.session.Store(s)
+	r.mesh.log.Info("peer is up", "peer", r.node, "rtt", time.Duration(r.rtt.Load()), "restarted", last != 0 && last != boot)
+	r.mesh.announce(r.node)
+}
+
+func (r *remote) goDown(cause error) {
+	r.downs.Add(1)
+	r.outbox.expire(0)
+	// A peer that fell silent will not close its own connections, and handlers
+	// would hang on them. After any other end it may already have made new ones.
+	if errors.Is(cause, errSilent) {
+		r.mesh.server.inbound.closeFrom(r.node)
+	}
+	r.mesh.announce(r.node)
+}
+
+// report keeps the latest problem, and logs only the first of each outage.
+func (r *remote) report(err error, wasAlive bool) {
+	problem := err.Error()
+	switch first := r.problem.Swap(&problem) == nil; {
+	case wasAlive:
+		r.mesh.log.Warn("peer is down", "peer", r.node, "reason", problem)
+	case first:
+		r.mesh.log.Info("peer cannot be reached yet", "peer", r.node, "reason", problem)
+	}
+}
+
+func (r *remote) stats() Stats {
+	s := Stats{
+		Node:          r.node,
+		Alive:         r.session.Load() != nil,
+		RTT:           time.Duration(r.rtt.Load()),
+		Downs:         r.downs.Load(),
+		SentBytes:     r.dialer.traffic.sent.Load(),
+		ReceivedBytes: r.dialer.traffic.received.Load(),
+	}
+	s.QueuedBytes, s.DroppedMessages = r.outbox.stats()
+	if problem := r.problem.Load(); problem != nil && !s.Alive {
+		s.Problem = *problem
+	}
+	return s
+}

@@ -1,0 +1,174 @@
+package peer
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+)
+
+const (
+	// maxStreams bounds the calls in flight on one connection; more wait their turn.
+	maxStreams = 1 << 16
+	// streamWorkers are goroutines whose grown stacks are reused between calls.
+	streamWorkers = 64
+)
+
+type handler func(from id.Node, stream grpc.ServerStream) error
+
+// server is the accepting end of all connections.
+type server struct {
+	listener  net.Listener
+	grpc      *grpc.Server
+	inbound   *inbound
+	boot      uint64
+	log       *slog.Logger
+	onMessage atomic.Pointer[func(from id.Node, topic string, msg []byte)]
+
+	mu       sync.RWMutex
+	handlers map[string]handler
+	senders  map[id.Node]*sender
+}
+
+func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
+	s := &server{listener: listener, boot: boot, log: log, senders: map[id.Node]*sender{}}
+	s.inbound = &inbound{
+		TransportCredentials: credentials.NewTLS(creds.ServerTLS(pki.Node)),
+		conns:                map[net.Conn]id.Node{},
+	}
+	s.handlers = map[string]handler{
+		heartbeatPath: func(_ id.Node, stream grpc.ServerStream) error { return s.answerHeartbeats(stream) },
+		messagesPath:  func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
+	}
+	s.grpc = grpc.NewServer(
+		grpc.Creds(s.inbound),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.UnknownServiceHandler(s.dispatch),
+		grpc.ForceServerCodecV2(rawCodec{}),
+		grpc.MaxRecvMsgSize(maxFrameBytes),
+		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.NumStreamWorkers(streamWorkers),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+	)
+	return s
+}
+
+func (s *server) serve() {
+	if err := s.grpc.Serve(s.listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		s.log.Error("no longer accepting peers", "error", err)
+	}
+}
+
+func (s *server) stop() {
+	s.inbound.closeAll()
+	s.grpc.Stop()
+}
+
+func (s *server) handle(path string, h handler) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.handlers[path] = h
+}
+
+func (s *server) sender(node id.Node) *sender {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.senders[node] == nil {
+		s.senders[node] = &sender{}
+	}
+	return s.senders[node]
+}
+
+func (s *server) dispatch(_ any, stream grpc.ServerStream) (err error) {
+	path, _ := grpc.MethodFromServerStream(stream)
+	s.mu.RLock()
+	h := s.handlers[path]
+	s.mu.RUnlock()
+	if h == nil {
+		return status.Errorf(codeNoHandler, "nothing there handles %s", path)
+	}
+	p, ok := grpcpeer.FromContext(stream.Context())
+	if !ok {
+		return status.Error(codes.Unauthenticated, "the caller is unknown")
+	}
+	// One tenant's bug must not take the node and the others down.
+	defer func() {
+		if v := recover(); v != nil {
+			s.log.Error("a peer handler panicked", "method", path, "panic", v, "stack", string(debug.Stack()))
+			err = status.Errorf(codes.Internal, "the handler of %s panicked", path)
+		}
+	}()
+	return h(nodeOf(p.AuthInfo), stream)
+}
+
+func nodeOf(auth credentials.AuthInfo) id.Node {
+	info, _ := auth.(credentials.TLSInfo)
+	return id.Node(pki.Remote(info.State).Name)
+}
+
+// inbound does the server's TLS handshakes, and keeps each accepted socket so
+// that it can be closed without waiting for the other end.
+type inbound struct {
+	credentials.TransportCredentials
+
+	mu     sync.Mutex
+	conns  map[net.Conn]id.Node // the name is empty during the handshake
+	closed bool
+}
+
+func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	in.track(raw, "")
+	conn, auth, err := in.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		in.forget(raw)
+		return nil, nil, err
+	}
+	in.track(raw, nodeOf(auth))
+	return &watchedConn{Conn: conn, onClose: func() { in.forget(raw) }}, auth, nil
+}
+
+func (in *inbound) track(conn net.Conn, from id.Node) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.conns[conn] = from
+	if in.closed {
+		_ = conn.Close()
+	}
+}
+
+func (in *inbound) forget(conn net.Conn) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	delete(in.conns, conn)
+}
+
+func (in *inbound) closeFrom(node id.Node) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for conn, from := range in.conns {
+		if from == node {
+			_ = conn.Close()
+		}
+	}
+}
+
+func (in *inbound) closeAll() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+	for conn := range in.conns {
+		_ = conn.Close()
+	}
+}

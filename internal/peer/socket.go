@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// windowBytes lets one connection fill 1 Gbit/s at a round trip of 240 ms.
+	windowBytes = 32 << 20
+	// unsentBytes keeps the backlog out of the kernel, where it would be served
+	// strictly in order, and in the process, where senders take turns.
+	unsentBytes = 128 << 10
+	// stalledAfter ends a connection that the heartbeats do not speak for: one
+	// that a middlebox dropped alone, or one from a node that is not a peer.
+	stalledAfter = 10 * time.Second
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: stalledAfter, Interval: time.Second}
+
+func listen(addr string) (net.Listener, error) {
+	cfg := net.ListenConfig{Control: tuneSocket, KeepAliveConfig: keepAlive}
+	cfg.SetMultipathTCP(false) // its sockets lack some of the options below
+	return cfg.Listen(context.Background(), "tcp", addr)
+}
+
+// tuneSocket prepares a socket for long, fast links. Each option only improves
+// on the kernel's default, so one that is refused is left out: without
+// CAP_NET_ADMIN, for instance, the kernel goes on sizing the buffers.
+func tuneSocket(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		set := func(level, option, value int) { _ = unix.SetsockoptInt(int(fd), level, option, value) }
+		set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, windowBytes)
+		set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, windowBytes)
+		set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		set(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stalledAfter.Milliseconds()))
+	})
+}
+
+// traffic counts the bytes of many connections.
+type traffic struct {
+	sent, received atomic.Uint64
+}
+
+type countedConn struct {
+	net.Conn
+	traffic *traffic
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.traffic.received.Add(uint64(n))
+	return n, err
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.traffic.sent.Add(uint64(n))
+	return n, err
+}
+
+// watchedConn tells its owner when gRPC is done with it.
+type watchedConn struct {
+	net.Conn
+	onClose func()
+	once    sync.Once
+}
+
+func (c *watchedConn) Close() error {
+	c.once.Do(c.onClose)
+	return c.Conn.Close()
+}

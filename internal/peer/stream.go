@@ -1,0 +1,146 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	streamPrefix = "/stream/"
+	chunkBytes   = 256 << 10
+)
+
+// HandleStream sets the function that serves streams of a method. The stream
+// ends when fn returns: the caller reads [io.EOF] if it returns nil, and a
+// [*RemoteError] otherwise.
+func (m *Mesh) HandleStream(method string, fn func(ctx context.Context, from id.Node, stream io.ReadWriter) error) {
+	m.server.handle(streamPrefix+method, func(from id.Node, stream grpc.ServerStream) error {
+		if err := fn(stream.Context(), from, &pipe{frames: stream}); err != nil {
+			return status.Error(codeHandlerFailed, err.Error())
+		}
+		return nil
+	})
+}
+
+// Stream is the caller's end of a byte stream. One goroutine may read while
+// another writes, and any may close it. A read gives [io.EOF] only if the
+// handler succeeded.
+type Stream struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	session *session
+	client  grpc.ClientStream
+	pipe    pipe
+}
+
+// Stream opens a stream for bulk data, which lasts until Close, the end of ctx,
+// or the node going down. Streams that are open at once use different TCP
+// connections, as far as there are any.
+func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, error) {
+	s, err := m.sessionWith(to)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	lane, release := s.bulkLane()
+	release = sync.OnceFunc(release)
+	context.AfterFunc(ctx, release)
+	client, err := s.open(ctx, lane, manyEachWay, streamPrefix+method)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client}}
+	// Releasing at once lets the caller's next stream have this warm connection.
+	stream.cancel = func() { cancel(); release() }
+	return stream, nil
+}
+
+func (s *Stream) Read(p []byte) (int, error) {
+	n, err := s.pipe.Read(p)
+	if err != nil && err != io.EOF {
+		err = s.session.explain(s.ctx, err)
+	}
+	return n, err
+}
+
+// Write fails with [io.ErrClosedPipe] if the handler has already succeeded.
+func (s *Stream) Write(p []byte) (int, error) {
+	n, err := s.pipe.Write(p)
+	if err == io.EOF { // gRPC's word for "the reading side knows why"
+		err = s.pipe.drain()
+	}
+	switch err {
+	case nil:
+		return n, nil
+	case io.EOF:
+		return n, io.ErrClosedPipe
+	default:
+		return n, s.session.explain(s.ctx, err)
+	}
+}
+
+// CloseWrite makes the handler read [io.EOF] after what was written.
+func (s *Stream) CloseWrite() error { return s.client.CloseSend() }
+
+// Close aborts the stream, and what was written may not arrive. To finish an
+// upload, call [Stream.CloseWrite] and read to the end first.
+func (s *Stream) Close() error {
+	s.cancel()
+	return nil
+}
+
+// pipe makes a byte stream of frames.
+type pipe struct {
+	frames frames
+
+	mu     sync.Mutex // guards the reading side
+	unread []byte
+	err    error
+}
+
+func (p *pipe) Read(b []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.unread) == 0 {
+		if p.err != nil {
+			return 0, p.err
+		}
+		p.unread, p.err = receive(p.frames)
+	}
+	n := copy(b, p.unread)
+	p.unread = p.unread[n:]
+	return n, nil
+}
+
+// drain returns the error of a stream that has ended, and keeps for Read what
+// came before it, which the flow-control window bounds.
+func (p *pipe) drain() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.err == nil {
+		var frame []byte
+		frame, p.err = receive(p.frames)
+		p.unread = append(p.unread, frame...)
+	}
+	return p.err
+}
+
+func (p *pipe) Write(b []byte) (n int, err error) {
+	for n < len(b) {
+		// gRPC holds on to a frame after SendMsg has returned.
+		chunk := bytes.Clone(b[n:min(n+chunkBytes, len(b))])
+		if err := p.frames.SendMsg(chunk); err != nil {
+			return n, err
+		}
+		n += len(chunk)
+	}
+	return n, nil
+}
