@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+// downloadChunkBytes is how much a client must take in each clientStallTimeout.
+const downloadChunkBytes = 32 << 10
+
+// relay sends the client the app's answer, with Driftwell's fields added.
+func (v *visit) relay(a *exchange.Answer, took time.Duration) {
+	h := v.w.Header()
+	h[headerTiming] = []string{formatTiming(a.Timing, took)}
+	copyAppHeader(h, a.Header)
+	// The length in an answer to HEAD is that of a body which was not sent.
+	if v.r.Method != http.MethodHead {
+		h.Set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
+	}
+	h.Set(headerServedBy, string(a.ServedBy))
+	if a.Primary != "" {
+		h.Set(headerPrimary, string(a.Primary))
+	}
+	if a.Replayed {
+		h.Set(headerReplayed, "true")
+	}
+	v.session.write(h)
+	v.w.WriteHeader(a.Status)
+	// On any error the body falls short of its length, so the server closes the
+	// connection and the client can tell.
+	_, _ = io.Copy(download{v.w}, a.Body.NewReader())
+}
+
+func copyAppHeader(to, app http.Header) {
+	for name, values := range app {
+		if name = http.CanonicalHeaderKey(name); !isReserved(name) {
+			to[name] = append(to[name], values...)
+		}
+	}
+	removeHopByHop(to)
+	if cookies, ok := to["Set-Cookie"]; ok {
+		to["Set-Cookie"] = slices.DeleteFunc(cookies, isSessionCookie)
+	}
+	// The server would make these up, and a replay would then differ.
+	for _, name := range [...]string{"Content-Type", "Date"} {
+		if _, ok := to[name]; !ok {
+			to[name] = nil
+		}
+	}
+}
+
+// formatTiming counts as forwarding all that the member does not account for:
+// the network, earlier attempts, and waiting for a primary.
+func formatTiming(t exchange.Timing, took time.Duration) string {
+	text := make([]byte, 0, 96)
+	add := func(prefix string, d time.Duration) {
+		text = strconv.AppendFloat(append(text, prefix...), float64(d.Microseconds())/1000, 'f', -1, 64)
+	}
+	add("forwarding;dur=", max(0, took-t.Queue-t.App-t.Commit))
+	add(", queue;dur=", t.Queue)
+	add(", app;dur=", t.App)
+	add(", commit;dur=", t.Commit)
+	return string(text)
+}
+
+// download writes to a client for as long as it makes progress.
+type download struct{ w http.ResponseWriter }
+
+func (d download) Write(p []byte) (written int, err error) {
+	for chunk := range slices.Chunk(p, downloadChunkBytes) {
+		_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(clientStallTimeout))
+		n, err := d.w.Write(chunk)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,245 @@
+// Package gateway is the HTTP front door of a node. It takes any service's
+// requests, buffers them, and delivers each to a member that may answer it,
+// trying again across failovers so that clients see a delay and not an error.
+//
+// It promises that:
+//
+//   - Every attempt at a write carries the same key, unless all earlier attempts
+//     were refused. The ledger does the rest of at most once.
+//   - A 503 means that no attempt had any effect. Once the fate of one is
+//     unknown, the only answers left are the app's, the ledger's and 504.
+//   - A write goes on when its client hangs up.
+//   - Every answer for a known service carries a token that covers the one sent
+//     and all that the answer shows.
+//
+// What the gateway believes about primaries and members only saves time. Members
+// decide who may answer, so a wrong belief never gives a wrong answer.
+//
+// The package starts no goroutines: each request runs on the HTTP server's.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// DefaultDeadline is the default of [Config.Deadline].
+const DefaultDeadline = 20 * time.Second
+
+// ErrUnknownService is a [Directory]'s word that no service has the host.
+var ErrUnknownService = errors.New("no such service")
+
+// Service is what the gateway needs of a service's record.
+type Service struct {
+	ID     id.Service
+	Spec   *spec.Spec
+	Router *spec.Router
+	// TokenKey signs tokens, and stays the same across incarnations.
+	TokenKey []byte
+	// Members and Primary are hints, and may be out of date.
+	Members []id.Node
+	Primary id.Node
+}
+
+// Directory is this node's knowledge of the cluster. Its methods never block.
+type Directory interface {
+	// Lookup finds the service for a Host header. [ErrUnknownService] gives the
+	// client a 404, and any other error a 503.
+	Lookup(host string) (Service, error)
+	// Sites returns the site of every node, or nothing if they are not yet known.
+	Sites() map[id.Node]id.Site
+}
+
+// Peers says which nodes can be reached, and how far away they are. A node is
+// always alive to itself, at no distance.
+type Peers interface {
+	Alive(id.Node) bool
+	RTT(id.Node) time.Duration
+}
+
+// Config joins a gateway to its node.
+type Config struct {
+	Self      id.Node
+	Directory Directory
+	Peers     Peers
+	// Local serves attempts at this node.
+	Local exchange.Server
+	// Forward makes an attempt at another node, and must return promptly if that
+	// node goes down. See [exchange.Forward].
+	Forward func(context.Context, id.Node, *exchange.Request) (*exchange.Answer, error)
+	Spool   *exchange.Spool
+
+	// Deadline is for how long a request is tried again. If it is shorter than a
+	// failover and the app's start, clients see errors; the longer it is, the
+	// longer they wait to hear of a real outage. An attempt that has begun may
+	// outlast it, by the spec's request timeout.
+	Deadline time.Duration
+	// MaxRequests bounds one service's requests in progress; more are refused. It
+	// should cover the rate of requests times the length of a failover. Default
+	// 16,384.
+	MaxRequests int64
+	// MaxBufferedBytes bounds the bodies of those requests and of their answers,
+	// though one body of the spec's largest size always fits. Default 1 GiB.
+	MaxBufferedBytes int64
+
+	// Observe, if set, is called as each request for a known service ends. It
+	// must not block.
+	Observe func(Observation)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Observation describes a finished request.
+type Observation struct {
+	Service string
+	Write   bool
+	Status  int
+	// Code is the Driftwell-Error, or empty if the answer was the app's.
+	Code     exchange.Code
+	Duration time.Duration
+	Attempts int
+}
+
+// Gateway is an [http.Handler] for all services.
+type Gateway struct {
+	cfg      Config
+	draining atomic.Bool
+
+	mu      sync.RWMutex
+	tenants map[string]*tenant
+}
+
+// tenant is what the gateway keeps for one incarnation of a service.
+type tenant struct {
+	incarnation id.Incarnation
+	route       *route
+	load        load
+}
+
+// New returns a gateway that is ready for requests.
+func New(cfg Config) *Gateway {
+	cfg.Deadline = cmp.Or(cfg.Deadline, DefaultDeadline)
+	cfg.MaxRequests = cmp.Or(cfg.MaxRequests, 1<<14)
+	cfg.MaxBufferedBytes = cmp.Or(cfg.MaxBufferedBytes, 1<<30)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	return &Gateway{cfg: cfg, tenants: map[string]*tenant{}}
+}
+
+// Server returns an HTTP server for g, with limits fit for the open internet.
+// It has no overall timeouts, since g limits how long a body may stall instead.
+func (g *Gateway) Server() *http.Server {
+	return &http.Server{
+		Handler:           g,
+		ReadHeaderTimeout: clientStallTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if isHealthCheck(r) {
+		g.serveHealth(w)
+		return
+	}
+	start := time.Now()
+	if r.ContentLength != 0 {
+		// Even a refusal makes the server read some of the body.
+		expectProgress(w)
+	}
+	svc, err := g.cfg.Directory.Lookup(r.Host)
+	if err != nil {
+		echoToken(w.Header(), r.Header)
+		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w)
+		return
+	}
+	v := visit{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
+	if p := v.serve(); p != nil {
+		v.session.write(w.Header())
+		p.write(w)
+		v.seen.Status, v.seen.Code = p.Status, p.Code
+	}
+	if g.cfg.Observe != nil {
+		v.seen.Service, v.seen.Duration = svc.ID.Name, time.Since(start)
+		g.cfg.Observe(v.seen)
+	}
+}
+
+func (g *Gateway) tenant(svc id.Service) *tenant {
+	g.mu.RLock()
+	t := g.tenants[svc.Name]
+	g.mu.RUnlock()
+	if t != nil && t.incarnation == svc.Incarnation {
+		return t
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
+		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers)}
+		g.tenants[svc.Name] = t
+	}
+	return t
+}
+
+// visit is one client's request for a known service, from its head to its answer.
+type visit struct {
+	cfg     *Config
+	w       http.ResponseWriter
+	r       *http.Request
+	svc     Service
+	tenant  *tenant
+	session session
+	seen    Observation
+}
+
+// serve relays the app's answer, or returns the problem to give instead.
+func (v *visit) serve() *problem {
+	route := v.svc.Router.Route(v.r)
+	v.seen.Write = route.Write
+	v.session = readSession(v.svc, v.r)
+	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
+		return p
+	}
+	req, p := newRequest(v.svc.ID, v.r, route.Write)
+	if p != nil {
+		return p
+	}
+	policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
+	req.Need = policy.Need(route.Write, v.session.token.Version)
+
+	limitBytes := v.svc.Spec.Limits.BodyBytes
+	share, ok := v.tenant.load.admit(v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, limitBytes))
+	if !ok {
+		return refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
+	}
+	defer share.release()
+	if req.Body, p = readBody(v.w, v.r, v.cfg.Spool, &share, limitBytes); p != nil {
+		return p
+	}
+	defer req.Body.Close()
+
+	d := newDelivery(v.cfg, v.svc, v.tenant.route, req)
+	answer, p := d.run(v.r.Context())
+	v.seen.Attempts = d.attempts
+	v.session.cover(d.shown)
+	if answer == nil {
+		return p
+	}
+	defer answer.Body.Close()
+	req.Body.Close()
+	share.add(answer.Body.Len() - req.Body.Len())
+	v.seen.Status = answer.Status
+	v.relay(answer, time.Since(d.start))
+	return nil
+}

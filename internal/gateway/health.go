@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+)
+
+// HealthPath is where a site's load balancer asks whether to use this node.
+const HealthPath = "/.driftwell/health"
+
+// Drain fails the health check from now on. Requests are still served, since a
+// load balancer takes a moment to notice.
+func (g *Gateway) Drain() { g.draining.Store(true) }
+
+func isHealthCheck(r *http.Request) bool {
+	return r.URL.Path == HealthPath && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+}
+
+func (g *Gateway) serveHealth(w http.ResponseWriter) {
+	switch {
+	case g.draining.Load():
+		refusal(codeDraining, "This node is shutting down.").write(w)
+	case !g.inTouch():
+		refusal(codeIsolated, "This node is not in touch with any other site.").write(w)
+	default:
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		w.Header().Set("Cache-Control", "no-store")
+		_, _ = io.WriteString(w, "ok\n")
+	}
+}
+
+// inTouch reports whether some node at another site is alive, if there is another
+// site. A neighbour is no proof: a site is usually cut off as a whole. Asking for
+// more than one could fail every node at once while services still work.
+func (g *Gateway) inTouch() bool {
+	sites := g.cfg.Directory.Sites()
+	others := false
+	for node, site := range sites {
+		if site != sites[g.cfg.Self] {
+			if g.cfg.Peers.Alive(node) {
+				return true
+			}
+			others = true
+		}
+	}
+	return len(sites) > 0 && !others
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// minSaving is how much nearer than the primary a member must be to be tried.
+	minSaving = time.Millisecond
+	// minAvoid and maxAvoid bound how long a member is spared the reads that it
+	// has refused. A copy that is behind soon catches up; a witness never answers.
+	minAvoid = 100 * time.Millisecond
+	maxAvoid = 4 * time.Second
+)
+
+// detour remembers that a member let a nearby read down, so that others do not
+// pay for the same trip. One read at a time goes to see whether that has changed.
+type detour struct {
+	avoid time.Duration // zero if the member is in good standing
+	tried time.Time
+	// If behind is set, the member can still answer reads up to reached.
+	behind  bool
+	reached id.Version
+}
+
+func (d *detour) appliesTo(need consistency.Need) bool {
+	return d.avoid > 0 && (!d.behind || !need.MetBy(d.reached, consistency.Unconfirmed))
+}
+
+func (d *detour) failed(refusal *exchange.Refused) {
+	d.behind, d.reached = refusal.Code == exchange.Behind, refusal.Version
+	d.tried = time.Now()
+	if d.behind {
+		d.avoid = minAvoid
+	} else {
+		d.avoid = min(max(2*d.avoid, minAvoid), maxAvoid)
+	}
+}
+
+func (d *detour) succeeded(need consistency.Need) {
+	if d.appliesTo(need) {
+		*d = detour{}
+	}
+}
+
+// pickNearby returns the nearest member that is expected to answer a read sooner
+// than the primary would. The caller holds r.mu.
+func (r *route) pickNearby(need consistency.Need, primaryWorks bool) (target, bool) {
+	// With no primary to turn to, any member is worth a try, and often.
+	viaPrimary, avoidAtMost := time.Duration(1<<62), minAvoid
+	if primaryWorks {
+		viaPrimary, avoidAtMost = r.peers.RTT(r.primary), maxAvoid
+	}
+	var best id.Node
+	bestRTT := viaPrimary - minSaving
+	for node, m := range r.members {
+		if m.detour.appliesTo(need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
+			continue
+		}
+		if rtt := r.peers.RTT(node); rtt < bestRTT && r.peers.Alive(node) {
+			best, bestRTT = node, rtt
+		}
+	}
+	if best == "" {
+		return target{}, false
+	}
+	if d := &r.members[best].detour; d.appliesTo(need) {
+		d.tried = time.Now()
+	}
+	return target{node: best, nearby: true, maxWait: min(viaPrimary-bestRTT, holdFor)}, true
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+// The codes that the gateway makes itself. The others come from members.
+const (
+	codeBadRequest     exchange.Code = "bad-request"
+	codeForgedToken    exchange.Code = "forged-token"
+	codeUnknownService exchange.Code = "unknown-service"
+	codeBodyTooLarge   exchange.Code = "body-too-large"
+	codeUnsupported    exchange.Code = "unsupported-protocol"
+	codeUnavailable    exchange.Code = "unavailable"
+	codeOutcomeUnknown exchange.Code = "outcome-unknown"
+	codeClientLeft     exchange.Code = "client-left"
+	codeDraining       exchange.Code = "draining"
+	codeIsolated       exchange.Code = "isolated"
+)
+
+// problem is one of Driftwell's own errors, in the form of RFC 9457.
+type problem struct {
+	Type   string        `json:"type"`
+	Title  string        `json:"title"`
+	Status int           `json:"status"`
+	Detail string        `json:"detail"`
+	Code   exchange.Code `json:"code"`
+	Key    string        `json:"key,omitempty"`
+}
+
+func newProblem(status int, code exchange.Code, detail string) *problem {
+	return &problem{
+		Type:   "urn:driftwell:error:" + string(code),
+		Title:  http.StatusText(status),
+		Status: status,
+		Detail: detail,
+		Code:   code,
+	}
+}
+
+// refusal promises that the request had no effect and never will.
+func refusal(code exchange.Code, detail string) *problem {
+	return newProblem(http.StatusServiceUnavailable, code, detail)
+}
+
+func outcomeUnknown(key, reason string) *problem {
+	p := newProblem(http.StatusGatewayTimeout, codeOutcomeUnknown, fmt.Sprintf(
+		"The write may yet take effect (%s). To learn its outcome, send it again with the Idempotency-Key %s.", reason, key))
+	p.Key = key
+	return p
+}
+
+// settled reports the ledger's last word on a key.
+func settled(code exchange.Code, key string) *problem {
+	var p *problem
+	switch code {
+	case exchange.KeyReused:
+		p = newProblem(http.StatusUnprocessableEntity, code,
+			"The Idempotency-Key belongs to a different request or caller. Nothing ran. Use a new key for each request.")
+	case exchange.AnswerGone:
+		p = newProblem(http.StatusConflict, code,
+			"The write ran once, but its answer cannot be replayed. Read the state to see what it did.")
+	default:
+		p = newProblem(http.StatusConflict, exchange.InDoubt,
+			"The write ran at most once and will never run again, but its answer was lost in a fault. Read the state to see whether it took effect.")
+	}
+	p.Key = key
+	return p
+}
+
+func lookupProblem(host string, err error) *problem {
+	if errors.Is(err, ErrUnknownService) {
+		return newProblem(http.StatusNotFound, codeUnknownService, fmt.Sprintf("No service answers to the host %q.", host))
+	}
+	return refusal(codeUnavailable, fmt.Sprintf("The service cannot take requests yet: %v.", err))
+}
+
+func (p *problem) write(w http.ResponseWriter) {
+	h := w.Header()
+	h.Set(headerError, string(p.Code))
+	h.Set("Content-Type", "application/problem+json")
+	h.Set("Cache-Control", "no-store")
+	if p.Status == http.StatusServiceUnavailable {
+		h.Set("Retry-After", "1")
+	}
+	if p.Key != "" {
+		h.Set(headerKey, p.Key)
+	}
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p) // fails only if the client has gone
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	maxKeyBytes = 255
+	// clientStallTimeout is how long a client may send or take nothing while it
+	// holds a share of the service's load.
+	clientStallTimeout = 30 * time.Second
+)
+
+// unsupported returns a problem for a request that asks to leave HTTP. Bytes on
+// a raw connection could not be held back until they are committed.
+func unsupported(r *http.Request) *problem {
+	// Some clients offer h2c on every request, and are content to be ignored.
+	upgrade := r.Header.Get("Upgrade")
+	if r.Method != http.MethodConnect && (upgrade == "" || upgrade == "h2c") {
+		return nil
+	}
+	return newProblem(http.StatusNotImplemented, codeUnsupported,
+		"Only plain HTTP requests can be replicated. WebSockets, other upgrades and CONNECT are not supported.")
+}
+
+// newRequest returns all of the request but its Need and its body.
+func newRequest(svc id.Service, r *http.Request, write bool) (*exchange.Request, *problem) {
+	req := &exchange.Request{Service: svc, Method: r.Method, URI: r.RequestURI, Host: r.Host, Write: write}
+	if !strings.HasPrefix(req.URI, "/") {
+		req.URI = r.URL.RequestURI()
+	}
+	if write {
+		req.Key = r.Header.Get(headerKey)
+		if len(r.Header[headerKey]) > 1 || len(req.Key) > maxKeyBytes {
+			return nil, newProblem(http.StatusBadRequest, codeBadRequest,
+				fmt.Sprintf("Send one Idempotency-Key at most, of up to %d bytes.", maxKeyBytes))
+		}
+	}
+	req.Header = r.Header.Clone()
+	removeHopByHop(req.Header)
+	removeSessionCookies(req.Header)
+	delete(req.Header, "Expect") // the body is already on its way
+	addForwarded(req.Header, r)
+	return req, nil
+}
+
+func addForwarded(h http.Header, r *http.Request) {
+	if client, _, err := net.SplitHostPort(r.RemoteAddr); err == nil {
+		h.Set("X-Forwarded-For", strings.Join(append(h["X-Forwarded-For"], client), ", "))
+	}
+	h.Set("X-Forwarded-Host", r.Host)
+	// A load balancer in front may have ended TLS, and only it can say so.
+	if r.TLS != nil || h.Get("X-Forwarded-Proto") == "https" {
+		h.Set("X-Forwarded-Proto", "https")
+	} else {
+		h.Set("X-Forwarded-Proto", "http")
+	}
+}
+
+// readBody buffers the whole body, so that a slow client never holds up the app
+// and any attempt can be made again.
+func readBody(w http.ResponseWriter, r *http.Request, spool *exchange.Spool, share *share, limitBytes int64) (*exchange.Body, *problem) {
+	if r.ContentLength == 0 {
+		return nil, nil
+	}
+	var body *exchange.Body
+	err := exchange.ErrTooLarge
+	if r.ContentLength <= limitBytes {
+		body, err = spool.Read(&upload{w: w, body: r.Body, share: share, limitBytes: limitBytes}, limitBytes)
+	}
+	switch {
+	case err == nil:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+		return body, nil
+	case errors.Is(err, exchange.ErrTooLarge):
+		return nil, newProblem(http.StatusRequestEntityTooLarge, codeBodyTooLarge,
+			fmt.Sprintf("The service takes bodies of up to %s.", spec.FormatSize(limitBytes)))
+	case errors.Is(err, exchange.ErrSpoolFull):
+		return nil, refusal(exchange.Overloaded, "This node has no room for the request's body at present.")
+	default:
+		return nil, newProblem(http.StatusBadRequest, codeBadRequest, "The request's body is malformed or incomplete.")
+	}
+}
+
+// upload reads a client's body, for as long as it makes progress and fits.
+type upload struct {
+	w          http.ResponseWriter
+	body       io.Reader
+	share      *share
+	limitBytes int64
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.body.Read(p)
+	// A body past its own limit is too large, whatever else is true.
+	if !u.share.add(int64(n)) && u.share.bytes <= u.limitBytes {
+		return n, exchange.ErrSpoolFull
+	}
+	if err == nil {
+		expectProgress(u.w)
+	}
+	return n, err
+}
+
+func expectProgress(w http.ResponseWriter) {
+	// A writer that has no deadlines has no connection to stall either.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(clientStallTimeout))
+}

@@ -1,0 +1,239 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// holdFor is how long a member may hold a request while there is no primary.
+	// A held request is served, or redirected, the moment that there is one.
+	holdFor = 500 * time.Millisecond
+	// scoutInterval is the least time between requests to one member while no
+	// primary is known to work.
+	scoutInterval = 50 * time.Millisecond
+	// doubtFor is how long after its last refusal a node is sent only scouts,
+	// unless it answers one. It must outlast holdFor.
+	doubtFor = time.Second
+)
+
+// route is what the gateway believes about one service's group.
+//
+// While the primary works, every request goes straight to it. Otherwise requests
+// wait in line, and only a few go ahead as scouts, to all members that can be
+// reached. So a failover costs a group the same traffic at any load, and the
+// line moves as soon as any member has named the new primary.
+type route struct {
+	peers Peers
+	// line admits one waiting request at a time to watch for news, so that a
+	// long line costs no more wake-ups than a short one.
+	line chan struct{}
+	news chan struct{} // holds a token when the primary may have changed
+
+	mu             sync.Mutex
+	primary        id.Node // may be down; empty if it denied being the primary
+	catalogPrimary id.Node
+	catalogMembers []id.Node
+	namedMembers   []id.Node // by the latest refusal that named any
+	members        map[id.Node]*member
+	version        id.Version // the latest known to be committed
+}
+
+// member is what the gateway remembers of its dealings with one node.
+type member struct {
+	scouted time.Time
+	refused time.Time // zero once it has answered as the primary
+	detour  detour
+}
+
+// target is where an attempt goes, and what it tells the member there.
+type target struct {
+	node        id.Node
+	nearby      bool
+	maxWait     time.Duration
+	unreachable id.Node
+}
+
+func newRoute(peers Peers) *route {
+	return &route{
+		peers:   peers,
+		line:    make(chan struct{}, 1),
+		news:    make(chan struct{}, 1),
+		members: map[id.Node]*member{},
+	}
+}
+
+// follow takes in the catalog's hints, if they have changed.
+func (r *route) follow(svc Service) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if svc.Primary != r.catalogPrimary {
+		r.catalogPrimary = svc.Primary
+		if !r.primaryWorks() || r.peers.Alive(svc.Primary) {
+			r.setPrimary(svc.Primary)
+		}
+	}
+	if !slices.Equal(svc.Members, r.catalogMembers) {
+		r.catalogMembers = svc.Members
+		r.listMembers()
+	}
+}
+
+func (r *route) setPrimary(node id.Node) {
+	r.primary = node
+	if node != "" && r.members[node] == nil {
+		r.listMembers()
+	}
+	select {
+	case r.news <- struct{}{}:
+	default:
+	}
+}
+
+// listMembers makes r.members the nodes that any current hint names.
+func (r *route) listMembers() {
+	members := map[id.Node]*member{}
+	for _, node := range slices.Concat(r.catalogMembers, r.namedMembers, []id.Node{r.primary, r.catalogPrimary}) {
+		if members[node] = r.members[node]; members[node] == nil {
+			members[node] = &member{}
+		}
+	}
+	delete(members, "")
+	r.members = members
+}
+
+func (r *route) primaryAlive() bool { return r.primary != "" && r.peers.Alive(r.primary) }
+
+func (r *route) primaryWorks() bool {
+	if !r.primaryAlive() {
+		return false
+	}
+	refused := r.members[r.primary].refused
+	return refused.IsZero() || time.Since(refused) >= doubtFor
+}
+
+// choice is what one request allows.
+type choice struct {
+	need consistency.Need
+	// anyCopy is set for a read that a member other than the primary may answer.
+	anyCopy bool
+	// detoured is set once such a member has let the read down.
+	detoured bool
+}
+
+// pick returns where to make an attempt now, if anywhere.
+func (r *route) pick(c choice) (target, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	works := r.primaryWorks()
+	if c.anyCopy && (!works || !c.detoured) {
+		if t, ok := r.pickNearby(c.need, works); ok {
+			return t, true
+		}
+	}
+	if works {
+		return target{node: r.primary, maxWait: holdFor}, true
+	}
+	return r.pickScout()
+}
+
+// pickScout returns the primary if that is only slow to start, and otherwise the
+// member that was asked longest ago, or the nearest of those.
+func (r *route) pickScout() (target, bool) {
+	t := target{node: r.primary, maxWait: holdFor}
+	if !r.primaryAlive() {
+		t.node, t.unreachable = "", r.primary
+		for node := range r.members {
+			if r.peers.Alive(node) && (t.node == "" || r.scoutBefore(node, t.node)) {
+				t.node = node
+			}
+		}
+	}
+	if t.node == "" || time.Since(r.members[t.node].scouted) < scoutInterval {
+		return target{}, false
+	}
+	r.members[t.node].scouted = time.Now()
+	return t, true
+}
+
+func (r *route) scoutBefore(a, b id.Node) bool {
+	// A scout from an earlier failover says nothing of this one.
+	idle := func(node id.Node) time.Duration { return min(time.Since(r.members[node].scouted), doubtFor) }
+	if idleA, idleB := idle(a), idle(b); idleA != idleB {
+		return idleA > idleB
+	}
+	return r.peers.RTT(a) < r.peers.RTT(b)
+}
+
+// answered notes that an attempt got the app's answer or the ledger's. primary is
+// whom that named, if anyone.
+func (r *route) answered(t target, need consistency.Need, primary id.Node, version id.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.members[t.node]
+	switch {
+	case m == nil:
+	case t.nearby:
+		m.detour.succeeded(need)
+	case primary == t.node:
+		m.refused = time.Time{}
+	}
+	// An old primary's answer may be overtaken by its successor's.
+	firstHand := primary == t.node && version > r.version
+	if primary != "" && (firstHand || primary == r.primary || !r.primaryAlive()) {
+		r.setPrimary(primary)
+	}
+	r.version = max(r.version, version)
+}
+
+// refused notes a refusal, of any kind.
+func (r *route) refused(t target, refusal *exchange.Refused) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.version = max(r.version, refusal.Version)
+	if len(refusal.Members) > 0 && !slices.Equal(refusal.Members, r.namedMembers) {
+		r.namedMembers = refusal.Members
+		r.listMembers()
+	}
+	m := r.members[t.node]
+	switch {
+	case m == nil:
+	case t.nearby:
+		m.detour.failed(refusal)
+	case isAboutRoute(refusal.Code):
+		m.refused = time.Now()
+		if refusal.Code == exchange.Starting && !r.primaryWorks() {
+			r.setPrimary(t.node)
+			return
+		}
+		if t.node == r.primary && refusal.Code != exchange.Unreachable {
+			r.primary = ""
+		}
+	}
+	if refusal.Primary != "" && refusal.Primary != t.node && !r.primaryAlive() {
+		r.setPrimary(refusal.Primary)
+	}
+}
+
+// isAboutRoute reports whether a refusal means that the request went to the
+// wrong node, or too soon, so that it would be the same for all others.
+func isAboutRoute(code exchange.Code) bool {
+	switch code {
+	case exchange.NotPrimary, exchange.NotMember, exchange.Starting, exchange.NoQuorum,
+		exchange.Unreachable, exchange.Behind, exchange.NoReader:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *route) latestVersion() id.Version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.version
+}
