@@ -1,0 +1,219 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	keyHeader      = "Idempotency-Key"
+	maxAnswerBytes = 16 << 20
+	maxDetailBytes = 200
+)
+
+// A request is what stays the same from one attempt to the next.
+type request struct {
+	number uint32
+	kind   Kind
+	home   *site
+	due    time.Duration
+	timed  bool
+
+	stalls    []int64 // sorted; a write has one
+	body      []byte  // nil for a read
+	reference string
+	key       string
+	caller    string
+}
+
+func (q *request) target() (method, path string) {
+	switch {
+	case q.body != nil:
+		return http.MethodPost, fmt.Sprintf("/stalls/%d/bookings", q.stalls[0])
+	case len(q.stalls) == 1:
+		return http.MethodGet, fmt.Sprintf("/stalls/%d", q.stalls[0])
+	}
+	ids := make([]string, len(q.stalls))
+	for i, id := range q.stalls {
+		ids[i] = strconv.FormatInt(id, 10)
+	}
+	return http.MethodGet, "/stalls?ids=" + strings.Join(ids, ",")
+}
+
+// An outcome is an attempt, with what its client needs of the answer to go on.
+type outcome struct {
+	Attempt
+	header   http.Header
+	namedKey string
+}
+
+// attempt sends q once, with the given headers, which it takes over. It records nothing.
+func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
+	o := outcome{Attempt: Attempt{Request: q.number, Kind: q.kind, Gateway: g.index, Home: q.home.gateways[0].index, Due: q.due}}
+	o.set(Timed, q.timed)
+	if q.key != "" {
+		o.Traits |= Keyed
+		header.Set(keyHeader, q.key)
+	}
+	if q.body != nil {
+		header.Set("Content-Type", "application/json")
+		header.Set("Authorization", q.caller)
+	}
+	method, path := q.target()
+	o.Sent = r.Elapsed()
+	resp, body, err := r.roundTrip(g, method, path, header, q.body)
+	o.Done = r.Elapsed()
+	if err != nil {
+		o.Fate, o.Detail = Lost, err.Error()
+		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+			o.Fate = NotSent
+		}
+		return o
+	}
+	o.observe(q, resp, body)
+	return o
+}
+
+func (r *Run) roundTrip(g *gateway, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.AttemptTimeout)
+	defer cancel()
+	_, reachable := g.state()
+	defer context.AfterFunc(reachable, cancel)()
+
+	req, err := http.NewRequestWithContext(ctx, method, g.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	req.Host, req.Header = r.config.Host, header
+	// With a way to rewind the body, the transport would resend a keyed write on
+	// its own, and the record would miss an attempt.
+	req.GetBody = nil
+	resp, err := g.transport.RoundTrip(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes))
+	return resp, answer, errors.Join(err, resp.Body.Close())
+}
+
+func (a *Attempt) set(t Traits, on bool) {
+	if on {
+		a.Traits |= t
+	}
+}
+
+// observe notes what an answer holds. Whether that is allowed is for the checker to say.
+func (o *outcome) observe(q *request, resp *http.Response, body []byte) {
+	h := resp.Header
+	o.header, o.Status = h, uint16(resp.StatusCode)
+	o.Code, o.ServedBy, o.Primary = h.Get("Driftwell-Error"), h.Get("Driftwell-Served-By"), h.Get("Driftwell-Primary")
+	o.set(Replayed, h.Get("Idempotent-Replayed") == "true")
+	o.set(HasToken, h.Get(sessionHeader) != "")
+	o.set(HasTiming, h.Get("Server-Timing") != "")
+	o.set(HasRetryAfter, h.Get("Retry-After") != "")
+	switch {
+	case o.Code != "":
+		o.observeProblem(q, body)
+	case q.body != nil:
+		o.Digest = digest(resp, body)
+		o.observeWrite(q, body)
+	case o.Status == http.StatusOK:
+		o.observeRead(q, body)
+	}
+	if !o.Traits.Has(Fits) {
+		o.Detail = cmp.Or(o.Detail, string(body))
+		o.Detail = o.Detail[:min(len(o.Detail), maxDetailBytes)]
+	}
+}
+
+func (o *outcome) observeProblem(q *request, body []byte) {
+	var problem struct {
+		Title, Detail string
+		Status        uint16
+	}
+	o.set(IsProblem, strings.HasPrefix(o.header.Get("Content-Type"), "application/problem+json") &&
+		json.Unmarshal(body, &problem) == nil && problem.Title != "" && problem.Status == o.Status)
+	o.Detail, o.namedKey = problem.Detail, o.header.Get(keyHeader)
+	o.set(NamesKey, o.namedKey != "" && (q.key == "" || q.key == o.namedKey))
+}
+
+func (o *outcome) observeWrite(q *request, body []byte) {
+	if q.kind == Invalid {
+		o.set(Fits, o.Status == http.StatusBadRequest)
+		return
+	}
+	var b booking
+	if o.Status == http.StatusCreated && json.Unmarshal(body, &b) == nil {
+		o.Ticket, o.Print = b.Ticket, b.print()
+		o.set(Fits, b.Reference == q.reference && b.Stall == q.stalls[0])
+	}
+}
+
+func (o *outcome) observeRead(q *request, body []byte) {
+	var board struct {
+		LastTicket int64 `json:"last_ticket"`
+		stall
+		Stalls []stall
+	}
+	if json.Unmarshal(body, &board) != nil {
+		return
+	}
+	if len(q.stalls) == 1 {
+		board.Stalls = []stall{board.stall}
+	}
+	o.Ticket = board.LastTicket
+	for _, s := range board.Stalls {
+		shown := Stall{ID: s.ID, Count: s.Bookings}
+		for _, b := range s.Latest {
+			shown.Latest = append(shown.Latest, b.print())
+		}
+		o.Stalls = append(o.Stalls, shown)
+	}
+	o.set(Fits, slices.EqualFunc(q.stalls, o.Stalls, func(id int64, s Stall) bool { return id == s.ID }))
+}
+
+// digest covers what a replay must repeat. The headers left out belong to one
+// exchange or one connection. The apps set no cookies of their own.
+func digest(resp *http.Response, body []byte) uint64 {
+	sum := xxh3.HashSeed(body, uint64(resp.StatusCode))
+	for name, values := range resp.Header {
+		switch name {
+		case "Connection", "Content-Length", "Date", "Idempotent-Replayed", keyHeader, "Server-Timing", "Set-Cookie":
+		default:
+			if !strings.HasPrefix(name, "Driftwell-") {
+				sum += xxh3.HashString(name + ":" + strings.Join(values, "\n"))
+			}
+		}
+	}
+	return sum
+}
+
+// stall and booking are the app's JSON.
+type stall struct {
+	ID, Bookings int64
+	Latest       []booking
+}
+
+type booking struct {
+	Ticket, Stall, Sequence            int64
+	ID, Reference, Customer, Day, Note string
+	CreatedAt                          string `json:"created_at"`
+}
+
+func (b booking) print() uint32 {
+	text := strings.Join([]string{b.ID, b.Reference, b.Customer, b.Day, b.Note, b.CreatedAt}, "\x00")
+	return uint32(xxh3.HashStringSeed(text, uint64(b.Ticket<<40^b.Sequence<<16^b.Stall)))
+}
