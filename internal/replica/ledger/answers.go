@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Answers form one endless stream, each behind its length, and an answer's
+// address is its offset in that stream. A segment holds a stretch of it.
+const maxSegmentBytes = 64 << 20
+
+func (l *Ledger) appendAnswer(answer []byte) (address int64, err error) {
+	segment := l.header.answers.writable()
+	if segment == nil || segment.size >= min(maxSegmentBytes, l.options.BudgetBytes/8) {
+		if segment, err = l.extend(&l.header.answers, 0, l.header.answersEnd); err != nil {
+			return 0, err
+		}
+	}
+	framed := append(binary.AppendUvarint(nil, uint64(len(answer))), answer...)
+	if err := l.dir.write(segment.inode, framed, segment.size); err != nil {
+		return 0, err
+	}
+	address = segment.start + segment.size
+	segment.size += int64(len(framed))
+	l.header.answersEnd = segment.start + segment.size
+	return address, nil
+}
+
+// readAnswer returns the answer at address, unless its segment has expired.
+func readAnswer(dir directory, segments series, address int64) (answer []byte, found bool, err error) {
+	i := slices.IndexFunc(segments, func(f *file) bool { return f.start <= address && address < f.start+f.size })
+	if i < 0 {
+		return nil, false, nil
+	}
+	segment := segments[i]
+	offset := address - segment.start
+	prefix := make([]byte, min(binary.MaxVarintLen64, segment.size-offset))
+	if err := dir.read(segment.inode, prefix, offset); err != nil {
+		return nil, false, err
+	}
+	length, n := binary.Uvarint(prefix)
+	if offset += int64(n); n <= 0 || length > uint64(segment.size-offset) {
+		return nil, false, ErrCorrupt
+	}
+	answer = make([]byte, length)
+	return answer, true, dir.read(segment.inode, answer, offset)
+}

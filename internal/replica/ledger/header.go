@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const (
+	headerName   = "ledger"
+	headerFormat = 1
+)
+
+// header lists the ledger's files. It is saved when one comes, closes or goes.
+type header struct {
+	salt       salt
+	age        time.Duration
+	lastNumber uint64
+	// ownHorizon is the last version whose own keys may have been forgotten. A key
+	// is recorded after the version at which it was made, so one made at the
+	// horizon or later is either still here or never ran.
+	ownHorizon id.Version
+	// answersEnd is the address of the next answer. It outlives the segments, so
+	// that an old key can never point at a new answer.
+	answersEnd int64
+
+	keys, ownKeys, answers series
+}
+
+// series is a list of files, oldest first. Only the last can be open.
+type series []*file
+
+// file is one table or segment.
+type file struct {
+	number   uint64
+	openedAt time.Duration
+	closed   bool
+	closedAt time.Duration
+	closedIn id.Version
+	start    int64 // a segment's first address
+	records  int64 // roughly how many a table holds
+
+	// These come from the volume and are not saved.
+	inode volume.Inode
+	size  int64
+}
+
+func (f *file) name() string { return fmt.Sprintf("%s.%d", headerName, f.number) }
+
+func (s series) writable() *file {
+	if len(s) == 0 || s[len(s)-1].closed {
+		return nil
+	}
+	return s[len(s)-1]
+}
+
+func (h *header) series() [3]*series { return [3]*series{&h.keys, &h.ownKeys, &h.answers} }
+
+func (h *header) store(dir directory) error { return dir.replace(headerName, h.encode()) }
+
+func (h *header) load(dir directory) (found bool, err error) {
+	data, err := dir.readAll(headerName)
+	if errors.Is(err, syscall.ENOENT) {
+		return false, nil
+	}
+	if err == nil {
+		err = h.decode(data)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, files := range h.series() {
+		for _, f := range *files {
+			if f.inode, f.size, err = dir.stat(f.name()); err != nil {
+				return false, fmt.Errorf("%s: %w", f.name(), err)
+			}
+			if files == &h.answers {
+				h.answersEnd = max(h.answersEnd, f.start+f.size)
+			} else if f.size < volume.BlockSize {
+				return false, ErrCorrupt
+			}
+		}
+	}
+	return true, nil
+}
+
+func (h *header) encode() []byte {
+	var w wire.Writer
+	w.Byte(headerFormat)
+	w.Raw(h.salt[:])
+	// Fixed widths keep the rest in place, so that a new age is a small delta.
+	w.Fixed64(uint64(h.age))
+	w.Fixed64(uint64(h.answersEnd))
+	w.Uint(h.lastNumber)
+	w.Uint(uint64(h.ownHorizon))
+	for _, files := range h.series() {
+		w.Uint(uint64(len(*files)))
+		for _, f := range *files {
+			w.Uint(f.number)
+			w.Int(int64(f.openedAt))
+			w.Bool(f.closed)
+			w.Int(int64(f.closedAt))
+			w.Uint(uint64(f.closedIn))
+			w.Int(f.start)
+			w.Fixed64(uint64(f.records))
+		}
+	}
+	return w
+}
+
+func (h *header) decode(data []byte) error {
+	r := wire.NewReader(data)
+	if r.Byte() != headerFormat {
+		r.Fail()
+	}
+	copy(h.salt[:], r.Raw(len(h.salt)))
+	h.age, h.answersEnd = time.Duration(r.Fixed64()), int64(r.Fixed64())
+	h.lastNumber, h.ownHorizon = r.Uint(), id.Version(r.Uint())
+	for _, files := range h.series() {
+		for range r.Count() {
+			*files = append(*files, &file{
+				number: r.Uint(), openedAt: time.Duration(r.Int()),
+				closed: r.Bool(), closedAt: time.Duration(r.Int()), closedIn: id.Version(r.Uint()),
+				start: r.Int(), records: int64(r.Fixed64()),
+			})
+		}
+	}
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("%w: header: %w", ErrCorrupt, err)
+	}
+	return nil
+}

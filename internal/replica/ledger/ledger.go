@@ -1,0 +1,276 @@
+// Package ledger remembers which writes have run and what they answered, so
+// that a retried request takes effect at most once.
+//
+// The ledger is a set of files inside the service's volume, under a root that
+// the app never sees. A record therefore commits in the same cut as the effects
+// that it describes (I3), and is checkpointed, copied and verified with them.
+// Only the primary runs this code, and opening a ledger reads one small file
+// however many IDs it holds.
+//
+// There are three series of files. Clients' keys and gateways' own keys each
+// go into a series of hash tables, and answers into a series of append-only
+// segments. Only the newest file of a series is written, and forgetting is the
+// removal of the oldest. Age is time that primaries have seen pass, so a failover
+// or a stepped wall clock can make the ledger remember longer but never less.
+//
+// The package starts no goroutines and reads no clock. Lookup may run
+// concurrently with anything; the caller serialises Put and Tick with the
+// sealing of cuts, so that no cut holds half of either.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// ErrCorrupt reports files that no ledger wrote.
+var ErrCorrupt = errors.New("ledger: corrupt")
+
+// Options are a ledger's limits. They may differ from one Open to the next.
+type Options struct {
+	// KeepKeys is how long a client's key is remembered.
+	KeepKeys time.Duration
+	// KeepAnswers is how long an answer can be replayed. A gateway's own keys
+	// last as long, but at least minKeepOwnKeys.
+	KeepAnswers time.Duration
+	// BudgetBytes is the size at which the ledger reports itself full.
+	BudgetBytes int64
+	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
+	Random io.Reader
+}
+
+// minKeepOwnKeys outlasts any gateway's retries.
+const minKeepOwnKeys = 5 * time.Minute
+
+// Key is a request's ID.
+type Key struct {
+	Text string
+	// Own marks a key that a gateway made, at version Born.
+	Own  bool
+	Born id.Version
+}
+
+// Fingerprint tells a retry from another request with the same key.
+type Fingerprint [8]byte
+
+// State is what is known of a key.
+type State int
+
+const (
+	// Absent means that no write with the key has had any effect.
+	Absent State = iota
+	// Running means that the write reached the app and no answer was recorded.
+	Running
+	// Answered means that the write finished and its answer can be replayed.
+	Answered
+	// AnswerGone means that the write finished, but its answer was not kept or has expired.
+	AnswerGone
+	// Stale means that the key is a gateway's own, and so old that a record of it may have been forgotten.
+	Stale
+)
+
+// Record is the ledger's knowledge of one key.
+type Record struct {
+	State       State
+	Fingerprint Fingerprint
+	// Answer is opaque to the ledger, and set only in state Answered.
+	Answer []byte
+}
+
+// Ledger is the ledger in one view of a volume.
+type Ledger struct {
+	dir     directory
+	options Options
+
+	mu      sync.RWMutex
+	header  header
+	opened  time.Duration // the ledger's age when it was opened
+	savedAt time.Duration // the age last written to the header
+	version id.Version    // of the cut that the next Put will be part of
+}
+
+// Open returns the ledger in view. It writes nothing until the first Put.
+func Open(view *volume.View, options Options) (*Ledger, error) {
+	l := &Ledger{dir: directory{view}, options: options, version: view.Version() + 1}
+	found, err := l.header.load(l.dir)
+	if err == nil && !found {
+		_, err = io.ReadFull(options.Random, l.header.salt[:])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open ledger: %w", err)
+	}
+	l.opened, l.savedAt = l.header.age, l.header.age
+	return l, nil
+}
+
+// Lookup returns what is known of key, including records not yet committed.
+func (l *Ledger) Lookup(key Key) (Record, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	hash := hashKey(l.header.salt, key.Text)
+	tables := *l.tablesFor(key)
+	// A newer table's record of a key supersedes an older one's.
+	for i := len(tables) - 1; i >= 0; i-- {
+		slot, found, err := findSlot(l.dir, tables[i], hash)
+		if err != nil {
+			return Record{}, fmt.Errorf("look up key: %w", err)
+		}
+		if found {
+			return l.record(slot)
+		}
+	}
+	if key.Own && key.Born < l.header.ownHorizon {
+		return Record{State: Stale}, nil
+	}
+	return Record{State: Absent}, nil
+}
+
+func (l *Ledger) record(s slot) (Record, error) {
+	record := Record{State: AnswerGone, Fingerprint: s.fingerprint}
+	switch s.outcome {
+	case outcomeRunning:
+		record.State = Running
+	case outcomeNotKept:
+	default:
+		answer, found, err := readAnswer(l.dir, l.header.answers, int64(s.outcome-firstAnswer))
+		if err != nil {
+			return Record{}, fmt.Errorf("read saved answer: %w", err)
+		}
+		if found {
+			record.State, record.Answer = Answered, answer
+		}
+	}
+	return record, nil
+}
+
+// Put records that key is Running, Answered or AnswerGone. It does so even when
+// the ledger is full, because the write has by then reached the app.
+func (l *Ledger) Put(key Key, record Record) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := slot{hash: hashKey(l.header.salt, key.Text), fingerprint: record.Fingerprint}
+	switch record.State {
+	case Running:
+		s.outcome = outcomeRunning
+	case AnswerGone:
+		s.outcome = outcomeNotKept
+	case Answered:
+		address, err := l.appendAnswer(record.Answer)
+		if err != nil {
+			return fmt.Errorf("save answer: %w", err)
+		}
+		s.outcome = firstAnswer + uint64(address)
+	default:
+		return fmt.Errorf("record key: state %d cannot be stored", record.State)
+	}
+	if err := l.insert(l.tablesFor(key), s); err != nil {
+		return fmt.Errorf("record key: %w", err)
+	}
+	return nil
+}
+
+// Full reports whether new writes must be refused until older records expire.
+func (l *Ledger) Full() bool { return l.Bytes() >= l.options.BudgetBytes }
+
+// Bytes returns the most space that the ledger's present files can take.
+func (l *Ledger) Bytes() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	var total int64
+	for _, s := range l.header.series() {
+		for _, f := range *s {
+			total += f.size
+		}
+	}
+	return total
+}
+
+// Tick tells the ledger how long it has been open, by a monotonic clock, and
+// the version of the cut being made. It forgets what has expired. Call it before
+// the Puts of each cut that has any, and now and then while the ledger is full.
+func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.header.age, l.version = l.opened+elapsed, next
+	for _, kind := range []struct {
+		files *series
+		keep  time.Duration
+	}{
+		{&l.header.keys, l.options.KeepKeys},
+		{&l.header.ownKeys, max(l.options.KeepAnswers, minKeepOwnKeys)},
+		{&l.header.answers, l.options.KeepAnswers},
+	} {
+		if err := l.expire(kind.files, kind.keep); err != nil {
+			return fmt.Errorf("expire ledger: %w", err)
+		}
+	}
+	// Saving the age in every cut would add a block to each. Time that is not
+	// saved is lost in a failover, which only makes the ledger remember longer.
+	if l.header.age-l.savedAt >= time.Second {
+		return l.save()
+	}
+	return nil
+}
+
+// filesPerLifetime sets how much longer than asked a record may be kept: a
+// file takes records for this fraction of the time for which they are kept.
+const filesPerLifetime = 4
+
+func (l *Ledger) expire(files *series, keep time.Duration) error {
+	changed := false
+	if f := files.writable(); f != nil && l.header.age-f.openedAt >= keep/filesPerLifetime {
+		l.close(f)
+		changed = true
+	}
+	for len(*files) > 0 && (*files)[0].closed && l.header.age-(*files)[0].closedAt >= keep {
+		oldest := (*files)[0]
+		if err := l.dir.remove(oldest.name()); err != nil {
+			return err
+		}
+		if files == &l.header.ownKeys {
+			l.header.ownHorizon = oldest.closedIn
+		}
+		*files, changed = (*files)[1:], true
+	}
+	if !changed {
+		return nil
+	}
+	return l.save()
+}
+
+func (l *Ledger) tablesFor(key Key) *series {
+	if key.Own {
+		return &l.header.ownKeys
+	}
+	return &l.header.keys
+}
+
+func (l *Ledger) close(f *file) {
+	f.closed, f.closedAt, f.closedIn = true, l.header.age, l.version
+}
+
+// extend closes a series' newest file and starts another of the given size.
+func (l *Ledger) extend(files *series, size, start int64) (*file, error) {
+	if f := files.writable(); f != nil {
+		l.close(f)
+	}
+	l.header.lastNumber++
+	f := &file{number: l.header.lastNumber, openedAt: l.header.age, size: size, start: start}
+	var err error
+	if f.inode, err = l.dir.create(f.name(), size); err != nil {
+		return nil, err
+	}
+	*files = append(*files, f)
+	return f, l.save()
+}
+
+func (l *Ledger) save() error {
+	l.savedAt = l.header.age
+	return l.header.store(l.dir)
+}
