@@ -1,0 +1,137 @@
+// Package app runs a service's container and speaks HTTP to it.
+//
+// It has its own small client because net/http's resends a request that fails
+// on a reused connection, and nothing but a gateway may resend a write. Here a
+// request is sent at most once, and the error says whether it was.
+package app
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// A starting app is probed often at first, because a failover waits for it.
+	firstProbeInterval = 2 * time.Millisecond
+	maxProbeInterval   = 100 * time.Millisecond
+	probeTimeout       = 5 * time.Second
+)
+
+// Launcher starts containers of one service.
+type Launcher struct {
+	Runtime *container.Runtime
+	Image   *image.Image
+	Spec    spec.Spec
+	// Spool buffers the app's answers.
+	Spool *exchange.Spool
+	// Output gets the app's stdout and stderr.
+	Output io.Writer
+}
+
+// App is a container of a service. It is safe for concurrent use.
+type App struct {
+	*container.Container
+	client *client
+	spec   spec.Spec
+}
+
+// Start runs the app with stateDir as its state. The caller must close it.
+func (l Launcher) Start(stateDir string) (*App, error) {
+	c, err := l.Runtime.Start(container.Config{
+		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: l.Spec.Env,
+		StateSource: stateDir, StateTarget: l.Spec.State, Scratch: l.Spec.Scratch,
+		Resources: container.Resources{CPUs: l.Spec.Resources.CPUs, MemoryBytes: l.Spec.Resources.MemoryBytes},
+		Output:    l.Output,
+	})
+	if err != nil {
+		return nil, err
+	}
+	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
+	return &App{Container: c, spec: l.Spec, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes}}, nil
+}
+
+// Do sends req once and returns the app's whole answer, with only its status,
+// header and body set. Unless the error is [ErrNotSent] or [ErrAnswerDropped],
+// the app may still be working on the request.
+func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
+	return a.client.do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+}
+
+// WaitHealthy returns nil once the app is ready for requests, and an error if it
+// exits first or takes longer than its spec allows.
+func (a *App) WaitHealthy(ctx context.Context) error {
+	deadline := time.Now().Add(a.spec.Limits.StartTimeout)
+	// Close would interrupt a probe, but the caller is still waiting here.
+	defer context.AfterFunc(ctx, func() { _ = a.Kill() })()
+	for interval := firstProbeInterval; ; interval = min(interval+interval/8, maxProbeInterval) {
+		err := a.probe(ctx)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the app was not healthy within %v: %w", a.spec.Limits.StartTimeout, err)
+		}
+		select {
+		case <-time.After(interval):
+		case <-a.Done():
+			return fmt.Errorf("the app ended before it was healthy: %w", a.Err())
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (a *App) probe(ctx context.Context) error {
+	if a.spec.Health == "" {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		conn, err := a.client.dial(ctx)
+		if err != nil {
+			return fmt.Errorf("nothing accepts connections on port %d: %w", a.spec.Port, err)
+		}
+		return conn.Close()
+	}
+	status, err := a.ask(http.MethodGet, a.spec.Health)
+	if err == nil && status >= http.StatusBadRequest {
+		err = fmt.Errorf("status %d", status)
+	}
+	if err != nil {
+		return fmt.Errorf("GET %s on port %d: %w", a.spec.Health, a.spec.Port, err)
+	}
+	return nil
+}
+
+// Responsive reports whether the app still answers at all, with whatever status.
+func (a *App) Responsive() bool {
+	method, uri := http.MethodGet, a.spec.Health
+	if uri == "" {
+		method, uri = http.MethodOptions, "*"
+	}
+	_, err := a.ask(method, uri)
+	return !errors.Is(err, ErrTimeout)
+}
+
+func (a *App) ask(method, uri string) (status int, err error) {
+	answer, err := a.client.do(&exchange.Request{Method: method, URI: uri, Host: "localhost"}, time.Now().Add(probeTimeout))
+	if err != nil {
+		return 0, err
+	}
+	answer.Body.Close()
+	return answer.Status, nil
+}
+
+// Close kills the container, and returns when it is dead.
+func (a *App) Close() error {
+	defer a.client.close()
+	return a.Container.Close()
+}

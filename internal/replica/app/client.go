@@ -1,0 +1,250 @@
+package app
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+var (
+	// ErrNotSent means that no byte of the request reached the app.
+	ErrNotSent = errors.New("the request did not reach the app")
+	// ErrAnswerDropped means that the app finished its answer, and there was no room to keep it.
+	ErrAnswerDropped = errors.New("the app's answer could not be kept")
+	// ErrTimeout means that the app did not finish its answer in time.
+	ErrTimeout = errors.New("the app did not answer in time")
+)
+
+const (
+	// maxIdle is far below any server's keep-alive timeout. A write that crossed
+	// the app's closing of an idle connection would be left in doubt.
+	maxIdle      = 500 * time.Millisecond
+	maxIdleConns = 256
+	// A body up to maxInlineBytes fits the socket's buffer, so it can be sent before the answer is read.
+	maxInlineBytes = 32 << 10
+	maxHeaderBytes = 1 << 20
+)
+
+// client is an HTTP/1.1 client that never retries.
+type client struct {
+	dial         func(context.Context) (net.Conn, error)
+	spool        *exchange.Spool
+	maxBodyBytes int64
+
+	mu       sync.Mutex
+	idle     []*conn // the most recently used last
+	sweeping bool
+	closed   bool
+}
+
+type conn struct {
+	net.Conn
+	limit     io.LimitedReader // bounds a header, which net/http leaves to its caller
+	r         *bufio.Reader
+	w         *bufio.Writer
+	idleSince time.Time
+}
+
+func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
+	cn, err := c.get(deadline)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	// An app may answer without reading the body, so a failed send proves nothing.
+	sent := make(chan error, 1)
+	if req.Body.Len() <= maxInlineBytes {
+		sent <- cn.send(req)
+	} else {
+		go func() { sent <- cn.send(req) }()
+	}
+	answer, reusable, err := c.receive(cn, req.Method)
+	select {
+	case sendErr := <-sent:
+		// An app that ignored a body may be about to hang up rather than skip it.
+		if reusable && sendErr == nil && req.Body.Len() <= maxInlineBytes {
+			c.put(cn)
+		} else {
+			_ = cn.Close()
+		}
+	default:
+		_ = cn.Close()
+		<-sent
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = ErrTimeout
+	}
+	return answer, err
+}
+
+func (cn *conn) send(req *exchange.Request) error {
+	_, _ = cn.w.WriteString(req.Method + " " + req.URI + " HTTP/1.1\r\nHost: " + req.Host + "\r\n")
+	if n := req.Body.Len(); n > 0 || req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch {
+		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
+	}
+	_ = req.Header.WriteSubset(cn.w, framingHeaders)
+	_, _ = cn.w.WriteString("\r\n")
+	if _, err := cn.w.ReadFrom(req.Body.NewReader()); err != nil {
+		return err
+	}
+	return cn.w.Flush() // reports the errors above too
+}
+
+// framingHeaders are the client's to set, for a body that is already whole.
+var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
+
+func (c *client) receive(cn *conn, method string) (answer *exchange.Answer, reusable bool, err error) {
+	cn.limit.N = maxHeaderBytes
+	var resp *http.Response
+	for resp == nil || resp.StatusCode < http.StatusOK { // informational answers precede the real one
+		if resp, err = http.ReadResponse(cn.r, &http.Request{Method: method}); err != nil {
+			return nil, false, fmt.Errorf("read the app's answer: %w", err)
+		}
+	}
+	cn.limit.N = 1<<63 - 1
+	source := &watchedReader{Reader: resp.Body}
+	body, err := c.spool.Read(source, c.maxBodyBytes)
+	if err != nil {
+		// Only the end of the answer shows that the app is done with the request.
+		if _, _ = io.Copy(io.Discard, source); source.err != nil {
+			return nil, false, fmt.Errorf("read the app's answer: %w", source.err)
+		}
+		return nil, false, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
+	}
+	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && method != http.MethodHead && c.died() {
+		body.Close()
+		return nil, false, errors.New("the app died before it finished its answer")
+	}
+	for _, name := range strings.Split(strings.Join(resp.Header["Connection"], ","), ",") {
+		resp.Header.Del(strings.TrimSpace(name))
+	}
+	delete(resp.Header, "Connection")
+	return &exchange.Answer{Status: resp.StatusCode, Header: resp.Header, Body: body}, !resp.Close && cn.r.Buffered() == 0, nil
+}
+
+// died reports whether the app has stopped listening. An answer without a length
+// ends when its connection does, so this alone tells a whole one from a crash.
+func (c *client) died() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	probe, err := c.dial(ctx)
+	if err == nil {
+		_ = probe.Close()
+	}
+	return err != nil
+}
+
+// watchedReader keeps the first failure of a reader.
+type watchedReader struct {
+	io.Reader
+	err error
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	n, err := w.Reader.Read(p)
+	if !errors.Is(err, io.EOF) {
+		w.err = err
+	}
+	return n, err
+}
+
+func (c *client) get(deadline time.Time) (*conn, error) {
+	for cn := c.takeIdle(); cn != nil; cn = c.takeIdle() {
+		if time.Since(cn.idleSince) < maxIdle && cn.SetDeadline(deadline) == nil && cn.silent() {
+			return cn, nil
+		}
+		_ = cn.Close()
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	raw, err := c.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := raw.SetDeadline(deadline); err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	cn := &conn{Conn: raw, limit: io.LimitedReader{R: raw}, w: bufio.NewWriter(raw)}
+	cn.r = bufio.NewReader(&cn.limit)
+	return cn, nil
+}
+
+// silent reports whether the app has neither written to an idle connection nor closed it.
+func (cn *conn) silent() (silent bool) {
+	socket, ok := cn.Conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	err = raw.Control(func(fd uintptr) {
+		_, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		silent = errors.Is(err, syscall.EAGAIN)
+	})
+	return silent && err == nil
+}
+
+func (c *client) takeIdle() *conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.idle) == 0 {
+		return nil
+	}
+	cn := c.idle[len(c.idle)-1]
+	c.idle = c.idle[:len(c.idle)-1]
+	return cn
+}
+
+func (c *client) put(cn *conn) {
+	cn.idleSince = time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || len(c.idle) >= maxIdleConns {
+		_ = cn.Close()
+		return
+	}
+	c.idle = append(c.idle, cn)
+	if !c.sweeping {
+		c.sweeping = true
+		time.AfterFunc(maxIdle, c.sweep)
+	}
+}
+
+// sweep closes the connections that will not be used again, each of which may
+// be tying up one of the app's workers.
+func (c *client) sweep() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.idle) > 0 && time.Since(c.idle[0].idleSince) >= maxIdle {
+		_ = c.idle[0].Close()
+		c.idle = c.idle[1:]
+	}
+	if c.sweeping = len(c.idle) > 0; c.sweeping {
+		time.AfterFunc(maxIdle, c.sweep)
+	}
+}
+
+func (c *client) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cn := range c.idle {
+		_ = cn.Close()
+	}
+	c.idle, c.closed = nil, true
+}

@@ -1,0 +1,126 @@
+package app
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+const testBodyLimit = 16
+
+// serve returns a client of a server that answers each request with the bytes
+// that reply gives, and hangs up afterwards if reply says so.
+func serve(t *testing.T, reply func(*http.Request) (answer string, hangUp bool)) *client {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer func() { _ = conn.Close() }()
+				for r := bufio.NewReader(conn); ; {
+					req, err := http.ReadRequest(r)
+					if err != nil {
+						return
+					}
+					answer, hangUp := reply(req)
+					if _, err := io.WriteString(conn, answer); err != nil || hangUp {
+						return
+					}
+				}
+			}()
+		}
+	}()
+	spool, err := exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &client{spool: spool, maxBodyBytes: testBodyLimit, dial: func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}}
+	t.Cleanup(func() { c.close(); _ = listener.Close() })
+	return c
+}
+
+func post(c *client, body []byte) (string, error) {
+	answer, err := c.do(&exchange.Request{
+		Method: http.MethodPost, URI: "/", Host: "app", Header: http.Header{"Idempotency-Key": {"k"}}, Body: exchange.NewBody(body),
+	}, time.Now().Add(10*time.Second))
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	text, err := answer.Body.Bytes()
+	return fmt.Sprintf("%d %s", answer.Status, text), err
+}
+
+const ok = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+
+func TestAWriteIsNeverSentTwice(t *testing.T) {
+	var requests atomic.Int32
+	c := serve(t, func(*http.Request) (string, bool) {
+		if requests.Add(1) == 1 {
+			return ok, false
+		}
+		return "", true
+	})
+	if got, err := post(c, nil); got != "200 ok" {
+		t.Fatal(got, err)
+	}
+	if _, err := post(c, nil); err == nil || errors.Is(err, ErrNotSent) || requests.Load() != 2 {
+		t.Fatalf("error %v after %d requests, want an unknown outcome after 2", err, requests.Load())
+	}
+}
+
+func TestOnlyAWholeAnswerCounts(t *testing.T) {
+	large := strings.Repeat("x", testBodyLimit+1)
+	for _, tc := range []struct {
+		name, reply, want string
+		dropped           bool
+	}{
+		{name: "after a hint", reply: "HTTP/1.1 103 Early Hints\r\n\r\n" + ok, want: "200 ok"},
+		{name: "chunked", reply: "HTTP/1.1 201 Created\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n", want: "201 ok"},
+		{name: "ended by the connection", reply: "HTTP/1.0 200 OK\r\n\r\nok", want: "200 ok"},
+		{name: "cut short", reply: ok[:len(ok)-1]},
+		{name: "too large", reply: "HTTP/1.1 200 OK\r\nContent-Length: 17\r\n\r\n" + large, dropped: true},
+		{name: "too large and cut short", reply: "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n" + large},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			got, err := post(serve(t, func(*http.Request) (string, bool) { return tc.reply, true }), nil)
+			if got != tc.want || errors.Is(err, ErrAnswerDropped) != tc.dropped || errors.Is(err, ErrNotSent) {
+				t.Fatalf("got %q, error %v", got, err)
+			}
+		})
+	}
+}
+
+func TestAnAppMayAnswerWithoutReadingTheBody(t *testing.T) {
+	c := serve(t, func(*http.Request) (string, bool) { return ok, false })
+	if got, err := post(c, bytes.Repeat([]byte("x"), 32<<20)); got != "200 ok" {
+		t.Fatal(got, err)
+	}
+}
+
+func TestOutputIsBounded(t *testing.T) {
+	var o Output
+	for i := range 3 * maxLines {
+		_, _ = fmt.Fprintf(&o, "line %d\n", i)
+	}
+	_, _ = o.Write(bytes.Repeat([]byte("x"), 1<<20))
+	lines := o.Lines()
+	if last := lines[len(lines)-1]; len(lines) != maxLines+1 || lines[0].Text != fmt.Sprint("line ", 2*maxLines) || len(last.Text) != maxLineBytes {
+		t.Fatalf("%d lines from %q, the last of %d bytes", len(lines), lines[0].Text, len(last.Text))
+	}
+}

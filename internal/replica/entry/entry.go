@@ -1,0 +1,88 @@
+// Package entry is the format of what a service's primary puts in its group's
+// log. It is pure.
+package entry
+
+import (
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// Kind says what an entry asks of a full copy.
+type Kind byte
+
+const (
+	// Part is one piece of a cut. The pieces of a cut are in order, and the
+	// cut takes effect with the last.
+	Part Kind = iota
+	// Report changes no file, and says anew what the app was doing.
+	Report
+	// Barrier discards an unfinished cut. When its proposer sees it applied, no
+	// earlier proposal can still commit.
+	Barrier
+	// Verify asks every copy to pin its state at this point in the log.
+	Verify
+	// Plan replaces the change of membership that the group is working on.
+	Plan
+	// Tombstone ends the service. Later entries have no effect.
+	Tombstone
+
+	kinds
+)
+
+// Moment is what the app was doing when a cut was taken, which decides whether
+// a reader may be shown it.
+type Moment struct {
+	// Quiet is set if no write request was running.
+	Quiet bool
+	// Locks is the mount's report of the app's file locks, if it makes one.
+	Locks []byte
+}
+
+// Entry is the data of one log entry.
+type Entry struct {
+	Kind Kind
+	// Moment belongs to a Report, and to the last Part of a cut.
+	Moment Moment
+	// Payload is a Part's patch, the name of a Verify, or a Plan.
+	Payload []byte
+}
+
+// The first byte holds the kind and these flags.
+const (
+	flagQuiet = 0x80
+	flagLocks = 0x40
+)
+
+// Encode returns the entry's bytes, which are never empty.
+func (e Entry) Encode() []byte {
+	w := make(wire.Writer, 1, 4+len(e.Moment.Locks)+len(e.Payload))
+	w[0] = byte(e.Kind)
+	if e.Moment.Quiet {
+		w[0] |= flagQuiet
+	}
+	if len(e.Moment.Locks) > 0 {
+		w[0] |= flagLocks
+		w.Bytes(e.Moment.Locks)
+	}
+	w.Raw(e.Payload)
+	return w
+}
+
+// Decode reverses [Entry.Encode]. The result shares memory with data.
+func Decode(data []byte) (Entry, error) {
+	r := wire.NewReader(data)
+	first := r.Byte()
+	e := Entry{Kind: Kind(first &^ (flagQuiet | flagLocks)), Moment: Moment{Quiet: first&flagQuiet != 0}}
+	if e.Kind >= kinds {
+		r.Fail()
+	}
+	if first&flagLocks != 0 {
+		e.Moment.Locks = r.Bytes()
+	}
+	e.Payload = r.Raw(r.Len())
+	if err := r.Finish(); err != nil {
+		return Entry{}, fmt.Errorf("decode log entry: %w", err)
+	}
+	return e, nil
+}

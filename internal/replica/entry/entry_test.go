@@ -1,0 +1,23 @@
+package entry
+
+import (
+	"bytes"
+	"testing"
+)
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Entry{Kind: Part, Moment: Moment{Quiet: true, Locks: []byte("locks")}, Payload: []byte("patch")}.Encode())
+	f.Add(Entry{Kind: Tombstone}.Encode())
+	f.Add([]byte{byte(kinds)})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		e, err := Decode(data)
+		if err != nil {
+			return
+		}
+		again, err := Decode(e.Encode())
+		if err != nil || e.Kind >= kinds || again.Kind != e.Kind || again.Moment.Quiet != e.Moment.Quiet ||
+			!bytes.Equal(again.Moment.Locks, e.Moment.Locks) || !bytes.Equal(again.Payload, e.Payload) {
+			t.Fatalf("%+v came back as %+v, error %v", e, again, err)
+		}
+	})
+}

@@ -1,0 +1,190 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// cutInterval is the least time from one cut to the next. Each costs a flush,
+	// an entry and a sync at every voter, so under load answers share one.
+	cutInterval = 2 * time.Millisecond
+	// backgroundDelay is how long writes that no answer waits for may stay uncut.
+	backgroundDelay = 50 * time.Millisecond
+)
+
+// sealedCut is a cut on its way to the log. A nil cut only reports its moment.
+type sealedCut struct {
+	cut    *volume.Cut
+	moment entry.Moment
+}
+
+func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
+	var last time.Time
+	for {
+		if err := p.waitForWork(); err != nil {
+			return err
+		}
+		time.Sleep(time.Until(last.Add(cutInterval)))
+		last = time.Now()
+		if err := p.cut(sealed); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForWork returns when an answer waits for a cut, or a background write has waited long enough.
+func (p *Primary) waitForWork() error {
+	activity := p.cfg.Mount.Activity()
+	var due <-chan time.Time
+	for {
+		select {
+		case <-p.batches.wanted:
+			return nil
+		case <-due:
+			return nil
+		case <-activity:
+			activity, due = nil, time.After(backgroundDelay)
+		case <-p.ctx.Done():
+			return context.Cause(p.ctx)
+		}
+	}
+}
+
+func (p *Primary) cut(sealed chan<- sealedCut) error {
+	open := p.gate.shut()
+	defer open()
+	p.gate.settle()
+
+	// A write hands in its result before it leaves the gate. Asking in the
+	// opposite order means that none slips between the two lists.
+	running, quiet := p.gate.list()
+	b := p.batches.take()
+	if err := p.record(running, b.results); err != nil {
+		return err
+	}
+	s, due, err := p.seal(quiet)
+	if err != nil {
+		return fmt.Errorf("cut: %w", err)
+	}
+
+	b.results, b.version, b.empty = nil, p.cfg.Head.Version(), s.cut == nil
+	if s.cut != nil {
+		b.writtenBytes = int64(s.cut.Len()) * volume.BlockSize
+		p.bytesWritten.Add(uint64(b.writtenBytes))
+		p.cuts.Add(1)
+		if !quiet {
+			p.unquietCuts.Add(1)
+		}
+	}
+	p.batches.hold(b)
+	if due {
+		sealed <- s
+	}
+	return p.batches.waitForQuorum(p.ctx)
+}
+
+// record puts into the ledger every write whose effects the next cut may hold (I3).
+func (p *Primary) record(running []*write, finished []result) error {
+	if len(running)+len(finished) == 0 && !p.ledger.Full() {
+		return nil
+	}
+	if err := p.ledger.Tick(time.Since(p.started), p.cfg.Head.Version()+1); err != nil {
+		return err
+	}
+	for _, w := range running {
+		if err := p.ledger.Put(w.key, ledger.Record{State: ledger.Running, Fingerprint: w.fingerprint}); err != nil {
+			return err
+		}
+	}
+	for _, r := range finished {
+		if err := p.ledger.Put(r.key, r.record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seal makes the next version of the volume. due says whether there is anything to propose.
+func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
+	err = p.runner.withContainer(func(container capture.Freezer) error {
+		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
+			if s.cut, err = p.cfg.Head.Seal(); err != nil {
+				return err
+			}
+			if due = s.cut != nil || p.cfg.Mount.LocksDue(); due {
+				s.moment = entry.Moment{Quiet: quiet, Locks: p.cfg.Mount.Locks()}
+			}
+			return nil
+		})
+	})
+	if err != nil && s.cut != nil {
+		s.cut.Release()
+	}
+	return s, due, err
+}
+
+// shipLoop proposes cuts in order. After a failure it only releases them,
+// because no later cut may follow a gap (I6).
+func (p *Primary) shipLoop(sealed <-chan sealedCut) {
+	for s := range sealed {
+		if p.ctx.Err() == nil {
+			if err := p.ship(s); err != nil {
+				p.fail(fmt.Errorf("propose a cut: %w", err))
+			}
+		}
+		if s.cut != nil {
+			s.cut.Release()
+		}
+	}
+}
+
+func (p *Primary) ship(s sealedCut) error {
+	if s.cut == nil {
+		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment})
+	}
+	return p.cfg.Encoder.Encode(s.cut, func(part []byte, last bool) error {
+		e := entry.Entry{Kind: entry.Part, Payload: part}
+		if last {
+			e.Moment = s.moment
+		}
+		return p.propose(e)
+	})
+}
+
+func (p *Primary) propose(e entry.Entry) error {
+	if err := context.Cause(p.ctx); err != nil {
+		return err
+	}
+	data := e.Encode()
+	if err := p.batches.reserve(p.ctx, len(data)); err != nil {
+		return err
+	}
+	p.bytesShipped.Add(uint64(len(data)))
+	return p.cfg.Group.Propose(data)
+}
+
+// await returns nil once b is committed.
+func (p *Primary) await(ctx context.Context, b *batch) error {
+	var err error
+	select {
+	case <-b.committed:
+		return nil
+	case <-p.ctx.Done():
+		err = context.Cause(p.ctx)
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	select {
+	case <-b.committed:
+		return nil
+	default:
+		return err
+	}
+}

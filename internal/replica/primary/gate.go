@@ -1,0 +1,173 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// patience is how long a cut waits for a write to finish. One that takes
+	// longer is slow: cuts go ahead without it, and list it as running.
+	patience = 20 * time.Millisecond
+	// maxPromptWrites bounds the running writes that are not yet slow. Letting a
+	// whole backlog into the app would make all of them slow, and a failover
+	// would then leave all of them in doubt.
+	maxPromptWrites  = 32
+	maxRunningWrites = 1024
+	maxWaitingWrites = 32 << 10
+)
+
+var errQueueFull = errors.New("too many writes are waiting")
+
+// gate admits writes to the app in the order of their arrival, and holds them
+// back while anyone has it shut. The zero value is open.
+type gate struct {
+	mu      sync.Mutex
+	shuts   int
+	waiting []*write
+	running []*write // oldest first
+	left    notify.Signal
+	retry   *time.Timer // set while waiting for a write to turn slow
+}
+
+// enter returns nil once w counts as running, and the caller must then call leave.
+func (g *gate) enter(ctx context.Context, w *write) error {
+	admitted := make(chan struct{})
+	g.mu.Lock()
+	if len(g.waiting) >= maxWaitingWrites {
+		g.mu.Unlock()
+		return errQueueFull
+	}
+	w.admitted = admitted
+	g.waiting = append(g.waiting, w)
+	g.admit()
+	g.mu.Unlock()
+
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.Index(g.waiting, w)
+	if i < 0 {
+		return nil
+	}
+	g.waiting = slices.Delete(g.waiting, i, i+1)
+	return context.Cause(ctx)
+}
+
+// leave ends w's run, and reports whether some cut has listed it as running.
+func (g *gate) leave(w *write) (listed bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.Index(g.running, w)
+	g.running = slices.Delete(g.running, i, i+1)
+	g.left.Broadcast()
+	g.admit()
+	return w.listed
+}
+
+func (g *gate) admit() {
+	for g.shuts == 0 && len(g.waiting) > 0 && len(g.running) < maxRunningWrites {
+		now := time.Now()
+		if i := len(g.running) - maxPromptWrites; i >= 0 {
+			if wait := g.running[i].admittedAt.Add(patience).Sub(now); wait > 0 {
+				g.admitAfter(wait)
+				return
+			}
+		}
+		w := g.waiting[0]
+		g.waiting[0] = nil
+		g.waiting = g.waiting[1:]
+		w.admittedAt = now
+		g.running = append(g.running, w)
+		close(w.admitted)
+	}
+}
+
+func (g *gate) admitAfter(wait time.Duration) {
+	if g.retry != nil {
+		return
+	}
+	g.retry = time.AfterFunc(wait, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.retry = nil
+		g.admit()
+	})
+}
+
+// shut holds back new writes until open is called. Calling it again does nothing.
+func (g *gate) shut() (open func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.shuts++
+	return sync.OnceFunc(func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.shuts--
+		g.admit()
+	})
+}
+
+// waitIdle returns when no write is running.
+func (g *gate) waitIdle(ctx context.Context) error {
+	return waitUntil(ctx, &g.mu, &g.left, func() bool { return len(g.running) == 0 })
+}
+
+// abandon notes that w will get no answer, and runs only until the app is dead.
+func (g *gate) abandon(w *write) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	w.abandoned = true
+	g.left.Broadcast()
+}
+
+// waitAnswered returns when only abandoned writes are running.
+func (g *gate) waitAnswered(ctx context.Context) error {
+	return waitUntil(ctx, &g.mu, &g.left, func() bool {
+		return !slices.ContainsFunc(g.running, func(w *write) bool { return !w.abandoned })
+	})
+}
+
+// settle returns when every running write is slow. The gate must be shut.
+func (g *gate) settle() {
+	for {
+		g.mu.Lock()
+		var wait time.Duration
+		if n := len(g.running); n > 0 {
+			wait = time.Until(g.running[n-1].admittedAt.Add(patience))
+		}
+		if wait <= 0 {
+			g.mu.Unlock()
+			return
+		}
+		left := g.left.Wait()
+		g.mu.Unlock()
+		select {
+		case <-left:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// list returns the running writes that no earlier call returned, and whether
+// none at all is running. The gate must stay shut until the cut is sealed.
+func (g *gate) list() (unlisted []*write, quiet bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, w := range g.running {
+		if !w.listed {
+			w.listed = true
+			unlisted = append(unlisted, w)
+		}
+	}
+	return unlisted, len(g.running) == 0
+}

@@ -1,0 +1,209 @@
+// Package primary runs a service's app on the member that leads its group, and
+// turns what the app writes into log entries.
+//
+// A write passes the gate and runs in the app. Its result then joins the next
+// cut, and its answer is held until that cut commits. A read skips the gate but
+// is held in the same way, because it may have seen a write that is not yet
+// committed. These are the invariants:
+//
+//   - No answer leaves before a cut begun after the app finished it is
+//     committed, or found to be empty while the group confirms the primary (I2).
+//   - The gate is shut from before a cut lists the running writes until it is
+//     sealed, and the list goes into the ledger, which is part of the cut. So no
+//     effect commits without its ID (I3).
+//   - A write that reached the app is running until it has a complete answer or
+//     the container is dead.
+//
+// A Primary lasts for at most one term, and any failure ends it. It owns three
+// goroutines: one keeps the app running, one takes cuts, and one encodes and
+// proposes them, so that many cuts are in flight at once.
+package primary
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// ErrStopped is the cause of a Primary that was told to stop.
+var ErrStopped = errors.New("this member is no longer the primary")
+
+// Group is the service's log, for one term.
+type Group interface {
+	// Propose appends an entry, after all earlier ones, without waiting for it to commit.
+	Propose(data []byte) error
+	// Confirm succeeds if no other member can have become primary before the call.
+	Confirm(ctx context.Context) error
+}
+
+// Mount is the app's state directory. See [capture.Mount].
+type Mount interface {
+	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
+	Activity() <-chan struct{}
+	Locks() []byte
+	LocksDue() bool
+}
+
+// Encoder turns a cut into the payloads of log entries.
+type Encoder interface {
+	Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error
+}
+
+// App is one run of the service's container. See package app.
+type App interface {
+	capture.Freezer
+	WaitHealthy(ctx context.Context) error
+	Responsive() bool
+	Do(req *exchange.Request) (*exchange.Answer, error)
+	// Done is closed when every process of the container is dead.
+	Done() <-chan struct{}
+	Err() error
+	// Close kills the container and returns when it is dead.
+	Close() error
+}
+
+// Config is what a Primary works with. The caller keeps ownership of all of it.
+type Config struct {
+	Service id.Service
+	Spec    spec.Spec
+	Group   Group
+	// Head is the volume's writable view, at the committed version, and Mount shows it to the app.
+	Head    *volume.View
+	Mount   Mount
+	Encoder Encoder
+	// Launch starts the app on Mount.
+	Launch func() (App, error)
+	// Room returns why the member can take no more writes, or nil. It must be cheap.
+	Room func() error
+	// Report tells the tenant of something that the primary did by itself.
+	Report func(kind, message string)
+}
+
+// Primary is the primary role of one member.
+type Primary struct {
+	cfg     Config
+	ledger  *ledger.Ledger
+	started time.Time
+
+	ctx        context.Context
+	fail       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	runner  *runner
+	gate    gate
+	claims  claims
+	batches *batches
+	// readSlots bounds the reads inside the app, so that a backlog queues here.
+	readSlots chan struct{}
+
+	bytesWritten, bytesShipped, cuts, unquietCuts atomic.Uint64
+}
+
+// Start takes up the role. The group must have applied every entry of earlier
+// terms (I6), and must report each of this Primary's own to [Primary.Committed].
+func Start(cfg Config) (*Primary, error) {
+	book, err := ledger.Open(cfg.Head, ledger.Options{
+		KeepKeys:    cfg.Spec.Idempotency.Keys,
+		KeepAnswers: cfg.Spec.Idempotency.Answers,
+		BudgetBytes: cfg.Spec.Limits.LedgerBytes,
+		Random:      rand.Reader,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p := &Primary{
+		cfg: cfg, ledger: book, started: time.Now(),
+		runner:    newRunner(cfg.Launch, cfg.Report),
+		batches:   newBatches(cfg.Head.Version()),
+		readSlots: make(chan struct{}, maxRunningReads),
+	}
+	p.ctx, p.fail = context.WithCancelCause(context.Background())
+	sealed := make(chan sealedCut, maxPendingCuts)
+	p.goroutines.Go(func() { p.runner.run(p.ctx, &p.gate) })
+	p.goroutines.Go(func() { defer close(sealed); p.fail(p.cutLoop(sealed)) })
+	p.goroutines.Go(func() { p.shipLoop(sealed) })
+	return p, nil
+}
+
+// Committed reports that one of the Primary's entries, of the given size, has
+// committed, and that the volume's committed version is now version.
+func (p *Primary) Committed(entryBytes int, version id.Version) {
+	p.batches.commit(entryBytes, version)
+}
+
+// Drain holds new writes, and returns once those under way have finished and
+// are committed. Whether or not it succeeds, writes stay held until resume is called.
+func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
+	resume = p.gate.shut()
+	if err := p.gate.waitIdle(ctx); err != nil {
+		return resume, err
+	}
+	return resume, p.await(ctx, p.batches.join(nil))
+}
+
+// Stop kills the app and gives up every answer that is still held.
+func (p *Primary) Stop() {
+	p.fail(ErrStopped)
+	p.goroutines.Wait()
+}
+
+// Done is closed when the Primary has stopped or failed. After a failure the
+// caller must still call Stop.
+func (p *Primary) Done() <-chan struct{} { return p.ctx.Done() }
+
+// Err returns why Done was closed.
+func (p *Primary) Err() error { return context.Cause(p.ctx) }
+
+// Stats describes a Primary since it started.
+type Stats struct {
+	// Healthy is set while the app is ready for requests.
+	Healthy bool
+	// AppFailures counts the app's recent failures, and AppError is the last.
+	AppFailures int
+	AppError    error
+
+	// BytesWritten counts the changed blocks in all cuts, and BytesShipped their entries.
+	BytesWritten, BytesShipped uint64
+	Cuts, UnquietCuts          uint64
+	LedgerBytes                int64
+}
+
+// Stats returns the Primary's present figures.
+func (p *Primary) Stats() Stats {
+	s := Stats{
+		BytesWritten: p.bytesWritten.Load(), BytesShipped: p.bytesShipped.Load(),
+		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
+		LedgerBytes: p.ledger.Bytes(),
+	}
+	s.Healthy, s.AppFailures, s.AppError = p.runner.health()
+	return s
+}
+
+// waitUntil returns when ready, which it calls with mu held, is true.
+func waitUntil(ctx context.Context, mu *sync.Mutex, changed *notify.Signal, ready func() bool) error {
+	for {
+		mu.Lock()
+		if ready() {
+			mu.Unlock()
+			return nil
+		}
+		c := changed.Wait()
+		mu.Unlock()
+		select {
+		case <-c:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+// attempt is a request under way.
+type attempt struct {
+	done   chan struct{}
+	answer *exchange.Answer
+	err    error
+}
+
+func (r *rig) send(ctx context.Context, req *exchange.Request) *attempt {
+	a, p := &attempt{done: make(chan struct{})}, r.primary
+	req.MaxWait = time.Minute
+	go func() {
+		defer close(a.done)
+		a.answer, a.err = p.Serve(ctx, req)
+	}()
+	return a
+}
+
+func (r *rig) post(key, uri string) *attempt {
+	return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: uri, Write: true, Key: key})
+}
+
+func (r *rig) get() *attempt {
+	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/"})
+}
+
+// outcome lets a second pass, and then describes the attempt.
+func (a *attempt) outcome() string {
+	select {
+	case <-a.done:
+	case <-time.After(time.Second):
+		return "held"
+	}
+	if refused, ok := errors.AsType[*exchange.Refused](a.err); ok {
+		return "refused " + string(refused.Code)
+	}
+	if final, ok := errors.AsType[*exchange.Final](a.err); ok {
+		return string(final.Code)
+	}
+	if a.err != nil {
+		return "unknown"
+	}
+	body, _ := a.answer.Body.Bytes()
+	if a.answer.Replayed {
+		return "replayed " + string(body)
+	}
+	return string(body)
+}
+
+func (r *rig) expect(a *attempt, want string) {
+	r.t.Helper()
+	if got := a.outcome(); got != want {
+		r.t.Fatalf("outcome %q (error %v), want %q", got, a.err, want)
+	}
+}
+
+func withRig(t *testing.T, test func(r *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		defer func() { r.primary.Stop() }()
+		test(r)
+	})
+}
+
+func TestNoAnswerLeavesBeforeItsCutCommits(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.holdCommits()
+		write := r.post("a", "/")
+		r.expect(write, "held")
+		read, retry := r.get(), r.post("a", "/")
+		r.expect(read, "held")
+		r.expect(retry, "held")
+		r.releaseCommits()
+		r.expect(write, "1")
+		r.expect(read, "1")
+		r.expect(retry, "replayed 1")
+	})
+}
+
+func TestADeposedPrimaryAnswersNoRead(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.get(), "0")
+		r.deposed.Store(true)
+		r.expect(r.get(), "refused no-quorum")
+	})
+}
+
+func TestAFailoverSettlesEveryKey(t *testing.T) {
+	withRig(t, func(r *rig) {
+		slow := r.post("slow", "/slow")
+		r.expect(slow, "held")
+		r.expect(r.post("saved", "/"), "2")
+		r.holdCommits()
+		lost, retry := r.post("lost", "/"), r.post("lost", "/")
+		r.expect(lost, "held")
+
+		r.failOver()
+		r.expect(slow, "unknown")
+		if got := lost.outcome() + ", " + retry.outcome(); got != "unknown, refused not-primary" && got != "refused not-primary, unknown" {
+			t.Fatalf("two attempts at an uncommitted write ended as %s", got)
+		}
+		r.expect(r.post("saved", "/"), "replayed 2")
+		r.expect(r.post("slow", "/slow"), "in-doubt")
+		r.expect(r.post("lost", "/"), "3")
+	})
+}
+
+func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		for _, other := range []exchange.Request{
+			{Method: http.MethodPut, URI: "/"},
+			{Method: http.MethodPost, URI: "/?x"},
+			{Method: http.MethodPost, URI: "/", Body: exchange.NewBody([]byte("x"))},
+			{Method: http.MethodPost, URI: "/", Header: http.Header{"Authorization": {"Bearer x"}}},
+		} {
+			other.Write, other.Key = true, "a"
+			r.expect(r.send(context.Background(), &other), "key-reused")
+		}
+		r.expect(r.get(), "1")
+	})
+}
+
+func TestAWriteWithoutAnAnswerEndsItsContainer(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/broken"), "in-doubt")
+		r.expect(r.post("a", "/broken"), "in-doubt")
+		r.expect(r.post("b", "/"), "2")
+		if n := r.launches.Load(); n != 2 {
+			t.Errorf("the app was started %d times, want 2", n)
+		}
+	})
+}
+
+func TestALargeAnswerIsGivenOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/large"), strings.Repeat("1", largeAnswerBytes))
+		r.expect(r.post("a", "/large"), "answer-gone")
+	})
+}
+
+func TestAClientThatHangsUpCancelsOnlyAWriteThatHasNotBegun(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ctx, hangUp := context.WithCancel(context.Background())
+		running := r.send(ctx, &exchange.Request{URI: "/slow", Write: true, Key: "running"})
+		r.expect(running, "held")
+		open := r.primary.gate.shut()
+		waiting := r.send(ctx, &exchange.Request{URI: "/", Write: true, Key: "waiting"})
+		r.expect(waiting, "held")
+		hangUp()
+		r.expect(waiting, "refused overloaded")
+		open()
+		close(r.finishSlow)
+		r.expect(running, "1")
+		r.expect(r.get(), "1")
+	})
+}
+
+func TestWritesAreRefusedWhileTheQuorumLags(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.holdCommits()
+		var last *attempt
+		for i := range 5 {
+			last = r.post(fmt.Sprint(i), "/")
+			r.expect(last, "held")
+		}
+		<-last.done
+		r.expect(last, "refused overloaded")
+		r.releaseCommits()
+		r.expect(r.post("4", "/"), "4")
+	})
+}
+
+func TestABacklogRunsOnceEachInQuietCuts(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const keys = 500
+		var attempts sync.WaitGroup
+		for i := range 2 * keys {
+			attempts.Go(func() { <-r.post(fmt.Sprint(i%keys), "/").done })
+		}
+		attempts.Wait()
+		r.expect(r.get(), fmt.Sprint(keys))
+		if stats := r.primary.Stats(); stats.UnquietCuts > 0 {
+			t.Errorf("%d of %d cuts had writes running", stats.UnquietCuts, stats.Cuts)
+		}
+	})
+}
+
+func FuzzSavedAnswer(f *testing.F) {
+	saved, _ := encodeAnswer(&exchange.Answer{Status: 201, Header: http.Header{"A": {"1", "2"}}, Body: exchange.NewBody([]byte("x"))}, 10)
+	f.Add(saved)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		answer, err := decodeAnswer(data)
+		if err != nil {
+			return
+		}
+		first, _ := encodeAnswer(answer, int64(len(data)))
+		if answer, err = decodeAnswer(first); err != nil {
+			t.Fatal(err)
+		}
+		if second, _ := encodeAnswer(answer, int64(len(data))); string(first) != string(second) {
+			t.Fatalf("%q came back as %q", first, second)
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const largeAnswerBytes = 100
+
+// rig is a Primary on a real volume and ledger. It plays the group, the mount and
+// the encoder itself, and each of its entries is one whole cut.
+type rig struct {
+	t       *testing.T
+	volume  *volume.Volume
+	primary *Primary
+
+	deposed    atomic.Bool
+	launches   atomic.Int32
+	finishSlow chan struct{}
+
+	mu       sync.Mutex
+	holding  bool
+	proposed [][]byte
+}
+
+func newRig(t *testing.T) *rig {
+	v, err := volume.Create(crashdisk.New(1), "v", volume.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{t: t, volume: v, finishSlow: make(chan struct{})}
+	r.failOver()
+	return r
+}
+
+func (r *rig) failOver() {
+	if r.primary != nil {
+		r.primary.Stop()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holding, r.proposed = false, nil
+	r.volume.Rollback()
+	head, err := r.volume.Head()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	s := spec.Default()
+	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
+	r.primary, err = Start(Config{
+		Spec: s, Group: r, Head: head, Mount: r, Encoder: r,
+		Launch: func() (App, error) {
+			r.launches.Add(1)
+			return &counter{view: head, finishSlow: r.finishSlow, dead: make(chan struct{})}, nil
+		},
+		Room: func() error { return nil }, Report: func(string, string) {},
+	})
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) holdCommits() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holding = true
+}
+
+func (r *rig) releaseCommits() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holding = false
+	r.commit()
+}
+
+func (r *rig) commit() {
+	for _, data := range r.proposed {
+		version := r.volume.Stats().Version + id.Version(1)
+		if err := r.volume.Commit(version, nil); err != nil {
+			r.t.Error(err)
+		}
+		r.primary.Committed(len(data), version)
+	}
+	r.proposed = nil
+}
+
+func (r *rig) Propose(data []byte) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.proposed = append(r.proposed, data); !r.holding {
+		r.commit()
+	}
+	return nil
+}
+
+func (r *rig) Confirm(context.Context) error {
+	if r.deposed.Load() {
+		return errors.New("deposed")
+	}
+	return nil
+}
+
+func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error { return seal() }
+func (r *rig) Activity() <-chan struct{}                                         { return nil }
+func (r *rig) Locks() []byte                                                     { return nil }
+func (r *rig) LocksDue() bool                                                    { return false }
+func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error         { return emit(nil, true) }
+
+// counter is an app whose state is the number of files that its writes have made.
+type counter struct {
+	nobody
+	view       *volume.View
+	finishSlow <-chan struct{}
+	mu         sync.Mutex
+	dead       chan struct{}
+}
+
+func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
+	count, err := c.count(req.Write)
+	if err != nil {
+		return nil, err
+	}
+	switch req.URI {
+	case "/slow":
+		select {
+		case <-c.finishSlow:
+		case <-c.dead:
+			return nil, io.ErrUnexpectedEOF
+		}
+	case "/broken":
+		return nil, io.ErrUnexpectedEOF
+	case "/large":
+		count = strings.Repeat(count, largeAnswerBytes)
+	}
+	<-time.After(time.Millisecond)
+	return &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody([]byte(count))}, nil
+}
+
+func (c *counter) count(add bool) (string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	files, err := c.view.ReadDir(volume.RootInode, "", 0)
+	if err != nil || !add {
+		return fmt.Sprint(len(files)), err
+	}
+	name := fmt.Sprint(len(files) + 1)
+	_, err = c.view.Create(volume.RootInode, name, volume.NewFile{}, 0)
+	return name, err
+}
+
+func (c *counter) WaitHealthy(context.Context) error { return nil }
+func (c *counter) Responsive() bool                  { return true }
+func (c *counter) Done() <-chan struct{}             { return c.dead }
+func (c *counter) Err() error                        { return errors.New("dead") }
+func (c *counter) Close() error                      { close(c.dead); return nil }

@@ -1,0 +1,198 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+)
+
+var (
+	errLedgerFull = errors.New("the ledger of request IDs is full until older ones expire")
+	errStaleKey   = errors.New("the request's ID is older than the ledger remembers")
+)
+
+// write is one attempt that holds the claim on its key.
+type write struct {
+	key         ledger.Key
+	fingerprint ledger.Fingerprint
+
+	// The gate's lock guards the rest.
+	admitted   chan struct{}
+	admittedAt time.Time
+	listed     bool
+	abandoned  bool
+}
+
+// claims lets one attempt at a time work on a key. A claim lasts until the
+// attempt's record is committed, so whatever the next one finds in the ledger is
+// safe to show, for as long as the Primary has not ended.
+type claims struct {
+	mu   sync.Mutex
+	held map[string]*notify.Signal
+}
+
+func (c *claims) acquire(ctx context.Context, key string) error {
+	for {
+		c.mu.Lock()
+		holder, taken := c.held[key]
+		if !taken {
+			if c.held == nil {
+				c.held = map[string]*notify.Signal{}
+			}
+			c.held[key] = &notify.Signal{}
+			c.mu.Unlock()
+			return nil
+		}
+		released := holder.Wait()
+		c.mu.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *claims) release(key string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held[key].Broadcast()
+	delete(c.held, key)
+}
+
+func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	arrived := time.Now()
+	w := &write{key: p.ledgerKey(req.Key)}
+	var err error
+	if w.fingerprint, err = fingerprint(req); err != nil {
+		return nil, p.refuse(exchange.Overloaded, err)
+	}
+	if err := p.claims.acquire(ctx, req.Key); err != nil {
+		return nil, p.refuse(exchange.Overloaded, err)
+	}
+	defer p.claims.release(req.Key)
+
+	record, err := p.ledger.Lookup(w.key)
+	if err != nil {
+		p.fail(err)
+	}
+	if p.ctx.Err() != nil {
+		return nil, p.refuse(exchange.NotPrimary, ErrStopped)
+	}
+	if record.State != ledger.Absent {
+		return p.replay(w, record, arrived)
+	}
+	if err := p.room(); err != nil {
+		return nil, p.refuse(exchange.Full, err)
+	}
+	return p.runWrite(ctx, w, req, arrived)
+}
+
+func (p *Primary) ledgerKey(text string) ledger.Key {
+	incarnation, born, own := exchange.ParseOwnKey(text)
+	// Versions of another incarnation mean nothing here, so its keys are kept like a client's.
+	return ledger.Key{Text: text, Own: own && incarnation == p.cfg.Service.Incarnation, Born: born}
+}
+
+func (p *Primary) room() error {
+	if p.ledger.Full() {
+		p.batches.join(nil) // the ledger ages only in cuts
+		return errLedgerFull
+	}
+	return p.cfg.Room()
+}
+
+// replay answers from a committed record.
+func (p *Primary) replay(w *write, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
+	version := p.batches.committedVersion()
+	switch {
+	case record.State == ledger.Stale:
+		return nil, p.refuse(exchange.StaleKey, errStaleKey)
+	case record.Fingerprint != w.fingerprint:
+		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
+	case record.State == ledger.Running:
+		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
+	case record.State == ledger.AnswerGone:
+		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
+	}
+	answer, err := decodeAnswer(record.Answer)
+	if err != nil {
+		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
+	}
+	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, time.Since(arrived)
+	return answer, nil
+}
+
+// runWrite takes a new write through the gate and the app, and holds its answer.
+func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request, arrived time.Time) (*exchange.Answer, error) {
+	current, err := p.waitForApp(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	queued, cancel := context.WithTimeoutCause(ctx, maxQueueWait, errQueueWait)
+	defer cancel()
+	if err := p.gate.enter(queued, w); err != nil {
+		return nil, p.refuse(exchange.Overloaded, err)
+	}
+
+	// From here on it does not matter whether anyone still waits for the answer.
+	began := time.Now()
+	answer, err := p.send(current, req)
+	finished := time.Now()
+	if errors.Is(err, app.ErrNotSent) {
+		if listed := p.gate.leave(w); !listed {
+			return nil, p.refuse(exchange.Starting, err)
+		}
+		return p.release(p.batches.join(nil), nil, exchange.InDoubt)
+	}
+	record, fate := ledger.Record{State: ledger.AnswerGone, Fingerprint: w.fingerprint}, exchange.AnswerGone
+	switch {
+	case err == nil:
+		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
+			record.State, record.Answer = ledger.Answered, saved
+		}
+	case !errors.Is(err, app.ErrAnswerDropped):
+		// The app may still be working on it, and only its death proves otherwise.
+		p.gate.abandon(w)
+		current.kill(fmt.Errorf("the app did not finish a write: %w", err))
+		record.State, fate = ledger.Running, exchange.InDoubt
+	}
+	b := p.batches.join(&result{w.key, record})
+	p.gate.leave(w)
+
+	answer, err = p.release(b, answer, fate)
+	if err == nil {
+		answer.Timing = timing(arrived, began, finished)
+	}
+	return answer, err
+}
+
+// send gives a write to the app, unless that run has ended while the write was at the gate.
+func (p *Primary) send(current *run, req *exchange.Request) (*exchange.Answer, error) {
+	if p.runner.current() != current {
+		return nil, fmt.Errorf("%w: the app is restarting", app.ErrNotSent)
+	}
+	return current.Do(req)
+}
+
+// release returns a write's answer, or without one its fate, once b is committed.
+func (p *Primary) release(b *batch, answer *exchange.Answer, fate exchange.Code) (*exchange.Answer, error) {
+	if err := p.await(context.Background(), b); err != nil {
+		if answer != nil {
+			answer.Body.Close()
+		}
+		return nil, &exchange.Unknown{Reason: err.Error()}
+	}
+	if answer == nil {
+		return nil, &exchange.Final{Code: fate, Version: b.version}
+	}
+	answer.Version = b.version
+	return answer, nil
+}
