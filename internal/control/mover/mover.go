@@ -1,0 +1,370 @@
+// Package mover decides the next change to a group: what brings it back to full
+// redundancy, and what carries out a [Plan].
+//
+// It is pure, and keeps no state. A primary asks [Next], takes the step and asks
+// again, so a new primary goes on from wherever the last one got to. Steps obey
+// I11: one change of voters at a time, add before remove, and repair before
+// improvement. A copy is made by a member that does not count as one yet, so cheap
+// steps never wait for it.
+//
+// The shape that it aims for is 2f+1 voters at different sites: the primary, the
+// f nearest full copies as standbys, and the f nearest sites left, which need only
+// be witnesses. Any further copies do not vote.
+package mover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// How long a node must be down before the group stops waiting for it. The
+// dearer the remedy, the longer the wait.
+const (
+	ReplaceVoterAfter = 10 * time.Second
+	ReplaceCopyAfter  = time.Minute
+	ForgetCopyAfter   = time.Hour
+)
+
+// Plan is a change that an operator asked for. It is kept in the group's log
+// until it is done or abandoned. The zero Plan asks for nothing.
+type Plan struct {
+	// Add is to hold a full copy, and Drop is to stop holding one.
+	Add  id.Node `json:"add,omitempty"`
+	Drop id.Node `json:"drop,omitempty"`
+	// Primary is to become the primary, once it has a copy.
+	Primary id.Node `json:"primary,omitempty"`
+}
+
+// Node is a node at a site that the service may use, or one that is a member.
+type Node struct {
+	Name id.Node
+	Site id.Site
+	// RTT is measured from the primary.
+	RTT time.Duration
+	// Down is how long the node has been unreachable, or zero.
+	Down time.Duration
+	// Draining marks a node that is to hold nothing, and NoRoom one whose disk cannot take a copy.
+	Draining, NoRoom bool
+
+	// The rest is its part in the group. Full marks a member that is meant to hold
+	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
+	Member, Voter, Full, HasCopy, CaughtUp bool
+}
+
+// Group is all that the mover knows.
+type Group struct {
+	F, MaxCopies int
+	Primary      id.Node
+	Nodes        []Node
+	Plan         Plan
+}
+
+// Action is a kind of step.
+type Action int
+
+const (
+	// Rest: the group is as it should be.
+	Rest Action = iota
+	// Wait: it is not, and nothing can be done until time passes or a member catches up.
+	Wait
+	// AddWitness and AddCopy add a member that does not vote, or change the kind of one.
+	AddWitness
+	AddCopy
+	Promote
+	Demote
+	Remove
+	HandOver
+	// Finish and Abandon replace the plan with the step's.
+	Finish
+	Abandon
+)
+
+// Step is one change, and the reason for it in a sentence.
+type Step struct {
+	Action Action
+	Node   Node
+	Plan   Plan
+	Reason string
+}
+
+// Next returns the step to take now.
+func Next(g Group) Step {
+	g.Nodes = slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(a.Name, b.Name))
+	})
+	voters := g.wantedVoters()
+	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
+		if step, ok := rule(voters); ok {
+			return step
+		}
+	}
+	if g.Plan != (Plan{}) || !g.Redundant() || g.count(Node.unsettled) > 0 || slices.ContainsFunc(voters, not(Node.isVoter)) {
+		return Step{Action: Wait}
+	}
+	return Step{Action: Rest}
+}
+
+// Redundant reports whether the group could lose f members now.
+func (g Group) Redundant() bool {
+	return g.count(func(n Node) bool { return n.Voter && n.current() }) >= 2*g.F+1 &&
+		g.count(func(n Node) bool { return n.Voter && n.readyCopy() }) >= g.F+1
+}
+
+// distance favours a member a little, so that noise in round trips moves nothing.
+func (n Node) distance() time.Duration {
+	if n.Voter {
+		return n.RTT*4/5 - 2*time.Millisecond
+	}
+	return n.RTT
+}
+
+func (n Node) isVoter() bool   { return n.Voter }
+func (n Node) isFull() bool    { return n.Full }
+func (n Node) current() bool   { return n.Down == 0 && n.CaughtUp }
+func (n Node) readyCopy() bool { return n.Full && n.HasCopy && n.current() }
+func (n Node) unsettled() bool {
+	return n.Member && (n.Draining || !n.current() || n.Full && !n.HasCopy)
+}
+
+// leaving reports whether n's copy, if it has one, is not to be counted on.
+func (g Group) leaving(n Node) bool {
+	return n.Draining || n.Name == g.Plan.Drop || n.Down >= ReplaceCopyAfter || n.NoRoom && !n.HasCopy
+}
+
+// wantedVoters returns who should vote: 2f+1 nodes, if there are sites enough.
+func (g Group) wantedVoters() []Node {
+	var wanted []Node
+	take := func(limit int, fits func(Node) bool) {
+		for _, n := range g.Nodes {
+			if len(wanted) < limit && fits(n) && !slices.ContainsFunc(wanted, n.sharesSite) {
+				wanted = append(wanted, n)
+			}
+		}
+	}
+	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Voter && n.Down < ReplaceVoterAfter) }
+	take(1, func(n Node) bool { return n.Name == g.Primary })
+	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
+	// A site whose node is to hold a copy votes through that node, when it is ready.
+	take(2*g.F+1, func(n Node) bool {
+		return fit(n) && (n.Voter || n.Full || g.count(func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) }) == 0) &&
+			(n.Voter || !n.Full || n.HasCopy || g.count(Node.isVoter) < 2*g.F+1)
+	})
+	// With nobody to replace it, a lost voter keeps its place, and may yet return.
+	take(2*g.F+1, Node.isVoter)
+	return wanted
+}
+
+func (n Node) sharesSite(other Node) bool { return n.Site == other.Site }
+
+func (g Group) abandon([]Node) (Step, bool) {
+	for _, name := range []id.Node{g.Plan.Add, g.Plan.Primary} {
+		if name == "" || name == g.Primary {
+			continue
+		}
+		var undo Plan
+		n, known := g.node(name)
+		if n.Full && !n.HasCopy && name == g.Plan.Add {
+			undo.Drop = name
+		}
+		switch {
+		case !known || n.Draining:
+			return Step{Abandon, n, undo, fmt.Sprintf("%s is being drained or is gone", name)}, true
+		case n.Down >= ReplaceCopyAfter:
+			return Step{Abandon, n, undo, fmt.Sprintf("%s has been unreachable for %v", name, ReplaceCopyAfter)}, true
+		case n.NoRoom && !n.HasCopy:
+			return Step{Abandon, n, undo, fmt.Sprintf("the disk of %s has no room for a copy", name)}, true
+		case !n.Full && !g.roomForCopy():
+			return Step{Abandon, n, undo, fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)}, true
+		case !n.Full && name != g.Plan.Add:
+			return Step{Abandon, n, undo, fmt.Sprintf("%s no longer holds a copy", name)}, true
+		}
+	}
+	return Step{}, false
+}
+
+func (g Group) handOver([]Node) (Step, bool) {
+	self, _ := g.node(g.Primary)
+	target, _ := g.node(g.Plan.Primary)
+	reason := "an operator asked for the move"
+	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
+		target, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
+		reason = fmt.Sprintf("%s is giving up its copy", self.Name)
+	}
+	switch {
+	case target.Name == g.Primary || !target.readyCopy():
+		return Step{}, false
+	case target.Voter:
+		return Step{Action: HandOver, Node: target, Reason: reason}, true
+	}
+	return Step{Action: Promote, Node: target, Reason: "it is to become the primary"}, g.count(Node.isVoter) <= 2*g.F+1
+}
+
+func (g Group) changeVoters(wanted []Node) (Step, bool) {
+	voters := g.count(Node.isVoter)
+	if voters > 2*g.F+1 {
+		n, ok := g.worstVoter(wanted)
+		return Step{Action: Demote, Node: n, Reason: "another votes in its place"}, ok
+	}
+	for _, n := range wanted {
+		if !n.Voter && n.current() && (!n.Full || n.HasCopy) {
+			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
+		}
+	}
+	// A new group's nearest sites get the copies, which addCopies is about to make.
+	if _, short := g.repairCopy(); short && g.count(func(n Node) bool { return n.Member && n.Down > 0 }) == 0 {
+		return Step{}, false
+	}
+	for _, n := range wanted {
+		if !n.Member {
+			return Step{Action: AddWitness, Node: n, Reason: g.whyVoter(wanted)}, true
+		}
+	}
+	return Step{}, false
+}
+
+// worstVoter returns the voter to give up when there is one too many. Two at one
+// site must not both stay, and otherwise one that is down goes first.
+func (g Group) worstVoter(wanted []Node) (Node, bool) {
+	spare := func(n Node) bool { return n.Voter && !contains(wanted, n) }
+	for _, worse := range []func(Node) bool{
+		func(n Node) bool { return g.count(func(o Node) bool { return o.Voter && o.sharesSite(n) }) > 1 },
+		func(n Node) bool { return n.Down > 0 },
+		func(Node) bool { return true },
+	} {
+		for _, n := range slices.Backward(g.Nodes) {
+			if spare(n) && worse(n) {
+				return n, true
+			}
+		}
+	}
+	return Node{}, false
+}
+
+func (g Group) whyVoter(wanted []Node) string {
+	old, ok := g.worstVoter(wanted)
+	switch {
+	case !ok:
+		return fmt.Sprintf("the group needs %d voters", 2*g.F+1)
+	case old.Down > 0:
+		return fmt.Sprintf("%s has been unreachable for %v", old.Name, old.Down.Round(time.Second))
+	case old.Draining:
+		return fmt.Sprintf("%s is being drained", old.Name)
+	}
+	return fmt.Sprintf("it is nearer to the primary than %s", old.Name)
+}
+
+// repairCopy returns where to make a copy, if there are too few and it can be made.
+func (g Group) repairCopy() (Node, bool) {
+	staying := func(n Node) bool { return n.Full && !g.leaving(n) }
+	sites := map[id.Site]bool{}
+	for _, n := range g.Nodes {
+		if staying(n) {
+			sites[n.Site] = true
+		}
+	}
+	if len(sites) > g.F {
+		return Node{}, false
+	}
+	return g.first(func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] })
+}
+
+func (g Group) addCopies([]Node) (Step, bool) {
+	target, needed := g.repairCopy()
+	reason := fmt.Sprintf("the group needs %d full copies", g.F+1)
+	if !needed {
+		target, needed = g.node(g.Plan.Add)
+		needed, reason = needed && !target.Full && target.Down == 0, "an operator asked for it"
+	}
+	return Step{Action: AddCopy, Node: target, Reason: reason}, needed && g.roomForCopy()
+}
+
+// roomForCopy does not let a copy that is lost or leaving hold up its own replacement.
+func (g Group) roomForCopy() bool {
+	return g.count(func(n Node) bool { return n.Full && !g.leaving(n) }) < g.MaxCopies
+}
+
+// shed gives up the members and copies that are no longer needed.
+func (g Group) shed(wanted []Node) (Step, bool) {
+	safe := g.count(func(n Node) bool { return n.readyCopy() && !g.leaving(n) }) > g.F
+	for _, n := range g.Nodes {
+		reason := g.whyShed(n, wanted)
+		switch {
+		case reason == "" || n.Name == g.Primary || n.HasCopy && !safe:
+		case !n.Voter:
+			return Step{Action: Remove, Node: n, Reason: reason}, true
+		case n.Full && contains(wanted, n):
+			return Step{Action: AddWitness, Node: n, Reason: reason}, true
+		}
+	}
+	return Step{}, false
+}
+
+func (g Group) whyShed(n Node, wanted []Node) string {
+	switch {
+	case !n.Member:
+	case !n.Full && !contains(wanted, n):
+		return "it is not needed as a witness"
+	case !n.Full:
+	case n.Draining:
+		return "it is being drained"
+	case n.Name == g.Plan.Drop:
+		return "its copy is no longer wanted"
+	case n.NoRoom && !n.HasCopy:
+		return "its disk has no room for a copy"
+	case n.Down >= ForgetCopyAfter, n.Down >= ReplaceCopyAfter && g.count(Node.isFull) > g.MaxCopies:
+		return fmt.Sprintf("it has been unreachable for %v", n.Down.Round(time.Second))
+	case !n.Voter && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&
+		g.count(func(o Node) bool { return o.Full && !g.leaving(o) }) > g.MaxCopies:
+		return fmt.Sprintf("the spec allows only %d full copies", g.MaxCopies)
+	}
+	return ""
+}
+
+func (g Group) finish([]Node) (Step, bool) {
+	added, _ := g.node(g.Plan.Add)
+	dropped, _ := g.node(g.Plan.Drop)
+	if g.Plan == (Plan{}) || g.Plan.Add != "" && !added.readyCopy() || dropped.Full ||
+		g.Plan.Primary != "" && g.Plan.Primary != g.Primary {
+		return Step{}, false
+	}
+	step := Step{Action: Finish, Reason: "the plan is carried out"}
+	// A move that took the last place for a copy frees one, so that the next can be made.
+	if copies := g.count(Node.isFull); g.Plan.Add != "" && g.Plan.Primary != "" && copies >= g.MaxCopies && copies > g.F+1 {
+		for _, n := range g.Nodes {
+			if n.Full && n.Name != g.Primary {
+				step.Plan.Drop = n.Name
+			}
+		}
+	}
+	return step, true
+}
+
+func (g Group) node(name id.Node) (Node, bool) {
+	return g.first(func(n Node) bool { return n.Name == name })
+}
+
+func (g Group) first(fits func(Node) bool) (Node, bool) {
+	if i := slices.IndexFunc(g.Nodes, fits); i >= 0 {
+		return g.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+func (g Group) count(fits func(Node) bool) (n int) {
+	for _, node := range g.Nodes {
+		if fits(node) {
+			n++
+		}
+	}
+	return n
+}
+
+func contains(nodes []Node, n Node) bool {
+	return slices.ContainsFunc(nodes, func(o Node) bool { return o.Name == n.Name })
+}
+
+func not(f func(Node) bool) func(Node) bool { return func(n Node) bool { return !f(n) } }

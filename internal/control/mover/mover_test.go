@@ -1,0 +1,233 @@
+package mover
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+type fataler interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// world plays the group's part: it takes the mover's steps, and checks I11 at each.
+type world struct {
+	Group
+	t     fataler
+	steps []string
+}
+
+// newWorld lays nodes along a line. "b2" is the second node of site b, and each letter is 20 ms from the last.
+func newWorld(t fataler, f int, names ...id.Node) *world {
+	w := &world{t: t, Group: Group{F: f, MaxCopies: 5, Primary: names[0]}}
+	for _, name := range names {
+		w.Nodes = append(w.Nodes, Node{Name: name, Site: id.Site(name[:1])})
+	}
+	*w.at(names[0]) = Node{Name: names[0], Site: id.Site(names[0][:1]), Member: true, Voter: true, Full: true, HasCopy: true, CaughtUp: true}
+	return w
+}
+
+func (w *world) at(name id.Node) *Node {
+	return &w.Nodes[slices.IndexFunc(w.Nodes, func(n Node) bool { return n.Name == name })]
+}
+
+func (w *world) step() Action {
+	w.t.Helper()
+	for i := range w.Nodes {
+		w.Nodes[i].RTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(w.Primary[0])).Abs() * 20 * time.Millisecond
+	}
+	step := Next(w.Group)
+	if step.Action == Rest || step.Action == Wait {
+		return step.Action
+	}
+	w.steps = append(w.steps, fmt.Sprintf("%d %s: %s", step.Action, step.Node.Name, step.Reason))
+	if step.Action == Finish || step.Action == Abandon {
+		w.Plan = step.Plan
+		return step.Action
+	}
+	copies, voters := w.count(Node.readyCopy), w.count(Node.isVoter)
+	switch n := w.at(step.Node.Name); step.Action {
+	case AddWitness:
+		n.Member, n.Full, n.HasCopy = true, false, false
+	case AddCopy:
+		n.Member, n.Full = true, true
+	case Promote, Demote:
+		n.Voter = step.Action == Promote
+	case Remove:
+		*n = Node{Name: n.Name, Site: n.Site, Down: n.Down, Draining: n.Draining, NoRoom: n.NoRoom}
+	case HandOver:
+		w.Primary = n.Name
+	default:
+	}
+	if primary := w.at(w.Primary); !primary.Voter || !primary.HasCopy || w.count(Node.isVoter) > 2*w.F+2 ||
+		w.count(Node.isVoter) < min(voters, 2*w.F+1) || w.count(Node.readyCopy) < min(copies, w.F+1) {
+		w.t.Fatalf("a step left the group as %q:\n%s", w.shape(), strings.Join(w.steps, "\n"))
+	}
+	return step.Action
+}
+
+// catchUp lets every member that can finish copying and catch up.
+func (w *world) catchUp() (changed bool) {
+	for i := range w.Nodes {
+		if n := &w.Nodes[i]; n.Member && n.Down == 0 {
+			before := *n
+			n.CaughtUp, n.HasCopy = true, n.HasCopy || n.Full && !n.NoRoom
+			changed = changed || before != *n
+		}
+	}
+	return changed
+}
+
+func (w *world) settle() Action {
+	w.t.Helper()
+	for range 200 {
+		if action := w.step(); (action == Rest || action == Wait) && !w.catchUp() {
+			return action
+		}
+	}
+	w.t.Fatalf("the group never settles:\n%s", strings.Join(w.steps[len(w.steps)-10:], "\n"))
+	return Wait
+}
+
+// shape lists the members: P the primary, V a voting copy, C a copy, W a witness.
+func (w *world) shape() string {
+	var parts []string
+	for _, n := range w.Nodes {
+		role := map[[2]bool]string{{true, true}: "V", {true, false}: "C", {false, true}: "W", {false, false}: "w"}[[2]bool{n.Full, n.Voter}]
+		if n.Name == w.Primary {
+			role = "P"
+		}
+		if n.Member {
+			parts = append(parts, string(n.Name)+":"+role)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+func (w *world) expect(shape string) {
+	w.t.Helper()
+	if w.settle(); w.shape() != shape || w.Plan != (Plan{}) {
+		w.t.Fatalf("the group is %q with plan %+v, want %q, after:\n%s", w.shape(), w.Plan, shape, strings.Join(w.steps, "\n"))
+	}
+}
+
+func (w *world) ask(verb Verb, site id.Site) {
+	w.t.Helper()
+	var err error
+	if w.Plan, err = w.Resolve(Request{verb, site}); err != nil {
+		w.t.Fatalf("%s at %s: %v", verb, site, err)
+	}
+}
+
+func TestANewGroupGrowsAtTheNearestSites(t *testing.T) {
+	for f, shape := range []string{"a1:P", "a1:P b1:V c1:W", "a1:P b1:V c1:V d1:W e1:W"} {
+		newWorld(t, f, "a1", "a2", "b1", "b2", "c1", "d1", "e1", "f1").expect(shape)
+	}
+}
+
+func TestRepairRestoresTheQuorumFirstAndTheCopyLater(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
+	w.expect("a1:P b1:V c1:W")
+	w.at("b1").Down = time.Second
+	w.expect("a1:P b1:V c1:W")
+	w.at("b1").Down = ReplaceVoterAfter
+	w.expect("a1:P b1:C c1:W d1:W")
+	w.at("b1").Down = ReplaceCopyAfter
+	w.expect("a1:P b1:C c1:V d1:W")
+	w.at("b1").Down = ForgetCopyAfter
+	w.expect("a1:P c1:V d1:W")
+}
+
+func TestWithoutASpareSiteTheWitnessTakesTheLostCopy(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1")
+	w.settle()
+	w.at("b1").Down = ReplaceCopyAfter
+	w.expect("a1:P b1:V c1:V")
+}
+
+func TestTheQuorumFollowsThePrimary(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+	w.settle()
+	w.ask(MovePrimary, "y")
+	w.expect("a1:C b1:V x1:W y1:P")
+	w.ask(DropCopyAt, "a")
+	w.expect("b1:V x1:W y1:P")
+}
+
+func TestDrainingThePrimarysNode(t *testing.T) {
+	w := newWorld(t, 1, "a1", "a2", "b1", "c1")
+	w.settle()
+	w.at("a1").Draining = true
+	w.expect("a2:W b1:P c1:V")
+}
+
+func TestACopyThatDoesNotFitIsAbandoned(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1")
+	w.settle()
+	w.ask(MovePrimary, "x")
+	w.step()
+	w.at("x1").NoRoom = true
+	w.expect("a1:P b1:V c1:W")
+}
+
+func TestRequestsThatCannotBeGranted(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1", "e1")
+	w.settle()
+	w.MaxCopies, w.at("d1").NoRoom, w.at("e1").Down = 2, true, time.Second
+	for request, reason := range map[Request]string{
+		{MovePrimary, "z"}: "no node at site",
+		{MovePrimary, "e"}: "unreachable",
+		{AddCopyAt, "d"}:   "free disk",
+		{MovePrimary, "c"}: "copies: 2",
+		{DropCopyAt, "a"}:  "move it first",
+		{DropCopyAt, "b"}:  "add one first",
+	} {
+		if _, err := w.Resolve(request); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%v: got %v, want a refusal that says %q", request, err, reason)
+		}
+	}
+}
+
+func TestAnyHistoryEndsAtRest(t *testing.T) {
+	names := []id.Node{"a1", "a2", "b1", "c1", "c2", "d1", "e1", "x1", "y1", "y2"}
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t, rapid.IntRange(0, 2).Draw(t, "f"), names...)
+		w.settle()
+		pick := func(t *rapid.T) *Node { return w.at(rapid.SampledFrom(names).Draw(t, "node")) }
+		t.Repeat(map[string]func(*rapid.T){
+			"step":     func(*rapid.T) { w.step() },
+			"catch up": func(*rapid.T) { w.catchUp() },
+			"settle":   func(*rapid.T) { w.settle() },
+			"drain":    func(t *rapid.T) { pick(t).Draining = w.count(func(n Node) bool { return n.Draining }) < 2 },
+			"down": func(t *rapid.T) {
+				if n := pick(t); n.Name != w.Primary {
+					n.Down = rapid.SampledFrom([]time.Duration{0, 0, 1, ReplaceVoterAfter, ReplaceCopyAfter, ForgetCopyAfter}).Draw(t, "for")
+				}
+			},
+			"fail over": func(t *rapid.T) {
+				if n := pick(t); n.Voter && n.readyCopy() {
+					w.Primary = n.Name
+				}
+			},
+			"request": func(t *rapid.T) {
+				verb := rapid.SampledFrom([]Verb{MovePrimary, AddCopyAt, DropCopyAt}).Draw(t, "verb")
+				if plan, err := w.Resolve(Request{verb, pick(t).Site}); err == nil {
+					w.Plan = plan
+				}
+			},
+		})
+		for i := range w.Nodes {
+			w.Nodes[i].Down = 0
+		}
+		if w.settle() != Rest || w.count(Node.isVoter) != 2*w.F+1 {
+			t.Fatalf("stuck as %q with plan %+v, nodes %+v, after:\n%s", w.shape(), w.Plan, w.Nodes, strings.Join(w.steps, "\n"))
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package mover
+
+import (
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Verb is what an operator wants of a site.
+type Verb string
+
+// The verbs.
+const (
+	MovePrimary Verb = "move"
+	AddCopyAt   Verb = "add-copy"
+	DropCopyAt  Verb = "drop-copy"
+)
+
+// Request is an operator's wish.
+type Request struct {
+	Verb Verb    `json:"verb"`
+	Site id.Site `json:"site"`
+}
+
+// Resolve returns the plan that grants a request, or the reason why none can.
+// It is the zero Plan if the group is already as asked.
+func (g Group) Resolve(r Request) (Plan, error) {
+	holder, held := g.first(func(n Node) bool { return n.Site == r.Site && n.Name == g.Primary })
+	if !held {
+		holder, held = g.first(func(n Node) bool { return n.Site == r.Site && n.Full && n.Down == 0 && !n.Draining })
+	}
+	var plan Plan
+	switch {
+	case r.Verb == DropCopyAt:
+		return g.resolveDrop(r.Site)
+	case r.Verb != MovePrimary && r.Verb != AddCopyAt:
+		return plan, fmt.Errorf("unknown request %q", r.Verb)
+	case holder.Name == g.Primary:
+		return plan, nil
+	case !held:
+		var err error
+		if holder, err = g.placeCopy(r.Site); err != nil {
+			return plan, err
+		}
+	}
+	if !holder.HasCopy {
+		plan.Add = holder.Name
+	}
+	if r.Verb == MovePrimary {
+		plan.Primary = holder.Name
+	}
+	return plan, nil
+}
+
+// placeCopy picks the node for a new copy, and prefers a witness, which has the log already.
+func (g Group) placeCopy(site id.Site) (Node, error) {
+	there := func(n Node) bool { return n.Site == site }
+	up := func(n Node) bool { return there(n) && n.Down == 0 && !n.Draining }
+	fits := func(n Node) bool { return up(n) && !n.NoRoom }
+	switch {
+	case g.count(there) == 0:
+		return Node{}, fmt.Errorf("there is no node at site %q; `driftwell nodes` lists the sites", site)
+	case g.count(up) == 0:
+		return Node{}, fmt.Errorf("every node at %s is unreachable or being drained", site)
+	case g.count(fits) == 0:
+		return Node{}, fmt.Errorf("no node at %s has enough free disk for a copy", site)
+	case !g.roomForCopy():
+		return Node{}, fmt.Errorf("the service has all the full copies that its spec allows (copies: %d); remove one first", g.MaxCopies)
+	}
+	if n, ok := g.first(func(n Node) bool { return fits(n) && n.Member }); ok {
+		return n, nil
+	}
+	n, _ := g.first(fits)
+	return n, nil
+}
+
+func (g Group) resolveDrop(site id.Site) (Plan, error) {
+	n, held := g.first(func(n Node) bool { return n.Site == site && n.Full })
+	others := g.count(func(o Node) bool { return o.Name != n.Name && o.readyCopy() })
+	switch {
+	case !held:
+		return Plan{}, nil
+	case n.Name == g.Primary:
+		return Plan{}, fmt.Errorf("the primary is at %s; move it first", site)
+	case n.HasCopy && others <= g.F:
+		return Plan{}, fmt.Errorf("that would leave %d working full copies, and f: %d needs %d; add one first", others, g.F, g.F+1)
+	}
+	return Plan{Drop: n.Name}, nil
+}
