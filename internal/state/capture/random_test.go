@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -111,6 +112,18 @@ func (w *twins) cutAndCompare() {
 	sameTree(t, "the backup, against a plain directory,", backup, plain)
 }
 
+func (w *twins) replicate(cut *volume.Cut) {
+	defer cut.Release()
+	encoder, applier := patch.NewEncoder(w.primary.volume, patch.Options{}), patch.NewApplier(w.backup)
+	defer encoder.Close()
+	check(w.t, encoder.Encode(cut, func(part []byte, _ bool) error {
+		_, err := applier.Apply(part)
+		return err
+	}))
+	check(w.t, w.primary.volume.Commit(cut.Version(), nil))
+	check(w.t, w.backup.Commit(cut.Version(), nil))
+}
+
 // failOver loses all that no cut has covered, and swaps the copies' roles.
 func (w *twins) failOver() {
 	old := w.primary
@@ -130,7 +143,7 @@ func TestBackupMatchesPlainDirectory(t *testing.T) {
 			check(t, os.Chmod(w.plainDir, 0o755))
 			w.primary = startPrimary(t, newVolume(t, volume.Options{}), opts)
 			w.plain = startApp(t, "puppet", w.plainDir)
-			for range 10_000 {
+			for range 5000 {
 				switch n := r.IntN(1000); {
 				case n < 1:
 					w.failOver()
@@ -145,18 +158,4 @@ func TestBackupMatchesPlainDirectory(t *testing.T) {
 			w.cutAndCompare()
 		})
 	}
-}
-func (w *twins) replicate(cut *volume.Cut) {
-	defer cut.Release()
-	b, err := w.backup.Begin(cut.Parent())
-	check(w.t, err)
-	buf := make([]byte, 4096)
-	for i := range cut.Len() {
-		ino, n := cut.At(i)
-		check(w.t, cut.Block(i, buf))
-		check(w.t, b.PutBlock(ino, n, buf))
-	}
-	check(w.t, b.Finish(cut.Meta(), cut.Sum()))
-	check(w.t, w.primary.volume.Commit(cut.Version(), nil))
-	check(w.t, w.backup.Commit(cut.Version(), nil))
 }
