@@ -1,0 +1,233 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// eventGap is the least time between two events of one kind.
+const eventGap = time.Minute
+
+// instance is one container with its mount. The Reader's lock guards the fields
+// after app, which like mount is set before the instance becomes current.
+type instance struct {
+	live  bool
+	born  time.Time
+	stop  context.CancelFunc
+	mount *capture.Mount
+	app   *app.App
+
+	at    *point        // whose view is not this instance's to use
+	moved time.Time     // when it came there
+	taken locks.History // the primary's write locks from at to the newest point
+
+	reads   map[*read]struct{}
+	useful  bool      // it has been given a read
+	paused  bool      // it admits none, so that it can move
+	stuck   time.Time // since when slow reads have kept it from moving, if they do
+	retired bool      // it will admit none again
+	cause   error     // of an untimely end
+}
+
+func (in *instance) admits(atLeast id.Version) bool {
+	return in != nil && !in.paused && in.at.version >= atLeast && len(in.reads) < maxReads
+}
+
+func (in *instance) begin(now time.Time) *read {
+	rd := &read{in: in, version: in.at.version, began: now}
+	in.reads[rd], in.useful = struct{}{}, true
+	return rd
+}
+
+// tamperingError says what a reader's app did to a replicated file.
+type tamperingError string
+
+func (e tamperingError) Error() string { return "it " + string(e) }
+
+// start launches a container at the newest point.
+func (r *Reader) start(now time.Time) {
+	view, err := r.cfg.Volume.ViewAt(r.newest.version)
+	if err != nil { // the volume is closed or has failed, which its owner deals with
+		r.pace.failed(now, 0)
+		return
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	in := &instance{
+		live: r.kind(now) == spec.ReadersLive, born: now, stop: stop,
+		at: r.newest, moved: now, reads: make(map[*read]struct{}),
+	}
+	r.starting, r.demand = in, demand{}
+	r.alive++
+	r.stats.Starts++
+	dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
+	held := in.at.held
+	r.goroutines.Go(func() {
+		defer view.Close()
+		err := r.host(ctx, in, dir, view, held)
+		r.ended(in, err)
+	})
+}
+
+// host runs an instance until ctx ends or its app does.
+func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
+	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger}); err != nil {
+		return err
+	}
+	defer func() {
+		if err := errors.Join(in.mount.Close(), os.Remove(dir)); err != nil {
+			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
+		}
+	}()
+	in.mount.HoldLocks(locks.Report{Held: held})
+	if in.app, err = r.cfg.Launcher.Start(dir); err != nil {
+		return err
+	}
+	defer func() {
+		if err := in.app.Close(); err != nil {
+			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
+		}
+	}()
+	if err := awaitReady(ctx, in); err != nil {
+		return err
+	}
+	r.install(in)
+	select {
+	case <-ctx.Done():
+	case <-in.app.Done():
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.condemn(time.Now(), in, in.app.Err())
+	}
+	return nil
+}
+
+// errLocksShutOut stands for a live reader that would not start beside the primary's locks.
+var errLocksShutOut = errors.New("it did not start while the primary's locks were held")
+
+func awaitReady(ctx context.Context, in *instance) error {
+	err := in.app.WaitHealthy(ctx)
+	if !in.live {
+		in.mount.Settle() // a fresh process may recover, migrate and tidy as it likes
+		return err
+	}
+	if tampering := in.mount.Tampering(); tampering != "" {
+		return tamperingError(tampering)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errLocksShutOut, err)
+	}
+	return nil
+}
+
+// install sends new reads to a container that has become ready.
+func (r *Reader) install(in *instance) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	r.pace.started(now, now.Sub(in.born))
+	if old := r.current; old != nil {
+		r.pace.replaced(now, old.useful)
+		r.retire(old)
+	}
+	r.current, r.starting = in, nil
+	r.admitWaiters(now)
+	r.poke()
+}
+
+// retire lets a container finish its reads, and then stops it.
+func (r *Reader) retire(in *instance) {
+	if r.current == in {
+		r.current = nil
+	}
+	if r.starting == in {
+		r.starting = nil
+	}
+	in.retired = true
+	if len(in.reads) == 0 {
+		in.stop()
+	}
+	r.poke()
+}
+
+// condemn retires a container that has gone wrong.
+func (r *Reader) condemn(now time.Time, in *instance, cause error) {
+	if in.retired || r.ctx.Err() != nil {
+		return
+	}
+	age := now.Sub(in.born)
+	if in == r.starting {
+		age = 0
+	}
+	r.retire(in)
+	in.cause = cause
+	switch eventKind(in) {
+	case EventDemoted:
+		r.stats.Demotions++
+		r.pace.demoted(now, age, in.at.held)
+	case EventRestarted:
+		r.stats.Restarts++
+		if !in.live { // a live one is restarted through no fault of its own
+			r.pace.failed(now, age)
+		}
+	default:
+		r.stats.Failed++
+		r.pace.failed(now, age)
+	}
+}
+
+func eventKind(in *instance) string {
+	_, tampered := errors.AsType[tamperingError](in.cause)
+	switch {
+	case tampered && in.live, errors.Is(in.cause, errLocksShutOut):
+		return EventDemoted
+	case tampered, errors.Is(in.cause, capture.ErrOutdated), errors.Is(in.cause, capture.ErrLockHeld):
+		return EventRestarted
+	}
+	return EventFailed
+}
+
+// ended accounts for a container that is gone, and tells the tenant if need be.
+func (r *Reader) ended(in *instance, startErr error) {
+	now := time.Now()
+	r.mu.Lock()
+	if startErr != nil {
+		r.condemn(now, in, startErr)
+	}
+	r.retire(in)
+	r.alive--
+	kind := eventKind(in)
+	tell := in.cause != nil && now.Sub(r.told[kind]) >= eventGap
+	if tell {
+		r.told[kind] = now
+	}
+	r.mu.Unlock()
+	if tell && r.cfg.OnEvent != nil {
+		r.cfg.OnEvent(kind, explain(kind, in))
+	}
+}
+
+func explain(kind string, in *instance) string {
+	switch {
+	case kind == EventDemoted:
+		return fmt.Sprintf("snapshot readers replace the live reader for now, because %v; "+
+			"if this goes on, set `readers: snapshot`", in.cause)
+	case kind == EventRestarted && in.live:
+		return fmt.Sprintf("the live reader was restarted: %v", in.cause)
+	case kind == EventRestarted:
+		return fmt.Sprintf("a snapshot reader was replaced because %v after start-up; list requests that change files under `writes`, "+
+			"put logs and caches under `scratch`, and make `health` a path that opens the app's store", in.cause)
+	}
+	return fmt.Sprintf("a reader failed, and reads go elsewhere: %v", in.cause)
+}

@@ -1,0 +1,221 @@
+// Package reader answers reads from a copy's committed state, with a container
+// of its own.
+//
+// An answer shows exactly one version, which is committed, was cut while no
+// write request ran, and is at least the one asked for. Where that is in doubt
+// the answer is dropped and the read refused, so that it goes elsewhere.
+//
+// A running app remembers what it has read, so its files cannot simply change
+// beneath it. A snapshot reader, right for any app, therefore stays at one version
+// and is replaced by a fresh container when reads need a later one. It is also
+// replaced if it changes its files after start-up.
+//
+// A live reader is one container whose files are moved on between reads. That
+// is right only for a store that is built to share files between processes,
+// and only under these rules, to which it looks like one more such process:
+//
+//  1. Each cut says which locks the primary's app holds, and which write locks
+//     it has taken since the cut before.
+//  2. The reader is shown only cuts at which no write lock was held.
+//  3. Reads are drained before it moves, and whatever it changed is undone.
+//  4. The primary's read locks are held on its mount.
+//  5. It is restarted if the primary took a write lock where it holds a lock, if
+//     a file that it has open loses a name, or if it holds a lock between reads
+//     that the primary does not.
+//  6. It is demoted to a snapshot reader if it writes to a replicated file other
+//     than through mmap, even at start-up, because the counters by which a store
+//     notices changes could then collide with the primary's.
+//
+// Containers start when reads arrive and stop when they cease. A Reader owns
+// one goroutine that decides all of this, and one for each container.
+package reader
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Config is what a Reader needs.
+type Config struct {
+	Volume *volume.Volume
+	// Launcher's spec says which kind of reader to run.
+	Launcher app.Launcher
+	// Dir is for the Reader's mounts alone.
+	Dir    string
+	Logger *slog.Logger
+	// OnEvent tells the tenant why a reader was restarted or demoted, or failed.
+	// Repeats are thinned out.
+	OnEvent func(kind, message string)
+}
+
+// The kinds of event.
+const (
+	EventRestarted = "reader-restarted"
+	EventDemoted   = "reader-demoted"
+	EventFailed    = "reader-failed"
+)
+
+// Stats describes a Reader.
+type Stats struct {
+	Kind    spec.Readers // of the next container: snapshot while a live reader is demoted
+	Running bool
+	Version id.Version // that the running container shows
+
+	Served, Refused             uint64
+	Starts, Advances            uint64
+	Restarts, Demotions, Failed uint64
+}
+
+// point is a version that a reader may be shown.
+type point struct {
+	view       *volume.View // keeps it from being freed
+	version    id.Version
+	held       []locks.Lock
+	superseded time.Time // when a later version was committed, if one has been
+}
+
+// Reader runs the containers that answer one member's reads. It is safe for
+// concurrent use.
+type Reader struct {
+	cfg        Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	wake       chan struct{}
+
+	mu        sync.Mutex
+	committed id.Version
+	newest    *point        // nil if there is none
+	unshown   locks.History // the write locks taken since newest
+
+	current, starting *instance // either may be nil
+	alive             int       // those two, and the ones that are finishing their reads
+	waiters           []*waiter
+	lastRead          time.Time
+	demand            demand
+
+	pace  pace
+	told  map[string]time.Time // when each kind of event was last reported
+	stats Stats
+}
+
+// New returns a Reader that has nothing to show until [Reader.Committed] is called.
+func New(cfg Config) *Reader {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), pace: newPace(), told: make(map[string]time.Time)}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.goroutines.Go(r.run)
+	return r
+}
+
+// Close kills the containers and lets go of the volume. Reads are refused.
+func (r *Reader) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.setNewest(nil)
+}
+
+// Committed must follow each commit of the volume, before the next, with what
+// the cut said of the primary's app: whether no write request was running, and
+// its mount's lock report. It may be repeated for a version, with a later report.
+func (r *Reader) Committed(version id.Version, quiet bool, lockReport []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	kind := r.cfg.Launcher.Spec.Readers
+	if kind == spec.ReadersNone || r.ctx.Err() != nil {
+		return
+	}
+	var report locks.Report
+	if kind == spec.ReadersLive {
+		var err error
+		if report, err = locks.ParseReport(lockReport); err != nil || version > r.committed+1 {
+			report.Taken = locks.Everything()
+		}
+		r.unshown.Merge(report.Taken)
+		quiet = quiet && err == nil && !report.WriteHeld()
+	}
+	r.committed = version
+	if quiet {
+		r.show(version, report.Held)
+	} else {
+		r.withhold(version)
+	}
+}
+
+func (r *Reader) show(version id.Version, held []locks.Lock) {
+	view, err := r.cfg.Volume.ViewAt(version)
+	if err != nil {
+		r.cfg.Logger.Warn("a committed version cannot be shown to readers", "version", version, "error", err)
+		r.withhold(version)
+		return
+	}
+	r.setNewest(&point{view: view, version: version, held: held})
+	for _, in := range []*instance{r.current, r.starting} {
+		if in != nil {
+			in.taken.Merge(r.unshown)
+		}
+	}
+	r.unshown = locks.History{}
+	r.pace.noteLocks(held)
+	if r.current != nil || r.demand.open {
+		r.poke()
+	}
+}
+
+// withhold notes a version that readers must not see. The last one that they
+// may is kept only for a while, since it holds on to every block changed since.
+func (r *Reader) withhold(version id.Version) {
+	switch p := r.newest; {
+	case p == nil || p.version == version:
+	case p.superseded.IsZero():
+		p.superseded = time.Now()
+	case time.Since(p.superseded) > idleTimeout:
+		r.setNewest(nil)
+	}
+}
+
+func (r *Reader) setNewest(p *point) {
+	if r.newest != nil {
+		r.newest.view.Close()
+	}
+	r.newest = p
+}
+
+// Stats returns the Reader's state and counters.
+func (r *Reader) Stats() Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stats := r.stats
+	stats.Kind = r.kind(time.Now())
+	if r.current != nil {
+		stats.Running, stats.Version = true, r.current.at.version
+	}
+	return stats
+}
+
+func (r *Reader) kind(now time.Time) spec.Readers {
+	if now.Before(r.pace.demotedUntil) {
+		return spec.ReadersSnapshot
+	}
+	return r.cfg.Launcher.Spec.Readers
+}
+
+// poke makes the deciding goroutine look again.
+func (r *Reader) poke() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,228 @@
+package reader
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/test/images"
+)
+
+const (
+	insert = "INSERT INTO t (v) VALUES (1)"
+	// briefly is a wait that is expected to end in a refusal.
+	briefly = 50 * time.Millisecond
+)
+
+var count = query("SELECT count(*) FROM t")
+
+// startSQL returns a rig whose reader is running, and has counted no rows.
+func startSQL(t *testing.T, kind spec.Readers, env ...string) *rig {
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), kind, append([]string{"JOURNAL=wal"}, env...)...)
+	g.wantRead(count, 0, "0")
+	return g
+}
+
+func bothKinds(t *testing.T, test func(*testing.T, *rig)) {
+	for _, kind := range []spec.Readers{spec.ReadersLive, spec.ReadersSnapshot} {
+		t.Run(string(kind), func(t *testing.T) { test(t, startSQL(t, kind)) })
+	}
+}
+
+func TestNoReaders(t *testing.T) {
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersNone, "JOURNAL=wal")
+	g.wantRefusal(count, 0, patience)
+	if _, ok := g.Wait(0); ok || g.Stats().Starts > 0 {
+		t.Error("a reader is on offer")
+	}
+}
+
+func TestContainersComeAndGoWithDemand(t *testing.T) {
+	bothKinds(t, func(t *testing.T, g *rig) {
+		for range 20 {
+			g.wantRead(count, g.commit(true), "0")
+		}
+		if wait, ok := g.Wait(0); wait != 0 || !ok || g.Stats().Starts != 1 {
+			t.Fatalf("nothing changed, yet the wait is %v, %v", wait, ok)
+		}
+		g.mu.Lock()
+		g.stopIfIdle(time.Now().Add(2 * idleTimeout))
+		g.mu.Unlock()
+		version := g.write("/sql", insert)
+		if g.Stats().Running {
+			t.Fatal("an idle reader still runs")
+		}
+		g.wantRefusal(count, version, 0) // but it starts one
+		eventually(t, "a reader runs", func() bool { return g.Stats().Running })
+		g.wantRead(count, version, "1")
+	})
+}
+
+func TestReadsThatNeedNothingStillCatchUp(t *testing.T) {
+	bothKinds(t, func(t *testing.T, g *rig) {
+		g.write("/sql", insert)
+		eventually(t, "the write shows", func() bool {
+			got, _, err := g.read(count, 0, patience)
+			check(t, err)
+			return got == "1"
+		})
+	})
+}
+
+func TestOnlyQuietCommittedVersionsAreShown(t *testing.T) {
+	bothKinds(t, func(_ *testing.T, g *rig) {
+		g.post("/sql", insert)
+		unquiet := g.commit(false)
+		g.wantRefusal(count, unquiet, briefly)
+		g.wantRefusal(count, 1<<60, briefly)
+		g.wantRead(count, 0, "0")
+		g.wantRead(count, g.commit(true), "1")
+	})
+}
+
+func TestWaitsForAVersionToArrive(t *testing.T) {
+	bothKinds(t, func(t *testing.T, g *rig) {
+		next, answered := g.head.Version()+1, make(chan string)
+		go func() {
+			got, _, _ := g.read(count, next, patience)
+			answered <- got
+		}()
+		eventually(t, "the read waits", func() bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return len(g.waiters) == 1
+		})
+		g.write("/sql", insert)
+		if got := <-answered; got != "1" {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+func TestSlowReadHoldsUpNobodyAndIsNotDropped(t *testing.T) {
+	bothKinds(t, func(t *testing.T, g *rig) {
+		slow, answered := g.current.app, make(chan string)
+		go func() {
+			got, _, _ := g.read("/stall", 0, patience)
+			answered <- got
+		}()
+		eventually(t, "the read stalls", func() bool {
+			return slices.ContainsFunc(g.output.Lines(), func(l app.Line) bool { return l.Text == "stalled" })
+		})
+		version := g.write("/sql", insert)
+		g.wantRead(query("SELECT 7"), 0, "7")
+		g.wantRead(count, version, "1")
+		_, _ = slow.Do(&exchange.Request{Method: http.MethodGet, URI: "/resume", Host: "test"})
+		if got := <-answered; got != "0" {
+			t.Errorf("the slow read got %q", got)
+		}
+		<-slow.Done()
+	})
+}
+
+func TestCrashedReaderIsReplaced(t *testing.T) {
+	bothKinds(t, func(_ *testing.T, g *rig) {
+		g.wantRefusal("/exit", 0, patience)
+		g.wantEvent(EventFailed, "status 1")
+		g.wantRead(count, 0, "0")
+	})
+}
+
+var sneakyWrite = query("INSERT INTO t (v) VALUES (1) RETURNING k")
+
+func TestSnapshotThatWritesIsReplaced(t *testing.T) {
+	g := startSQL(t, spec.ReadersSnapshot)
+	g.wantRefusal(sneakyWrite, 0, patience)
+	g.wantEvent(EventRestarted, `wrote to "app.db-wal"`)
+	g.wantRead(count, 0, "0")
+}
+
+func TestRule2WriteLockHidesACut(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive, "JOURNAL=delete", "SETUP=PRAGMA cache_size=5")
+	half := g.write("/sql", "BEGIN; INSERT INTO t (pad) VALUES (randomblob(500000))") // spills to the file
+	g.wantRefusal(count, half, briefly)
+	g.wantRead(count, 0, "0")
+	g.wantRead(count, g.write("/sql", "COMMIT"), "1")
+}
+
+func TestRule2ExclusiveStoresGetNoLiveReader(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *rig{
+		"bbolt": func(t *testing.T) *rig { return newRig(t, imageOf(t, images.Hostile, "bolt"), spec.ReadersLive) },
+		"exclusive SQLite": func(t *testing.T) *rig {
+			return newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete", "SETUP=PRAGMA locking_mode=exclusive")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { start(t).wantRefusal("/", 0, patience) })
+	}
+}
+
+func TestRule5RestartedPrimary(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.write("/sql", insert)
+	check(t, g.primary.Kill())
+	g.startPrimary() // it takes the write lock under which a first user rebuilds the WAL's index
+	g.wantRead(count, g.write("/sql", insert), "2")
+	g.wantEvent(EventRestarted, "took a write lock")
+}
+
+func TestRule5LostReports(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.post("/sql", insert)
+	g.commit(false, func(version id.Version) { g.Committed(version, true, nil) })
+	g.wantRead(count, g.commit(true), "1")
+	g.wantEvent(EventRestarted, "write lock")
+}
+
+func TestRule5OpenFileReplaced(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.wantRead("/file", g.write("/file", "old"), "old")
+	g.wantRead("/file", g.write("/file", "new"), "new")
+	g.wantEvent(EventRestarted, "replaced")
+}
+
+func TestRule5LockHeldBetweenReads(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.wantRead("/pin", 0, "0")
+	g.wantRead(count, g.write("/sql", insert), "1")
+	g.wantEvent(EventRestarted, "holds a lock that the primary does not")
+}
+
+func TestRule6ReaderThatWrites(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive, "JOURNAL=delete")
+	g.wantRefusal(sneakyWrite, 0, patience)
+	g.wantEvent(EventDemoted, `wrote to "app.db"`)
+	// This takes the file's change counter to where the reader had taken its own.
+	version := g.write("/sql", "INSERT INTO t (v) VALUES (2)")
+	g.wantRead(query("SELECT group_concat(v) FROM t"), version, "2")
+}
+
+func TestRule6ReaderThatWritesAtStart(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
+	g.wantEvent(EventDemoted, `wrote to "app.db-wal"`)
+	g.wantRead(count, g.write("/sql", insert), "1")
+	if kind := g.Stats().Kind; kind != spec.ReadersSnapshot {
+		t.Errorf("its readers are %s", kind)
+	}
+}
+
+// With no primary to hold locks for, a reader is the database's first user.
+func TestRule6DemotionEndsWhenThePrimaryIsBack(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.post("/sql", insert)
+	check(t, g.primary.Kill())
+	g.wantRead(count, g.commit(true), "1")
+	g.wantEvent(EventDemoted, `truncated "app.db-shm"`)
+	g.startPrimary()
+	g.wantRead(count, g.write("/sql", insert), "2")
+	before := g.Stats()
+	g.wantRead(count, g.write("/sql", insert), "3")
+	if after := g.Stats(); after.Starts != before.Starts || after.Advances == before.Advances {
+		t.Error("the reader is not live again")
+	}
+}

@@ -1,0 +1,110 @@
+// Command sqlapp lets a test do anything to an SQLite database over HTTP.
+//
+//	POST /sql       runs the body on the one connection that writes
+//	GET  /sql?q=    returns a query's single value, using a pool
+//	GET  /pin       leaves a read transaction open
+//	GET  /stall     prints "stalled", and waits in a read transaction until /resume
+//	POST /file      replaces a file by rename
+//	GET  /file      reads that file, through a descriptor that it never closes
+//	GET  /exit      ends the process
+//
+// The environment's JOURNAL is the journal mode; its SETUP is run on each new connection, and START once.
+package main
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/mattn/go-sqlite3"
+)
+
+func open(connections int) *sql.DB {
+	db, err := sql.Open("app", "file:/data/app.db?_busy_timeout=100&_synchronous=off&_journal_mode="+os.Getenv("JOURNAL"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	db.SetMaxOpenConns(connections)
+	db.SetMaxIdleConns(connections)
+	return db
+}
+
+func handle(pattern string, serve func(r *http.Request, body []byte) (string, error)) {
+	http.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		answer, err := serve(r, body)
+		if err != nil {
+			answer = "error: " + err.Error()
+		}
+		_, _ = io.WriteString(w, answer)
+	})
+}
+
+func main() {
+	sql.Register("app", &sqlite3.SQLiteDriver{ConnectHook: func(c *sqlite3.SQLiteConn) error {
+		_, err := c.Exec(os.Getenv("SETUP")+";SELECT 1", nil)
+		return err
+	}})
+	writer, readers := open(1), open(4)
+	if _, err := writer.Exec("CREATE TABLE IF NOT EXISTS t (k INTEGER PRIMARY KEY, v INTEGER, pad BLOB);" + os.Getenv("START")); err != nil {
+		log.Fatal(err)
+	}
+	begin := func() (*sql.Tx, string, error) {
+		var count string
+		tx, err := readers.Begin()
+		if err == nil {
+			err = tx.QueryRow("SELECT count(*) FROM t").Scan(&count)
+		}
+		return tx, count, err
+	}
+	resumed := make(chan struct{})
+	kept := sync.OnceValues(func() (*os.File, error) { return os.Open("/data/file") })
+
+	handle("POST /sql", func(_ *http.Request, body []byte) (string, error) {
+		_, err := writer.Exec(string(body))
+		return "", err
+	})
+	handle("GET /sql", func(r *http.Request, _ []byte) (value string, err error) {
+		err = readers.QueryRow(r.FormValue("q")).Scan(&value)
+		return value, err
+	})
+	handle("GET /pin", func(*http.Request, []byte) (string, error) {
+		_, count, err := begin()
+		return count, err
+	})
+	handle("GET /stall", func(*http.Request, []byte) (string, error) {
+		tx, count, err := begin()
+		if err != nil {
+			return "", err
+		}
+		fmt.Println("stalled")
+		<-resumed
+		return count, tx.Rollback()
+	})
+	handle("GET /resume", func(*http.Request, []byte) (string, error) {
+		close(resumed)
+		return "", nil
+	})
+	handle("POST /file", func(_ *http.Request, body []byte) (string, error) {
+		return "", errors.Join(os.WriteFile("/data/next", body, 0o644), os.Rename("/data/next", "/data/file"))
+	})
+	handle("GET /file", func(*http.Request, []byte) (string, error) {
+		f, err := kept()
+		if err != nil {
+			return "", err
+		}
+		b, err := io.ReadAll(io.NewSectionReader(f, 0, 1<<20))
+		return string(b), err
+	})
+	handle("GET /exit", func(*http.Request, []byte) (string, error) {
+		os.Exit(1)
+		return "", nil
+	})
+	log.Fatal((&http.Server{Addr: ":8080", ReadHeaderTimeout: time.Minute}).ListenAndServe())
+}
