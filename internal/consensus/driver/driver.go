@@ -1,0 +1,343 @@
+// Package driver runs a [group.Group]: it joins one to a log on disk, a network,
+// a clock and a [Machine]. All decisions are the group's.
+//
+// A Driver owns three goroutines, which end before [Driver.Stop] returns. One
+// feeds the group messages and time, one syncs the log, and one calls the
+// Machine. The last two hold no lock while they wait, so neither a slow disk nor a
+// slow Machine delays the group. All methods are safe for concurrent use.
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// These are the group's, named here so that a caller needs one import.
+type (
+	Entry        = group.Entry
+	Kind         = group.Kind
+	Status       = group.Status
+	MemberStatus = group.MemberStatus
+)
+
+// The kinds of member.
+const (
+	Full    = group.Full
+	Witness = group.Witness
+)
+
+// The group's errors. A Driver that has stopped or failed is not the leader.
+var (
+	ErrNotLeader      = group.ErrNotLeader
+	ErrRefused        = group.ErrRefused
+	ErrHandoverFailed = group.ErrHandoverFailed
+)
+
+// Machine is the replicated state. Its methods are called one at a time, and only
+// while this node is a full member. They may block, and may call any method of
+// the Driver but Stop.
+type Machine interface {
+	// Apply takes a committed entry. An error fails the Driver.
+	Apply(Entry) error
+	// Lead says that this member leads and has applied all earlier terms.
+	Lead(id.Term)
+	// Follow ends a Lead. It comes after the entries known to be committed by
+	// then, and before any entry of a later term. Stop does not call it.
+	Follow()
+	// Fetch durably replaces the state with a copy from one of the nodes, best
+	// first, and returns its mark. After an error there is taken to be no state,
+	// and Fetch is called again.
+	Fetch(ctx context.Context, from []id.Node) (mark []byte, err error)
+}
+
+// Network reaches the same service on other nodes. Its methods must neither
+// block nor call the Driver. Send may drop messages but must not reorder them.
+type Network interface {
+	Send(to id.Node, msg []byte)
+	group.Peers
+}
+
+// Config describes one run of a Driver.
+type Config struct {
+	Service id.Service
+	Self    id.Node
+	// Site and F are read by [Found] only. After that they are in the roster.
+	Site id.Site
+	F    int
+
+	WAL     *wal.WAL
+	Network Network
+	Machine Machine
+	// Mark is that of the Machine's checkpoint, or nil if it has no state.
+	Mark []byte
+	// Contacts returns nodes that may know the group. It must not block.
+	Contacts func() []id.Node
+	// RetainBytes of log are kept for absent members, beyond what I7 needs.
+	RetainBytes int64
+	// OnEvent, if set, is told of elections, rejoins and the like. It must not
+	// call the Driver.
+	OnEvent func(kind, message string)
+	Logger  *slog.Logger
+}
+
+// Driver is a running member of a group, or a node that is waiting to be one.
+type Driver struct {
+	config Config
+	log    *wal.Log
+	inbox  inbox
+
+	ctx       context.Context // ends when the Driver stops or fails
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	stopOnce  sync.Once
+	failed    chan struct{}
+	syncDue   signal
+	taskDue   signal
+	timer     *time.Timer
+	lease     atomic.Pointer[group.Lease]
+	wantLease atomic.Bool
+
+	mu           sync.Mutex
+	group        *group.Group
+	err          error
+	standing     group.Standing
+	timerAt      time.Duration
+	cancelFetch  context.CancelFunc // of the Fetch in progress
+	stepped      broadcast
+	leaseChanged broadcast
+	changed      broadcast
+}
+
+// FoundingMark is the mark with which a state must be durable before [Found].
+func FoundingMark() []byte { return group.Origin.Mark() }
+
+// Found starts a new group, with this node as its one voter.
+func Found(config Config) (*Driver, error) {
+	return start(config, func(c group.Config) (*group.Group, error) {
+		return group.Found(c, config.Site, config.F, bootTime())
+	})
+}
+
+// Start runs this node's part in an existing group. Its disk may be good, old,
+// damaged or empty, and it need not be a member.
+func Start(config Config) (*Driver, error) {
+	return start(config, func(c group.Config) (*group.Group, error) { return group.Start(c, bootTime()) })
+}
+
+// Opens reports whether a message deserves a Driver on a node that runs none.
+func Opens(msg []byte) bool { return group.Opens(msg) }
+
+// Absence returns a message that says that no member runs on the sending node.
+// It may be sent at any time while there is no Driver.
+func Absence() []byte { return group.Absence() }
+
+func start(config Config, open func(group.Config) (*group.Group, error)) (*Driver, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnEvent == nil {
+		config.OnEvent = func(string, string) {}
+	}
+	d := &Driver{
+		config: config, log: config.WAL.Log(config.Service.String()), inbox: inbox{ready: newSignal()},
+		failed: make(chan struct{}), syncDue: newSignal(), taskDue: newSignal(),
+		timer: time.NewTimer(group.Never), timerAt: group.Never,
+	}
+	g, err := open(group.Config{
+		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
+		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, OnEvent: config.OnEvent,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start group %s: %w", config.Service, err)
+	}
+	d.group = g
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.lease.Store(&group.Lease{})
+	d.with(func(time.Duration) {})
+	d.workers.Go(d.runInputs)
+	d.workers.Go(d.runSyncs)
+	d.workers.Go(d.runMachine)
+	return d, nil
+}
+
+// bootTime reads the one monotonic clock that counts through a suspend (I9).
+func bootTime() time.Duration {
+	var t unix.Timespec
+	// It cannot fail: every kernel that can run a node has this clock.
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &t)
+	return time.Duration(t.Nano())
+}
+
+// with gives the group an input, unless the Driver has stopped.
+func (d *Driver) with(input func(now time.Duration)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ctx.Err() == nil {
+		input(bootTime())
+		d.flush()
+		d.stepped.wake()
+	}
+}
+
+// flush carries out what the group wants done. d.mu is held.
+func (d *Driver) flush() {
+	g := d.group
+	if err := g.Err(); err != nil {
+		d.halt(err)
+		return
+	}
+	// A lease must be gone before the message that ends it leaves.
+	d.publish(g.Lease(), g.Standing())
+	d.send(g.Outbox())
+	if _, due := g.Unsynced(); due {
+		d.syncDue.raise()
+	}
+	if g.HasTask() {
+		d.taskDue.raise()
+	}
+	if d.cancelFetch != nil && !g.Fetching() {
+		d.cancelFetch()
+	}
+	// A timer that is early costs one empty tick, which is less than moving it
+	// for every entry.
+	if at := g.Deadline(); at < d.timerAt {
+		d.timerAt = at
+		d.timer.Reset(at - bootTime())
+	}
+}
+
+func (d *Driver) publish(lease group.Lease, standing group.Standing) {
+	if lease != *d.lease.Load() {
+		d.lease.Store(new(lease))
+		d.leaseChanged.wake()
+	}
+	if standing != d.standing {
+		d.standing = standing
+		d.changed.wake()
+	}
+}
+
+func (d *Driver) send(packets []group.Packet) {
+	for _, p := range packets {
+		d.config.Network.Send(p.To, p.Data)
+	}
+}
+
+// halt ends the Driver's part in the group, for a failure or for Stop. d.mu is held.
+func (d *Driver) halt(failure error) {
+	if d.ctx.Err() != nil {
+		return
+	}
+	d.cancel()
+	d.timer.Stop()
+	standing := d.standing
+	standing.Leader, standing.Admitted, standing.Problem, standing.Stuck = "", false, "it has stopped", false
+	if failure != nil {
+		d.err = fmt.Errorf("group %s: %w", d.config.Service, failure)
+		standing.Problem = "it has failed: " + failure.Error()
+		close(d.failed)
+	}
+	d.publish(group.Lease{}, standing)
+	d.send(d.group.Absences())
+}
+
+func (d *Driver) fail(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.halt(err)
+}
+
+// Stop ends the Driver, and returns once no call to the Machine is running. A
+// clean stop first spends up to a second leaving proof with the other members, so
+// that the next run can keep this one's ID.
+func (d *Driver) Stop(clean bool) {
+	d.stopOnce.Do(func() {
+		if clean {
+			d.with(d.group.Leave)
+			// An error means that the Driver has failed, and so has stopped too.
+			_ = d.await(context.Background(), func(time.Duration) (bool, error) { return d.group.Left(), nil })
+		}
+		d.fail(nil)
+		d.workers.Wait()
+	})
+}
+
+// Failed is closed when a disk error, the Machine or a broken invariant has ended
+// the Driver. The caller then calls Stop, and may Start another.
+func (d *Driver) Failed() <-chan struct{} { return d.failed }
+
+// Err returns why the Driver failed, or nil.
+func (d *Driver) Err() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.err
+}
+
+// Status describes the group as this node sees it.
+func (d *Driver) Status() Status {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	status := d.group.Status()
+	status.Standing = d.standing
+	return status
+}
+
+// Changed returns a channel that is closed at the next change of the Standing in
+// [Driver.Status]. Call it before Status, so that no change is missed.
+func (d *Driver) Changed() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.changed.next()
+}
+
+// ErrGap reports a log that does not continue a state.
+var ErrGap = errors.New("the log does not continue the state")
+
+// MarkIndex returns how far into the log the state with a mark has got.
+func MarkIndex(mark []byte) (id.Index, error) {
+	at, err := group.ParseMark(mark)
+	return at.Index, err
+}
+
+// Tail visits the entries that follow a mark, whether or not they are committed.
+// It is for an operator's recovery, while the log is not changing.
+func Tail(log *wal.Log, mark []byte, visit func(Entry) error) error {
+	at, err := group.ParseMark(mark)
+	if err != nil {
+		return fmt.Errorf("read mark: %w", err)
+	}
+	last := log.Last()
+	if at.Index >= last {
+		return nil
+	}
+	if term, err := log.Term(at.Index); err != nil || term != at.Term {
+		return ErrGap
+	}
+	for next := at.Index + 1; next <= last; {
+		entries, err := group.ReadEntries(log, next, last)
+		if err != nil {
+			return err
+		} else if len(entries) == 0 {
+			return ErrGap
+		}
+		for _, e := range entries {
+			if err := visit(e); err != nil {
+				return err
+			}
+			next++
+		}
+	}
+	return nil
+}

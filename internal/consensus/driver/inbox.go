@@ -1,0 +1,94 @@
+package driver
+
+import (
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// maxInboxBytes is twice what a leader keeps in flight to one follower.
+	maxInboxBytes = 64 << 20
+	// inputOverheadBytes makes the bound hold for small messages too.
+	inputOverheadBytes = 128
+)
+
+// input is a message from a node or, if msg is nil, a change of its liveness.
+type input struct {
+	node id.Node
+	msg  []byte
+}
+
+// inbox is a bounded queue that never blocks. A change of liveness is never
+// dropped, but one for each node is enough.
+type inbox struct {
+	ready signal
+
+	mu      sync.Mutex
+	queue   []input
+	bytes   int
+	changed map[id.Node]bool
+}
+
+func (b *inbox) put(in input) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if in.msg == nil {
+		if b.changed[in.node] {
+			return
+		}
+		if b.changed == nil {
+			b.changed = map[id.Node]bool{}
+		}
+		b.changed[in.node] = true
+	} else {
+		if b.bytes > maxInboxBytes {
+			return
+		}
+		b.bytes += len(in.msg) + inputOverheadBytes
+		// A later change must be seen after this message.
+		if b.changed[in.node] {
+			delete(b.changed, in.node)
+		}
+	}
+	b.queue = append(b.queue, in)
+	b.ready.raise()
+}
+
+func (b *inbox) take() []input {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	queue := b.queue
+	b.queue, b.bytes, b.changed = nil, 0, nil
+	return queue
+}
+
+// signal wakes one worker, now or when it next waits.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// broadcast wakes all that are waiting, and costs nothing when none is. Its user
+// holds a lock.
+type broadcast struct{ waiting chan struct{} }
+
+func (b *broadcast) next() <-chan struct{} {
+	if b.waiting == nil {
+		b.waiting = make(chan struct{})
+	}
+	return b.waiting
+}
+
+func (b *broadcast) wake() {
+	if b.waiting != nil {
+		close(b.waiting)
+		b.waiting = nil
+	}
+}

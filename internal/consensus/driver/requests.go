@@ -1,0 +1,150 @@
+package driver
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// maxUnsyncedBytes bounds how far proposals may run ahead of the leader's disk.
+const maxUnsyncedBytes = 32 << 20
+
+// await repeats a request after each step of the group, until it is done.
+func (d *Driver) await(ctx context.Context, request func(now time.Duration) (done bool, err error)) error {
+	for {
+		d.mu.Lock()
+		if d.ctx.Err() != nil {
+			d.mu.Unlock()
+			return ErrNotLeader
+		}
+		done, err := request(bootTime())
+		d.flush()
+		if done || err != nil {
+			d.mu.Unlock()
+			return err
+		}
+		stepped := d.stepped.next()
+		d.mu.Unlock()
+		if err := d.wait(ctx, stepped); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *Driver) wait(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-d.ctx.Done():
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Propose appends a copy of data to the log, without waiting for it to commit. It
+// blocks only while the local disk is far behind. An error means that nothing was
+// appended; [ErrNotLeader] is also returned during a handover.
+func (d *Driver) Propose(term id.Term, data []byte) error {
+	return d.await(context.Background(), func(now time.Duration) (bool, error) {
+		if d.group.UnsyncedBytes() > maxUnsyncedBytes && d.group.Lease().Term == term {
+			return false, nil
+		}
+		return true, d.group.Propose(now, term, data)
+	})
+}
+
+// Confirm returns nil if this member has been the only leader, in the given term,
+// at some moment since the call began (I9). While calls keep coming, a lease
+// answers them without a lock or a message.
+func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
+	// The clock is read after the lease, so that a pause between them is safe.
+	lease, began := d.lease.Load(), bootTime()
+	if lease.Term == term && began < lease.Until {
+		if began >= lease.RenewAt {
+			d.renewLease()
+		}
+		return nil
+	}
+	d.renewLease()
+	for {
+		d.mu.Lock()
+		lease, changed := d.lease.Load(), d.leaseChanged.next()
+		d.mu.Unlock()
+		if lease.Term != term || term == 0 {
+			return ErrNotLeader
+		}
+		if lease.Confirms(term, began, bootTime()) {
+			return nil
+		}
+		// The lease that answered the first request may have run out already.
+		d.renewLease()
+		if err := d.wait(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *Driver) renewLease() {
+	if !d.wantLease.Swap(true) {
+		d.inbox.ready.raise()
+	}
+}
+
+// Checkpointed says that the Machine's state is durable as of a mark, which lets
+// logs be truncated (I7).
+func (d *Driver) Checkpointed(mark []byte) {
+	d.with(func(now time.Duration) { d.group.Checkpointed(now, mark) })
+}
+
+// Add makes a node a member that does not vote, or changes the kind of one that
+// is a member already.
+//
+// Add, Promote, Demote and Remove are idempotent, and return once the change is
+// committed. [ErrRefused] means that it would be unsafe. After any other error it
+// may yet commit.
+func (d *Driver) Add(ctx context.Context, node id.Node, site id.Site, kind Kind) error {
+	return d.change(ctx, group.Change{Op: group.Add, Node: node, Site: site, Kind: kind})
+}
+
+// Promote waits until a member has its copy and has caught up, and gives it a
+// vote (I10). Other changes go ahead meanwhile.
+func (d *Driver) Promote(ctx context.Context, node id.Node) error {
+	return d.change(ctx, group.Change{Op: group.Promote, Node: node})
+}
+
+// Demote takes a member's vote away.
+func (d *Driver) Demote(ctx context.Context, node id.Node) error {
+	return d.change(ctx, group.Change{Op: group.Demote, Node: node})
+}
+
+// Remove takes a member out of the group. A full copy, even a lost one, stays
+// until f+1 other sites have one (I7).
+func (d *Driver) Remove(ctx context.Context, node id.Node) error {
+	return d.change(ctx, group.Change{Op: group.Remove, Node: node})
+}
+
+func (d *Driver) change(ctx context.Context, c group.Change) error {
+	return d.await(ctx, func(now time.Duration) (bool, error) { return d.group.Change(now, c) })
+}
+
+// Handover passes the lead to a voter with a full copy, and returns nil once it is
+// known to lead. Proposals are refused meanwhile. After an error this member
+// either leads as before, or is about to be told to Follow.
+func (d *Driver) Handover(ctx context.Context, node id.Node) error {
+	var term id.Term
+	err := d.await(ctx, func(now time.Duration) (done bool, err error) {
+		if term == 0 {
+			if term, err = d.group.Handover(now, node); err != nil {
+				return false, err
+			}
+		}
+		return d.group.HandedOver(term, node)
+	})
+	if err != nil && term != 0 && ctx.Err() != nil {
+		d.with(d.group.AbandonHandover)
+	}
+	return err
+}

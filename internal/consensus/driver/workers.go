@@ -1,0 +1,119 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Receive takes a message from another node, and keeps msg. It never blocks: when
+// too much is waiting the message is dropped.
+func (d *Driver) Receive(from id.Node, msg []byte) {
+	if len(msg) > 0 {
+		d.inbox.put(input{from, msg})
+	}
+}
+
+// LivenessChanged says that a node has gone down, come up or restarted. It never
+// blocks.
+func (d *Driver) LivenessChanged(node id.Node) { d.inbox.put(input{node: node}) }
+
+func (d *Driver) runInputs() {
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.timer.C:
+			d.with(func(now time.Duration) {
+				d.timerAt = group.Never
+				d.group.Tick(now)
+			})
+		case <-d.inbox.ready:
+			if d.wantLease.Swap(false) {
+				d.with(d.group.WantLease)
+			}
+			for _, in := range d.inbox.take() {
+				d.with(func(now time.Duration) { d.deliver(now, in) })
+			}
+		}
+	}
+}
+
+func (d *Driver) deliver(now time.Duration, in input) {
+	if in.msg == nil {
+		d.group.LivenessChanged(now, in.node)
+	} else if err := d.group.Receive(now, in.node, in.msg); err != nil {
+		d.config.Logger.Warn("dropped a message", "service", d.config.Service, "from", in.node, "error", err)
+	}
+}
+
+func (d *Driver) runSyncs() {
+	for d.wait(d.ctx, d.syncDue) == nil {
+		d.mu.Lock()
+		point, due := d.group.Unsynced()
+		d.mu.Unlock()
+		if !due {
+			continue
+		}
+		if err := d.config.WAL.Sync(); err != nil {
+			d.fail(fmt.Errorf("sync the log: %w", err))
+			return
+		}
+		d.with(func(now time.Duration) { d.group.Synced(now, point) })
+	}
+}
+
+func (d *Driver) runMachine() {
+	for d.wait(d.ctx, d.taskDue) == nil {
+		var task group.Task
+		d.with(func(time.Duration) { task, _ = d.group.NextTask() })
+		switch task.Kind {
+		case group.Apply:
+			if err := d.apply(task); err != nil {
+				d.fail(err)
+				return
+			}
+		case group.Lead:
+			d.config.Machine.Lead(task.Term)
+		case group.Follow:
+			d.config.Machine.Follow()
+		case group.Fetch:
+			d.fetch(task.Sources)
+		}
+	}
+}
+
+func (d *Driver) apply(task group.Task) error {
+	entries, err := group.ReadEntries(d.log, task.From, task.Through)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	for _, e := range entries {
+		if d.ctx.Err() != nil {
+			return nil
+		}
+		if err := d.config.Machine.Apply(e); err != nil {
+			return fmt.Errorf("apply entry %d: %w", e.Index, err)
+		}
+	}
+	d.with(func(now time.Duration) { d.group.Applied(now, entries[len(entries)-1].Position()) })
+	return nil
+}
+
+func (d *Driver) fetch(sources []id.Node) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	d.with(func(time.Duration) { d.cancelFetch = cancel })
+	mark, err := d.config.Machine.Fetch(ctx, sources)
+	if err != nil {
+		d.config.Logger.Warn("could not fetch a copy", "service", d.config.Service, "from", sources, "error", err)
+		mark = nil
+	}
+	d.with(func(now time.Duration) {
+		d.cancelFetch = nil
+		d.group.Fetched(now, mark)
+	})
+}

@@ -1,0 +1,254 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Op is a kind of [Change].
+type Op uint8
+
+// The changes that a roster can undergo.
+const (
+	Add     Op = iota + 1 // as a learner; or change the kind of a member
+	Promote               // once it has caught up
+	Demote
+	Remove
+)
+
+// Change is a wish about the member on one node. Site and Kind are for [Add].
+type Change struct {
+	Op   Op
+	Node id.Node
+	Site id.Site
+	Kind Kind
+}
+
+// errNotYet puts off a change that is expected to become safe by itself.
+var errNotYet = errors.New("not yet")
+
+// Change works towards c, and reports whether the committed roster satisfies it.
+// The caller repeats it, as the Group moves on, until then or until an error.
+func (g *Group) Change(now time.Duration, c Change) (done bool, err error) {
+	if g.err != nil || g.lead == nil {
+		return false, ErrNotLeader
+	}
+	if !g.mayChange() {
+		return false, nil
+	}
+	next, err := g.plan(c)
+	switch {
+	case errors.Is(err, errNotYet):
+		return false, nil
+	case err != nil || next == nil:
+		return err == nil, err
+	}
+	g.run(now, func() { g.proposeRoster(next) })
+	return false, nil
+}
+
+// mayChange holds I11: the last change, whoever proposed it, has committed.
+func (g *Group) mayChange() bool {
+	return g.established() && len(g.pending) == 0 && g.lead.handover == nil
+}
+
+func (g *Group) proposeRoster(next *Roster) {
+	next.At = Position{g.log.Last() + 1, g.term}
+	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
+}
+
+func refuse(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+}
+
+// plan returns the roster that c asks for, or nil if that is the present one.
+func (g *Group) plan(c Change) (*Roster, error) {
+	next := g.roster.clone()
+	m := next.On(c.Node)
+	var err error
+	switch {
+	case c.Op == Add && c.Kind != Full && c.Kind != Witness, c.Op < Add || c.Op > Remove:
+		err = refuse("no such change")
+	case m == nil && c.Op == Promote:
+		err = refuse("%s is not a member", c.Node)
+	case m == nil && c.Op == Add && len(next.Members) == maxMembers:
+		err = refuse("a group has at most %d members", maxMembers)
+	case m == nil && c.Op == Add:
+		next.Members = append(next.Members, Member{ID: next.newID(), Node: c.Node, Site: c.Site, Kind: c.Kind})
+	case m == nil, c.Op == Add && m.Kind == c.Kind, c.Op == Promote && m.Voter, c.Op == Demote && !m.Voter && !m.Returning:
+		return nil, nil
+	case c.Op == Promote:
+		err = g.promote(next, m)
+	case c.Op == Add && c.Kind == Full:
+		m.Kind = Full
+	case m.ID == g.self:
+		err = refuse("%s leads, and must hand over first", c.Node)
+	case c.Op == Add:
+		err = g.releaseCopy(next, m)
+		m.Kind = Witness
+	case c.Op == Demote:
+		m.Voter, m.Returning = false, false
+		err = g.checkVoters(next)
+	default:
+		m.Voter = false
+		if err = g.checkVoters(next); err == nil {
+			err = g.releaseCopy(next, m)
+		}
+		next.Members = slices.DeleteFunc(next.Members, func(m Member) bool { return m.Node == c.Node })
+	}
+	return next, err
+}
+
+func (g *Group) promote(next *Roster, m *Member) error {
+	m.Voter, m.Returning, m.Keeper = true, false, m.Kind == Full
+	err := g.checkVoters(next)
+	if f := g.lead.followers[m.ID]; (err == nil || !g.live(m)) &&
+		(!g.live(m) || !f.progress.caughtUp || f.match < next.Floor.Index || m.Kind == Full && !f.progress.hasCopy) {
+		return errNotYet
+	}
+	return err
+}
+
+// checkVoters refuses voters that would weaken the group.
+func (g *Group) checkVoters(next *Roster) error {
+	old, f := g.roster, next.F
+	switch {
+	case next.sameVoters(old):
+	case next.voters() > 2*f+2:
+		return refuse("there are %d voters already; remove one first", old.voters())
+	case next.doubled() > 1 || next.doubled() == 1 && next.spread() <= f:
+		return refuse("two voters would share a site")
+	case next.spread() <= f && next.voters() < old.voters():
+		return refuse("a quorum would span fewer than %d sites; add a voter first", f+1)
+	case !next.hasQuorum(g.live):
+		return refuse("too few of the voters could be reached")
+	}
+	return nil
+}
+
+// releaseCopy lets m stop keeping a copy, if I7 holds without it.
+func (g *Group) releaseCopy(next *Roster, m *Member) error {
+	if !m.Keeper {
+		return nil
+	}
+	m.Keeper = false
+	checkpoint, sites := g.keptThrough(m.ID)
+	switch {
+	case sites <= next.F:
+		return refuse("fewer than %d other sites have a full copy", next.F+1)
+	case checkpoint < next.Floor.Index:
+		return errNotYet
+	}
+	g.markKeepers(next, m.ID)
+	return nil
+}
+
+// keptThrough returns the index that the checkpoints at f+1 sites have reached,
+// and at how many sites there is a copy or may prove to be one.
+func (g *Group) keptThrough(without id.Member) (checkpoint id.Index, sites int) {
+	best := map[id.Site]id.Index{}
+	for i := range g.roster.Members {
+		m := &g.roster.Members[i]
+		f := g.lead.followers[m.ID]
+		if m.ID != without && m.Kind == Full && g.live(m) && (f.progress.hasCopy || !f.heard) {
+			best[m.Site] = max(best[m.Site], f.progress.checkpoint)
+		}
+	}
+	if len(best) <= g.roster.F {
+		return 0, len(best)
+	}
+	return slices.Sorted(maps.Values(best))[len(best)-1-g.roster.F], len(best)
+}
+
+func (g *Group) markKeepers(next *Roster, without id.Member) {
+	for i := range next.Members {
+		m := &next.Members[i]
+		if m.ID != without && m.Kind == Full && g.lead.followers[m.ID].progress.checkpoint >= next.Floor.Index {
+			m.Keeper = true
+		}
+	}
+}
+
+// tendRoster makes the changes that nobody has to ask for, repairs first.
+func (g *Group) tendRoster() {
+	if !g.mayChange() {
+		return
+	}
+	for _, plan := range []func() *Roster{g.planPromotion, g.planAdmission, g.planFloor} {
+		if next := plan(); next != nil {
+			g.proposeRoster(next)
+			return
+		}
+	}
+}
+
+// planPromotion restores a crashed voter's vote. A leader without a copy also
+// gives one to any full learner, when no voter could take over.
+func (g *Group) planPromotion() *Roster {
+	orphaned := !g.copy.present && g.roster.countVoters(func(m *Member) bool {
+		f := g.lead.followers[m.ID]
+		return m.Kind == Full && g.live(m) && (f.progress.hasCopy || !f.heard)
+	}) == 0
+	for i, m := range g.roster.Members {
+		if m.Voter || !g.lead.followers[m.ID].progress.caughtUp || !m.Returning && (!orphaned || m.Kind != Full) {
+			continue
+		}
+		if next := g.roster.clone(); g.promote(next, &next.Members[i]) == nil {
+			g.event("promoted", "%s has caught up and votes as member %d", m.Node, m.ID)
+			return next
+		}
+	}
+	return nil
+}
+
+// planAdmission gives a new ID to a run that has asked for one. If it replaces a
+// voter, that voter's removal is committed by a quorum of the others (I8).
+func (g *Group) planAdmission() *Roster {
+	for i, old := range g.roster.Members {
+		boot := g.lead.followers[old.ID].returnedAs
+		if boot == 0 {
+			continue
+		}
+		next := g.roster.clone()
+		m := &next.Members[i]
+		m.ID, m.Boot, m.Voter, m.Returning = next.newID(), boot, false, m.Voter || m.Returning
+		if g.checkVoters(next) != nil {
+			continue
+		}
+		if old.Boot != 0 {
+			g.event("replaced", "%s has restarted without proof of a clean stop: member %d becomes %d", m.Node, old.ID, m.ID)
+		}
+		return next
+	}
+	return nil
+}
+
+// planFloor raises the floor, when that frees enough log to be worth an entry.
+func (g *Group) planFloor() *Roster {
+	floor, advanced := g.roster.Floor.Index, 0
+	for _, m := range g.roster.Members {
+		if g.lead.followers[m.ID].progress.checkpoint > floor {
+			advanced++
+		}
+	}
+	if advanced <= g.roster.F {
+		return nil
+	}
+	checkpoint, _ := g.keptThrough(0)
+	checkpoint = min(checkpoint, g.commit)
+	worthwhile := min(max(g.config.RetainBytes/8, 2<<10), 1<<20)
+	if checkpoint <= floor || g.log.Bytes(floor+1)-g.log.Bytes(checkpoint+1) < worthwhile {
+		return nil
+	}
+	next := g.roster.clone()
+	next.Floor = g.position(checkpoint)
+	g.markKeepers(next, 0)
+	return next
+}

@@ -1,0 +1,234 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const durableFormat = 1
+
+// durable is what a Group keeps beside its log. It is saved before the entries
+// or the truncation that depend on it.
+type durable struct {
+	term    id.Term
+	vote    id.Member
+	commit  id.Index  // on disk it lags, because it is saved only with the rest
+	roster  *Roster   // the newest known to be committed; nil if none is known
+	pending []*Roster // later ones in the log; on disk, also some that never got there
+	lost    bool      // the log may lack entries that this node acknowledged
+	removed bool
+	claim   claim
+	proofs  []proof
+}
+
+func (d *durable) code(c codec) {
+	format := durableFormat
+	if number(c, &format); format != durableFormat {
+		c.r.Fail()
+	}
+	number(c, &d.term)
+	number(c, &d.vote)
+	number(c, &d.commit)
+	c.roster(&d.roster)
+	c.rosters(&d.pending)
+	c.flags(&d.lost, &d.removed)
+	number(c, &d.claim.boot)
+	number(c, &d.claim.member)
+	list(c, &d.claim.holders, func(node *id.Node) { text(c, node) })
+	list(c, &d.proofs, func(p *proof) {
+		text(c, &p.node)
+		number(c, &p.boot)
+		number(c, &p.usedBy)
+	})
+}
+
+// load reads the disk. A damaged log counts as empty, but is left as it is for
+// an operator until the node is given a place in the group again.
+func (g *Group) load() {
+	if decode(g.log.State(), &g.durable) != nil {
+		g.durable = durable{}
+	}
+	g.damaged = g.log.Damaged() != nil || g.roster == nil
+	if g.damaged {
+		g.lost, g.commit, g.pending = true, 0, nil
+		return
+	}
+	g.commit = max(min(g.commit, g.log.Last()), g.base())
+	g.prunePending()
+}
+
+func (g *Group) save() { g.wrote(g.log.SetState(encode(&g.durable))) }
+
+func (g *Group) wrote(err error) {
+	g.written++
+	if err != nil {
+		g.fail(fmt.Errorf("write the log: %w", err))
+	}
+}
+
+// base is the index after which the log begins.
+func (g *Group) base() id.Index { return g.log.First() - 1 }
+
+// position returns the zero Position for an index outside the log.
+func (g *Group) position(index id.Index) Position {
+	term, err := g.log.Term(index)
+	if err != nil || g.damaged {
+		return Position{}
+	}
+	return Position{index, term}
+}
+
+func (g *Group) last() Position { return g.position(g.log.Last()) }
+
+func (g *Group) holds(p Position) bool { return p.Index != 0 && g.position(p.Index) == p }
+
+func (g *Group) prunePending() {
+	g.pending = slices.DeleteFunc(g.pending, func(r *Roster) bool {
+		return r.At.Index <= g.roster.At.Index || !g.holds(r.At)
+	})
+}
+
+// append writes entries to the log, and notes the rosters among them.
+func (g *Group) append(entries []wal.Entry) {
+	for _, e := range entries {
+		if e.Type != entryRoster {
+			continue
+		}
+		r, err := parseRosterEntry(e)
+		if err != nil {
+			g.fail(err)
+			return
+		}
+		if r.At.Index > g.roster.At.Index {
+			g.voidProofs(r)
+			g.pending = append(g.pending, r)
+			g.save()
+		}
+	}
+	for _, e := range entries {
+		g.writtenBytes += int64(len(e.Data))
+	}
+	g.wrote(g.log.Append(entries))
+	g.prunePending()
+}
+
+// reset makes the log begin, empty, after a committed position.
+func (g *Group) reset(p Position) {
+	g.save()
+	g.wrote(g.log.Reset(p.Index, p.Term))
+	g.damaged, g.commit, g.pending = false, p.Index, nil
+}
+
+// compact drops what neither I7, the local copy nor an absent member needs.
+func (g *Group) compact() {
+	if g.self == 0 {
+		return
+	}
+	limit, base := min(g.roster.Floor.Index, g.commit), g.base()
+	if g.copy.present {
+		limit = min(limit, g.copy.checkpoint, g.copy.applied.Index)
+	}
+	if limit <= base {
+		return
+	}
+	spare := sort.Search(int(limit-base), func(n int) bool {
+		return g.log.Bytes(base+id.Index(n)+2) < g.config.RetainBytes
+	})
+	if spare > 0 {
+		g.wrote(g.log.Compact(base + id.Index(spare)))
+	}
+}
+
+// entryRoster is the type of an entry that holds a roster. Raft wants those
+// wrapped as a configuration change.
+const entryRoster = byte(pb.EntryConfChangeV2)
+
+func parseRosterEntry(e wal.Entry) (*Roster, error) {
+	var change pb.ConfChangeV2
+	r := new(Roster)
+	if proto.Unmarshal(e.Data, &change) != nil || decode(change.Context, r) != nil || r.At != (Position{e.Index, e.Term}) {
+		return nil, fmt.Errorf("entry %d holds no valid roster", e.Index)
+	}
+	return r, nil
+}
+
+// storage shows a Group's log and roster to Raft.
+type storage struct{ g *Group }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	g := s.g
+	state := &pb.HardState{Term: new(uint64(g.term)), Vote: new(uint64(g.vote)), Commit: new(uint64(g.commit))}
+	return state, confState(g.roster), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	entries, err := s.g.log.Entries(id.Index(lo), id.Index(hi), int(min(maxBytes, math.MaxInt32)))
+	return toRaftEntries(entries), toRaftError(err)
+}
+
+func (s storage) Term(index uint64) (uint64, error) {
+	term, err := s.g.log.Term(id.Index(index))
+	return uint64(term), toRaftError(err)
+}
+
+func (s storage) FirstIndex() (uint64, error) { return uint64(s.g.log.First()), nil }
+
+func (s storage) LastIndex() (uint64, error) { return uint64(s.g.log.Last()), nil }
+
+// Snapshot stands at the floor, not at the leader's state, so that a log which
+// restarts from it still satisfies I7.
+func (s storage) Snapshot() (*pb.Snapshot, error) { return floorSnapshot(s.g.roster), nil }
+
+func floorSnapshot(r *Roster) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		ConfState: confState(r), Index: new(uint64(r.Floor.Index)), Term: new(uint64(r.Floor.Term)),
+	}}
+}
+
+func confState(r *Roster) *pb.ConfState {
+	state := &pb.ConfState{AutoLeave: new(false)}
+	for _, m := range r.Members {
+		if m.Voter {
+			state.Voters = append(state.Voters, uint64(m.ID))
+		} else {
+			state.Learners = append(state.Learners, uint64(m.ID))
+		}
+	}
+	return state
+}
+
+func toRaftError(err error) error {
+	if errors.Is(err, wal.ErrCompacted) {
+		return raft.ErrCompacted
+	}
+	if errors.Is(err, wal.ErrUnavailable) {
+		return raft.ErrUnavailable
+	}
+	return err
+}
+
+func toRaftEntries(entries []wal.Entry) []*pb.Entry {
+	out := make([]*pb.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = &pb.Entry{Index: new(uint64(e.Index)), Term: new(uint64(e.Term)), Type: new(pb.EntryType(e.Type)), Data: e.Data}
+	}
+	return out
+}
+
+func fromRaftEntries(entries []*pb.Entry) []wal.Entry {
+	out := make([]wal.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = wal.Entry{Index: id.Index(e.GetIndex()), Term: id.Term(e.GetTerm()), Type: byte(e.GetType()), Data: e.Data}
+	}
+	return out
+}

@@ -1,0 +1,192 @@
+package group
+
+// A member without a leader canvasses: it tells the others how far its log goes.
+// That is Raft's pre-vote, answered before it is asked, which saves half a round
+// trip. It also shows every voter the same field, so they agree on who should
+// stand and need no random timeout.
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// electionSlack is allowed to an election beyond its round trips, mostly for
+	// two syncs. It doubles with each that fails.
+	electionSlack    = 300 * time.Millisecond
+	maxSlackDoubling = 4
+	maxRelayBytes    = 4 << 20
+)
+
+// election is what a member keeps while it has no leader.
+type election struct {
+	since  time.Duration
+	heard  map[id.Member]canvass
+	said   canvass
+	resend retry
+
+	backed   bool // a quorum would vote for this member
+	backedAt time.Duration
+	votes    int           // cast since the leader was lost
+	decided  time.Duration // when the election that it voted in should be over
+}
+
+func (g *Group) tendElection() {
+	e := &g.election
+	// Nobody else can hold a lease from a group's only voter.
+	alone := g.roster.voters() == 1
+	free := g.due(e.decided) && (alone || g.due(g.promise.until))
+	if !free || !g.roster.isVoter(g.self) || g.barred() || !g.roster.hasQuorum(g.backs) {
+		e.backed = false
+	} else if !e.backed {
+		e.backed, e.backedAt = true, g.now
+	}
+	if e.backed && g.due(e.backedAt+time.Duration(g.roster.countVoters(g.outranks))*g.electionTime()) {
+		g.campaign()
+		free = false
+	}
+	own := canvass{
+		last: g.last(), bar: g.bar, roster: g.roster.At.Index, resigned: g.resigned,
+		hasCopy: g.copy.present, free: free,
+	}
+	if own != e.said {
+		e.said = own
+		e.resend.reset()
+	}
+	if g.retryDue(&e.resend, 0) {
+		for _, to := range g.acquaintances() {
+			g.send(to, &own)
+		}
+	}
+}
+
+func (g *Group) campaign() {
+	if err := g.raft.Campaign(); err != nil {
+		g.fail(fmt.Errorf("campaign: %w", err))
+	}
+	g.pump()
+}
+
+// backs reports whether a voter has said that it would vote for this member.
+func (g *Group) backs(m *Member) bool {
+	c, heard := g.election.heard[m.ID]
+	last := g.last()
+	return m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.bar)
+}
+
+// outranks reports whether a voter should get the chance to stand first: one with
+// a copy, then one with a better log, then the older.
+func (g *Group) outranks(m *Member) bool {
+	if m.ID == g.self || !g.live(m) {
+		return false
+	}
+	c, heard := g.election.heard[m.ID]
+	if !heard {
+		c = canvass{last: g.last(), hasCopy: m.Kind == Full}
+	}
+	if c.hasCopy != g.copy.present {
+		return c.hasCopy
+	}
+	if c.last != g.last() {
+		return g.last().before(c.last)
+	}
+	return m.ID < g.self
+}
+
+func (g *Group) electionTime() time.Duration {
+	return 2*g.farthest() + electionSlack<<min(g.election.votes, maxSlackDoubling)
+}
+
+// awaitElection gives the candidate that this member voted for time to win.
+func (g *Group) awaitElection() {
+	e := &g.election
+	wait := g.electionTime()
+	if g.vote == g.self {
+		// Candidates that cannot hear each other must not tie twice.
+		wait += time.Duration(uint64(g.config.Boot) * uint64(g.term) % uint64(wait))
+	}
+	e.decided, e.heard = g.now+wait, nil
+	e.votes++
+}
+
+func (g *Group) onCanvass(c *canvass) {
+	from := g.roster.member(g.sender.id)
+	switch e := &g.election; {
+	case from == nil:
+	case g.lead != nil:
+		f := g.lead.followers[from.ID]
+		f.forget()
+	case g.leader.id == 0:
+		if _, known := e.heard[from.ID]; !known {
+			// It may have ignored this member's canvass while it had a leader.
+			e.resend.reset()
+		}
+		if e.heard == nil {
+			e.heard = map[id.Member]canvass{}
+		}
+		e.heard[from.ID] = *c
+		if c.hasCopy && !g.copy.present && from.Voter {
+			g.relay(from, c.last)
+		}
+	}
+}
+
+// relay lets a full copy win the election that only this witness could have won,
+// by passing on the entries that it missed. That saves a second election. A log
+// that ends in the current term is a prefix of that term's leader's, so the
+// message is one that the leader could have sent itself.
+func (g *Group) relay(to *Member, end Position) {
+	last := g.last()
+	if last.Term != g.term || end.Index >= last.Index || !g.holds(end) {
+		return
+	}
+	entries, err := g.log.Entries(end.Index+1, last.Index+1, maxRelayBytes)
+	if err != nil {
+		g.fail(fmt.Errorf("read entries to relay: %w", err))
+		return
+	}
+	g.send(to.contact(), &appendEntries{prev: end, commit: g.commit, relayed: true, entries: entries})
+}
+
+func (g *Group) onVoteRequest(v *voteRequest) {
+	bound := g.leader.id != 0 || g.now < g.promise.until
+	if bound && !v.handover || v.last.before(g.bar) {
+		return
+	}
+	g.stepFrom(pb.MsgVote, v.last, &pb.Message{})
+}
+
+// noteResignation acts on the sender's word that it no longer leads in a term.
+func (g *Group) noteResignation(term id.Term) {
+	if g.leader.id == g.sender.id && term >= g.term {
+		g.loseLeader()
+	}
+	if g.promise.to == g.sender.id && term >= g.promise.term && term != 0 {
+		g.promise = promise{}
+	}
+}
+
+// acquaintances lists the other nodes that are alive and may know the group.
+func (g *Group) acquaintances() []contact {
+	var all []contact
+	seen := map[id.Node]bool{g.config.Self: true}
+	add := func(c contact) {
+		if !seen[c.node] && g.alive(c.node) {
+			all = append(all, c)
+		}
+		seen[c.node] = true
+	}
+	for _, r := range g.knownRosters() {
+		for i := range r.Members {
+			add(r.Members[i].contact())
+		}
+	}
+	for _, node := range g.config.Contacts() {
+		add(contact{node: node})
+	}
+	return all
+}

@@ -1,0 +1,97 @@
+package group
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// maxLag is how long a member may take to reach a commit that it has been told
+// of, and still count as caught up.
+const maxLag = time.Second
+
+// catchUp measures how far a follower lags, in time and by its own clock, so
+// that the measure holds at any rate of writes and on any link.
+type catchUp struct {
+	goal     id.Index // zero if the last one was reached
+	setAt    time.Duration
+	current  bool // the last goal was reached in time
+	admitted bool // some goal was
+}
+
+func (g *Group) follow(leader contact) {
+	if g.leader != leader {
+		g.leader, g.election = leader, election{}
+	}
+}
+
+func (g *Group) loseLeader() {
+	if g.leader.id != 0 {
+		g.leader, g.election = contact{}, election{since: g.now}
+	}
+}
+
+func (g *Group) onPing(p *ping) {
+	if g.lead != nil {
+		return
+	}
+	if p.restart {
+		g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.roster)})
+		return
+	}
+	g.learnCommit(p.commit)
+	if g.self == 0 {
+		return
+	}
+	if p.offer && !g.barred() {
+		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
+		return
+	}
+	if g.catchUp.goal == 0 {
+		g.catchUp.goal, g.catchUp.setAt = p.commit.Index, g.now
+	}
+	g.measureLag()
+	g.sendProgress(g.sender)
+}
+
+func (g *Group) measureLag() {
+	c := &g.catchUp
+	if c.goal == 0 {
+		return
+	}
+	inTime := g.now-c.setAt <= maxLag
+	c.current = c.current && inTime
+	if g.commit >= c.goal && (g.kind() == Witness || g.copy.present && g.copy.applied.Index >= c.goal) {
+		c.goal, c.current, c.admitted = 0, inTime, c.admitted || inTime
+	}
+}
+
+func (g *Group) progress() progress {
+	return progress{
+		commit: g.commit, applied: g.copy.applied.Index, roster: g.roster.At.Index,
+		fitness: fitness{
+			checkpoint: g.copy.checkpoint,
+			hasCopy:    g.copy.present,
+			caughtUp:   g.catchUp.current && (g.copy.present || g.kind() == Witness),
+			electable:  g.roster.hasQuorum(g.live),
+		},
+	}
+}
+
+func (g *Group) sendProgress(to contact) {
+	p := g.progress()
+	g.reported = p.fitness
+	g.send(to, &p)
+}
+
+func (g *Group) tendFollowing() {
+	if g.leader.id == 0 {
+		g.tendElection()
+		return
+	}
+	if g.measureLag(); g.progress().fitness != g.reported {
+		g.sendProgress(g.leader)
+	}
+}

@@ -1,0 +1,323 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+var (
+	// ErrNotLeader refuses work that needs the leader of a given term.
+	ErrNotLeader = errors.New("not the leader")
+	// ErrRefused is wrapped by the reason why a request would be unsafe or
+	// makes no sense.
+	ErrRefused = errors.New("refused")
+)
+
+// Never is the deadline of a Group that has nothing to do.
+const Never = time.Duration(math.MaxInt64)
+
+// Peers is what a Group knows of the network. Each change of Alive, and each
+// restart of a node, must be followed by [Group.LivenessChanged].
+type Peers interface {
+	Alive(id.Node) bool
+	RTT(id.Node) time.Duration
+}
+
+// Config describes one run of a Group. All times passed to a Group are read from
+// one monotonic clock that keeps counting while the machine is suspended.
+type Config struct {
+	Self id.Node
+	// Boot must differ from that of every earlier run on this node, or the Group
+	// could take back an ID whose promises it has forgotten.
+	Boot  Boot
+	Log   *wal.Log
+	Peers Peers
+	// Mark is that of the local state's checkpoint, or nil if there is no state.
+	Mark []byte
+	// Contacts returns nodes that may know the group. Wrong hints cost time only.
+	Contacts func() []id.Node
+	// RetainBytes of log are kept beyond what I7 needs. A member that misses more
+	// must fetch a new copy.
+	RetainBytes int64
+	// OnEvent is told of each step that an operator would want explained.
+	OnEvent func(kind, message string)
+}
+
+// Group is one node's part in one service's group.
+type Group struct {
+	config Config
+	log    *wal.Log
+	err    error
+	durable
+	damaged bool // the log's entries must not be read
+
+	now, deadline time.Duration
+	outbox        []Packet
+
+	written, synced           uint64 // changes to the log
+	writtenBytes, syncedBytes int64
+	held                      []held
+
+	self id.Member     // zero for a stranger
+	raft *raft.RawNode // nil for a stranger
+	// bar is the log that this member must reach before it can be elected, and
+	// that a candidate must reach to get its vote. See rejoin.go.
+	bar Position
+	// absent holds members whose nodes have said that they are not running.
+	absent map[id.Member]bool
+
+	leader   contact     // zero if none is known
+	sender   contact     // of the message in hand, who may not be in the roster yet
+	lead     *leadership // nil unless leading
+	resigned id.Term
+	promise  promise
+	election election
+	survey   survey
+	leaving  *departure // nil until Leave
+	copy     localCopy
+	catchUp  catchUp
+	reported fitness
+}
+
+type contact struct {
+	id   id.Member
+	node id.Node
+}
+
+// Start runs a Group on a disk that may be good, old, damaged or empty.
+func Start(config Config, now time.Duration) (*Group, error) {
+	g, err := newGroup(config, now)
+	if err != nil {
+		return nil, err
+	}
+	g.run(now, func() {
+		g.load()
+		if g.removed || g.roster != nil && g.kind() == Witness {
+			g.dropCopy()
+		}
+		// An earlier run may have granted a lease just before it ended.
+		g.promise.until = now + promiseDuration
+		g.beginSurvey()
+	})
+	return g, g.err
+}
+
+// Found starts a new group whose one voter is this node. Its state must already
+// be durable, with the mark of [Origin], and its log must be empty.
+func Found(config Config, site id.Site, f int, now time.Duration) (*Group, error) {
+	if config.Log.State() != nil {
+		return nil, fmt.Errorf("%w: the log already belongs to a group", ErrRefused)
+	}
+	roster := &Roster{At: Origin, F: f, Floor: Origin, NextID: 2, Members: []Member{
+		{ID: 1, Node: config.Self, Site: site, Kind: Full, Voter: true, Keeper: true, Boot: config.Boot},
+	}}
+	if !roster.valid() {
+		return nil, fmt.Errorf("%w: f = %d", ErrRefused, f)
+	}
+	config.Mark = Origin.Mark()
+	g, err := newGroup(config, now)
+	if err != nil {
+		return nil, err
+	}
+	g.run(now, func() {
+		g.term = Origin.Term
+		g.reset(Origin)
+		g.roster = roster
+		g.assume(1)
+	})
+	return g, g.err
+}
+
+func newGroup(config Config, now time.Duration) (*Group, error) {
+	// What an earlier run in this process wrote may not be durable yet, which
+	// counts as the first change.
+	g := &Group{config: config, log: config.Log, written: 1, absent: map[id.Member]bool{}}
+	g.election.since = now
+	if config.Mark != nil {
+		at, err := ParseMark(config.Mark)
+		if err != nil {
+			return nil, fmt.Errorf("read the checkpoint's mark: %w", err)
+		}
+		g.copy = localCopy{present: true, applied: at, checkpoint: at.Index}
+	}
+	return g, nil
+}
+
+// run handles one input, and then does all that has become due.
+func (g *Group) run(now time.Duration, input func()) {
+	if g.err != nil {
+		return
+	}
+	defer func() {
+		// Raft panics when it finds a broken invariant or cannot read the log.
+		switch cause := recover().(type) {
+		case nil:
+		case error:
+			g.fail(fmt.Errorf("raft: %w", cause))
+		default:
+			g.fail(fmt.Errorf("raft: %v", cause))
+		}
+	}()
+	g.now, g.deadline = now, Never
+	input()
+	g.pump()
+	if g.leaving != nil {
+		g.tendDeparture()
+		return
+	}
+	g.tendSurvey()
+	g.tendCopy()
+	if g.lead != nil {
+		g.tendLeadership()
+	}
+	if g.self != 0 && g.lead == nil {
+		g.tendFollowing()
+	}
+}
+
+func (g *Group) fail(err error) {
+	if g.err == nil {
+		g.err = err
+	}
+}
+
+// Err returns why the Group has stopped working, if it has.
+func (g *Group) Err() error { return g.err }
+
+// due reports whether a time has come, and otherwise asks to be woken then.
+func (g *Group) due(at time.Duration) bool {
+	if g.now < at {
+		g.deadline = min(g.deadline, at)
+	}
+	return g.now >= at
+}
+
+// Deadline returns when [Group.Tick] must next be called, or [Never].
+func (g *Group) Deadline() time.Duration {
+	if g.err != nil {
+		return Never
+	}
+	return g.deadline
+}
+
+// Tick tells the Group that time has passed.
+func (g *Group) Tick(now time.Duration) { g.run(now, func() {}) }
+
+// Outbox hands over the messages to send, in order. Whoever keeps a copy of the
+// [Lease] must renew that copy first.
+func (g *Group) Outbox() []Packet {
+	out := g.outbox
+	g.outbox = nil
+	if g.err != nil {
+		return nil
+	}
+	return out
+}
+
+func (g *Group) packet(to contact, b body) Packet {
+	return Packet{to.node, encode(&message{from: g.self, to: to.id, term: g.term, body: b})}
+}
+
+func (g *Group) send(to contact, b body) { g.outbox = append(g.outbox, g.packet(to, b)) }
+
+func (m *Member) contact() contact { return contact{m.ID, m.Node} }
+
+func (g *Group) event(kind, format string, args ...any) {
+	g.config.OnEvent(kind, fmt.Sprintf(format, args...))
+}
+
+func (g *Group) alive(node id.Node) bool { return node == g.config.Self || g.config.Peers.Alive(node) }
+
+// live reports whether a member can be expected to answer.
+func (g *Group) live(m *Member) bool { return m.Boot != 0 && !g.absent[m.ID] && g.alive(m.Node) }
+
+// kind is that of the member on this node, or zero.
+func (g *Group) kind() Kind {
+	if g.roster != nil {
+		if m := g.roster.On(g.config.Self); m != nil {
+			return m.Kind
+		}
+	}
+	return 0
+}
+
+// LivenessChanged tells the Group that a node has gone down, come up or restarted.
+func (g *Group) LivenessChanged(now time.Duration, node id.Node) {
+	g.run(now, func() {
+		g.doubt(node)
+		g.election.resend.reset()
+		g.survey.resend.reset()
+	})
+}
+
+// doubt forgets what was known of the member on a node.
+func (g *Group) doubt(node id.Node) {
+	if node == g.config.Self || g.roster == nil {
+		return
+	}
+	if g.leader.node == node {
+		g.loseLeader()
+	}
+	if m := g.roster.On(node); m != nil {
+		delete(g.election.heard, m.ID)
+		if g.lead != nil {
+			g.lead.followers[m.ID].forget()
+		}
+	}
+}
+
+// markAbsent notes that the member on a node is not running, until it speaks.
+func (g *Group) markAbsent(node id.Node) {
+	var m *Member
+	if g.roster != nil {
+		m = g.roster.On(node)
+	}
+	if m != nil && m.ID != g.self && !g.absent[m.ID] {
+		g.absent[m.ID] = true
+		g.doubt(node)
+	}
+	if g.leader.node == node {
+		g.loseLeader()
+	}
+}
+
+const (
+	retryInterval    = 200 * time.Millisecond
+	maxRetryInterval = 2 * time.Second
+)
+
+// retry paces the repeats of a message. The zero value is due at once.
+type retry struct{ at, wait time.Duration }
+
+func (r *retry) reset() { *r = retry{} }
+
+// retryDue reports whether to send now, and if so schedules the next repeat.
+func (g *Group) retryDue(r *retry, rtt time.Duration) bool {
+	if !g.due(r.at) {
+		return false
+	}
+	r.wait = max(min(r.wait*3/2, maxRetryInterval), retryInterval)
+	r.at = g.now + r.wait + rtt
+	g.due(r.at)
+	return true
+}
+
+// farthest is the longest round trip to a voter.
+func (g *Group) farthest() time.Duration {
+	var rtt time.Duration
+	if g.roster != nil {
+		for _, m := range g.roster.Members {
+			if m.Voter && m.Node != g.config.Self && g.alive(m.Node) {
+				rtt = max(rtt, g.config.Peers.RTT(m.Node))
+			}
+		}
+	}
+	return rtt
+}

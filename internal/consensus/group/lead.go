@@ -1,0 +1,254 @@
+package group
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// A commit waits this long for an append to carry it, before it is given a
+	// message of its own. Nothing waits for a witness to hear of one.
+	commitNoticeDelay  = time.Millisecond
+	witnessNoticeDelay = 50 * time.Millisecond
+	// A node that has left the roster is told this many times. It also finds out
+	// whenever it next looks for a leader.
+	removalNotices = 4
+)
+
+// leadership is what a member keeps for the term in which it leads.
+type leadership struct {
+	first     id.Index // of the term's first entry
+	followers map[id.Member]*follower
+	dismissed []dismissal
+	lease     leaseState
+	handover  *handover
+}
+
+// follower is the leader's view of a member, itself included.
+type follower struct {
+	match       id.Index
+	replicating bool // Raft is streaming to it rather than probing
+
+	heard    bool
+	progress progress
+	pings    retry
+	resting  bool // it lacks nothing, so no ping is scheduled
+	probe    bool // let one empty append through, to find out what was lost
+
+	sent, told id.Index      // the last entry sent to it, and the last commit
+	noticeAt   time.Duration // zero unless a commit notice is waiting
+	granted    time.Duration // the latest ask for a lease that it has granted
+	returnedAs Boot          // a run on its node that is asking for an ID
+}
+
+type dismissal struct {
+	node   id.Node
+	resend retry
+	sent   int
+}
+
+func (f *follower) forget() {
+	f.heard, f.progress, f.resting, f.returnedAs = false, progress{}, false, 0
+	f.pings.reset()
+}
+
+func (g *Group) beginLeadership() {
+	// Raft's first entry of the term is about to be stored.
+	g.lead = &leadership{first: g.log.Last() + 1, followers: map[id.Member]*follower{}}
+	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
+	g.follow(contact{g.self, g.config.Self})
+	g.enrol(g.roster)
+	g.event("elected", "%s leads in term %d", g.config.Self, g.term)
+}
+
+// enrol brings the followers into line with the roster.
+func (g *Group) enrol(old *Roster) {
+	l := g.lead
+	for _, m := range old.Members {
+		if g.roster.member(m.ID) == nil {
+			delete(l.followers, m.ID)
+		}
+		if g.roster.On(m.Node) == nil && len(l.dismissed) < maxMembers {
+			l.dismissed = append(l.dismissed, dismissal{node: m.Node})
+		}
+	}
+	for i := range g.roster.Members {
+		if m := &g.roster.Members[i]; l.followers[m.ID] == nil {
+			l.followers[m.ID] = &follower{granted: longAgo}
+			// A new member must learn its ID before Raft's first append arrives.
+			g.tendPings(m, l.followers[m.ID])
+		}
+	}
+}
+
+func (g *Group) endLeadership() {
+	if g.lead != nil {
+		g.lead, g.resigned = nil, g.term
+		if g.copy.led == g.term {
+			g.copy.ledThrough = g.commit
+		}
+	}
+}
+
+// resign steps down without a change of term.
+func (g *Group) resign(reason string) {
+	g.event("resigned", "%s stops leading in term %d: %s", g.config.Self, g.term, reason)
+	g.endLeadership()
+	g.loseLeader()
+	g.restartRaft()
+}
+
+// established reports whether this member leads and has committed in its term.
+func (g *Group) established() bool { return g.lead != nil && g.commit >= g.lead.first }
+
+// Propose appends data to the log. It is refused unless a [Lead] task has been
+// issued for the term, and while a handover is under way.
+func (g *Group) Propose(now time.Duration, term id.Term, data []byte) error {
+	if len(data) == 0 || len(data) > MaxEntryBytes {
+		return fmt.Errorf("%w: an entry of %d bytes", ErrRefused, len(data))
+	}
+	if g.err != nil || g.lead == nil || g.term != term || g.copy.led != term || g.lead.handover != nil {
+		return ErrNotLeader
+	}
+	g.run(now, func() { g.proposed(g.raft.Propose(data)) })
+	return nil
+}
+
+func (g *Group) proposed(err error) {
+	if err != nil {
+		g.fail(fmt.Errorf("propose as leader: %w", err))
+	}
+	g.pump()
+}
+
+func (g *Group) checkQuorum() {
+	if g.lead != nil && !g.roster.hasQuorum(g.live) {
+		g.resign("it cannot reach a quorum")
+	}
+}
+
+func (g *Group) tendLeadership() {
+	if g.checkQuorum(); g.lead == nil {
+		return
+	}
+	g.observeFollowers()
+	if g.tendHandover(); g.lead == nil {
+		return
+	}
+	g.tendRoster()
+	g.tendLease()
+	for i := range g.roster.Members {
+		m := &g.roster.Members[i]
+		f := g.lead.followers[m.ID]
+		g.tendNotice(m, f)
+		g.tendPings(m, f)
+	}
+	g.tendDismissed()
+}
+
+func (g *Group) observeFollowers() {
+	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
+		f := g.lead.followers[id.Member(member)]
+		f.match, f.replicating = id.Index(p.Match), p.State == tracker.StateReplicate
+	})
+	g.catchUp.admitted = g.catchUp.admitted || g.copy.led == g.term || g.kind() == Witness
+	g.catchUp.current = g.catchUp.admitted
+	self := g.lead.followers[g.self]
+	self.heard, self.progress = true, g.progress()
+}
+
+// sendAppend drops the empty append that Raft sends after every commit, and with
+// it the acknowledgement. tendNotice makes up for it.
+func (g *Group) sendAppend(to *Member, a *appendEntries) {
+	f := g.lead.followers[to.ID]
+	if len(a.entries) == 0 && f.replicating && !f.probe {
+		return
+	}
+	f.probe = false
+	f.sent = a.prev.Index + id.Index(len(a.entries))
+	f.told, f.noticeAt = min(a.commit, f.sent), 0
+	g.send(to.contact(), a)
+}
+
+func (g *Group) tendNotice(m *Member, f *follower) {
+	commit := min(g.commit, f.sent)
+	if commit <= f.told || !g.live(m) {
+		f.noticeAt = 0
+		return
+	}
+	if f.noticeAt == 0 {
+		f.noticeAt = g.now + commitNoticeDelay
+		if m.Kind == Witness && commit > g.roster.At.Index {
+			f.noticeAt = g.now + witnessNoticeDelay
+		}
+	}
+	if g.due(f.noticeAt) {
+		f.told, f.noticeAt = commit, 0
+		g.send(m.contact(), &commitNotice{g.position(commit)})
+	}
+}
+
+// tendPings keeps asking after a follower until it is known to lack nothing.
+// That is the one way in which all lost messages are made good.
+func (g *Group) tendPings(m *Member, f *follower) {
+	if m.ID == g.self || !g.alive(m.Node) {
+		return
+	}
+	rtt := g.config.Peers.RTT(m.Node)
+	if g.lacksNothing(m, f) {
+		f.resting = true
+		return
+	}
+	if f.resting {
+		f.resting, f.pings = false, retry{at: g.now + retryInterval + rtt}
+	}
+	if g.retryDue(&f.pings, rtt) {
+		p := &ping{commit: g.position(g.commit)}
+		if f.progress.roster < g.roster.At.Index {
+			p.roster = g.roster
+		}
+		g.send(m.contact(), p)
+	}
+}
+
+func (g *Group) lacksNothing(m *Member, f *follower) bool {
+	p := &f.progress
+	return f.heard && f.match == g.log.Last() && p.commit >= g.commit && p.roster >= g.roster.At.Index &&
+		p.caughtUp && (p.electable || !m.Voter || g.copy.present) &&
+		(m.Kind == Witness || p.applied >= g.commit && p.checkpoint >= g.roster.Floor.Index)
+}
+
+func (g *Group) onProgress(p *progress) {
+	if g.lead == nil || g.lead.followers[g.sender.id] == nil {
+		return
+	}
+	f := g.lead.followers[g.sender.id]
+	f.heard, f.progress, f.returnedAs = true, *p, 0
+	f.pings = retry{at: g.now + retryInterval}
+	// Whatever was sent before the ping has arrived or is lost, so Raft may
+	// look for a gap.
+	f.probe = true
+	g.raft.ReportSnapshot(uint64(g.sender.id), raft.SnapshotFailure)
+	g.stepFrom(pb.MsgHeartbeatResp, Position{}, &pb.Message{})
+	f.probe = false
+}
+
+func (g *Group) tendDismissed() {
+	kept := g.lead.dismissed[:0]
+	for _, d := range g.lead.dismissed {
+		if g.retryDue(&d.resend, 0) {
+			d.sent++
+			g.send(contact{node: d.node}, &news{g.roster})
+		}
+		if d.sent < removalNotices {
+			kept = append(kept, d)
+		}
+	}
+	g.lead.dismissed = kept
+}

@@ -1,0 +1,300 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Packet is an encoded message for another node's Group.
+type Packet struct {
+	To   id.Node
+	Data []byte
+}
+
+// A message passes between members, or between nodes when an ID is zero.
+type message struct {
+	from, to id.Member
+	term     id.Term
+	body     body
+}
+
+type body interface {
+	codable
+	tag() uint8
+}
+
+// The tags are part of the wire format: add new ones at the end.
+const (
+	tagAppend uint8 = iota + 1
+	tagAck
+	tagCommit
+	tagReject
+	tagPing
+	tagProgress
+	tagLeaseAsk
+	tagLeaseGrant
+	tagCanvass
+	tagVote
+	tagBallot
+	tagNews
+	tagHello
+	tagReport
+	tagFarewell
+	tagReceipt
+	tagAbsence
+)
+
+var bodies = [...]func() body{
+	tagAppend:     func() body { return new(appendEntries) },
+	tagAck:        func() body { return new(ack) },
+	tagCommit:     func() body { return new(commitNotice) },
+	tagReject:     func() body { return new(reject) },
+	tagPing:       func() body { return new(ping) },
+	tagProgress:   func() body { return new(progress) },
+	tagLeaseAsk:   func() body { return new(leaseAsk) },
+	tagLeaseGrant: func() body { return new(leaseGrant) },
+	tagCanvass:    func() body { return new(canvass) },
+	tagVote:       func() body { return new(voteRequest) },
+	tagBallot:     func() body { return new(ballot) },
+	tagNews:       func() body { return new(news) },
+	tagHello:      func() body { return new(hello) },
+	tagReport:     func() body { return new(report) },
+	tagFarewell:   func() body { return new(farewell) },
+	tagReceipt:    func() body { return new(receipt) },
+	tagAbsence:    func() body { return new(absence) },
+}
+
+func (m *message) code(c codec) {
+	var tag uint8
+	if c.w != nil {
+		tag = m.body.tag()
+	}
+	number(c, &tag)
+	if c.r != nil {
+		if tag == 0 || int(tag) >= len(bodies) {
+			c.r.Fail()
+			return
+		}
+		m.body = bodies[tag]()
+	}
+	number(c, &m.from)
+	number(c, &m.to)
+	number(c, &m.term)
+	m.body.code(c)
+}
+
+// Opens reports whether a message deserves a Group on a node that runs none.
+// Replies do not, or two nodes could keep starting each other.
+func Opens(data []byte) bool {
+	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagCanvass, tagHello}, data[0])
+}
+
+// Absence returns a message that says that no member runs on the node that sends
+// it, although the node is alive.
+func Absence() []byte { return encode(&message{body: &absence{}}) }
+
+// appendEntries is Raft's. It is relayed when a follower passes on what its lost
+// leader sent.
+type appendEntries struct {
+	prev    Position
+	commit  id.Index
+	relayed bool
+	entries []wal.Entry
+}
+
+func (*appendEntries) tag() uint8 { return tagAppend }
+func (b *appendEntries) code(c codec) {
+	b.prev.code(c)
+	number(c, &b.commit)
+	c.flags(&b.relayed)
+	index := b.prev.Index
+	list(c, &b.entries, func(e *wal.Entry) {
+		index++
+		e.Index = index
+		number(c, &e.Term)
+		number(c, &e.Type)
+		c.bytes(&e.Data)
+	})
+}
+
+// ack says that the sender's log durably matches the leader's up to index.
+type ack struct{ index id.Index }
+
+func (*ack) tag() uint8     { return tagAck }
+func (b *ack) code(c codec) { number(c, &b.index) }
+
+// reject refuses the entries that follow index, and hints where the logs meet.
+type reject struct {
+	index id.Index
+	hint  Position
+}
+
+func (*reject) tag() uint8 { return tagReject }
+func (b *reject) code(c codec) {
+	number(c, &b.index)
+	b.hint.code(c)
+}
+
+// commitNotice tells of a commit that no append has carried. It has no reply.
+type commitNotice struct{ commit Position }
+
+func (*commitNotice) tag() uint8     { return tagCommit }
+func (b *commitNotice) code(c codec) { b.commit.code(c) }
+
+// ping brings a follower up to date with the leader and asks for its progress.
+type ping struct {
+	commit  Position
+	roster  *Roster // nil if the follower is known to have it
+	restart bool    // the leader's log no longer reaches yours: go on from the floor
+	offer   bool    // take over now
+}
+
+func (*ping) tag() uint8 { return tagPing }
+func (b *ping) code(c codec) {
+	b.commit.code(c)
+	c.roster(&b.roster)
+	c.flags(&b.restart, &b.offer)
+}
+
+// progress is what a follower tells its leader about itself.
+type progress struct {
+	commit, applied, roster id.Index
+	fitness
+}
+
+// fitness is the part of progress that the leader acts on, and that a follower
+// therefore sends unasked when it changes.
+type fitness struct {
+	checkpoint id.Index
+	hasCopy    bool
+	caughtUp   bool
+	electable  bool // it can reach a quorum
+}
+
+func (*progress) tag() uint8 { return tagProgress }
+func (b *progress) code(c codec) {
+	number(c, &b.commit)
+	number(c, &b.applied)
+	number(c, &b.roster)
+	number(c, &b.checkpoint)
+	c.flags(&b.hasCopy, &b.caughtUp, &b.electable)
+}
+
+// leaseAsk carries the leader's own time, which leaseGrant returns unread.
+type leaseAsk struct{ at time.Duration }
+
+func (*leaseAsk) tag() uint8     { return tagLeaseAsk }
+func (b *leaseAsk) code(c codec) { number(c, &b.at) }
+
+type leaseGrant struct{ at time.Duration }
+
+func (*leaseGrant) tag() uint8     { return tagLeaseGrant }
+func (b *leaseGrant) code(c codec) { number(c, &b.at) }
+
+// canvass says that the sender has no leader, and whom it would vote for.
+type canvass struct {
+	last     Position
+	bar      Position // it votes for no log before this one either
+	roster   id.Index
+	resigned id.Term // the last term in which it led
+	hasCopy  bool
+	free     bool // no promise or election holds it back
+}
+
+func (*canvass) tag() uint8 { return tagCanvass }
+func (b *canvass) code(c codec) {
+	b.last.code(c)
+	b.bar.code(c)
+	number(c, &b.roster)
+	number(c, &b.resigned)
+	c.flags(&b.hasCopy, &b.free)
+}
+
+type voteRequest struct {
+	last     Position
+	handover bool // the leader of the term before has offered its place
+}
+
+func (*voteRequest) tag() uint8 { return tagVote }
+func (b *voteRequest) code(c codec) {
+	b.last.code(c)
+	c.flags(&b.handover)
+}
+
+type ballot struct{ granted bool }
+
+func (*ballot) tag() uint8     { return tagBallot }
+func (b *ballot) code(c codec) { c.flags(&b.granted) }
+
+// news is a committed roster, for a node that shows that it lacks it.
+type news struct{ roster *Roster }
+
+func (*news) tag() uint8     { return tagNews }
+func (b *news) code(c codec) { c.roster(&b.roster) }
+
+// hello asks for a report. From a stranger it also asks for an ID.
+type hello struct {
+	boot  Boot
+	round uint64
+	claim Boot // the run whose clean stop it hopes to prove, if any
+}
+
+func (*hello) tag() uint8 { return tagHello }
+func (b *hello) code(c codec) {
+	number(c, &b.boot)
+	number(c, &b.round)
+	number(c, &b.claim)
+}
+
+// report is what a node's disk says, in answer to a hello.
+type report struct {
+	answers hello
+	boot    Boot
+	term    id.Term
+	last    Position
+	roster  *Roster
+	pending []*Roster
+	lost    bool // it knows that its log may lack what it once acknowledged
+	votes   bool // it holds an ID and is not barred
+	leads   bool
+	vouches bool // for the hello's claim
+}
+
+func (*report) tag() uint8 { return tagReport }
+func (b *report) code(c codec) {
+	b.answers.code(c)
+	number(c, &b.boot)
+	number(c, &b.term)
+	b.last.code(c)
+	c.roster(&b.roster)
+	c.rosters(&b.pending)
+	c.flags(&b.lost, &b.votes, &b.leads, &b.vouches)
+}
+
+// farewell asks the receiver to keep proof that a run has stopped cleanly.
+type farewell struct {
+	boot     Boot
+	roster   Position
+	resigned id.Term
+}
+
+func (*farewell) tag() uint8 { return tagFarewell }
+func (b *farewell) code(c codec) {
+	number(c, &b.boot)
+	b.roster.code(c)
+	number(c, &b.resigned)
+}
+
+// receipt says that the proof is on disk.
+type receipt struct{ boot Boot }
+
+func (*receipt) tag() uint8     { return tagReceipt }
+func (b *receipt) code(c codec) { number(c, &b.boot) }
+
+type absence struct{}
+
+func (*absence) tag() uint8 { return tagAbsence }
+func (*absence) code(codec) {}

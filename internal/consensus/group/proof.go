@@ -1,0 +1,164 @@
+package group
+
+// A member that stops cleanly may come back under its old ID, if it can show that
+// its disk is as it left it. The disk cannot show that, because a copy of it
+// would say the same for ever. So the member leaves a proof with f other voters,
+// good for one run: the first hello from its node uses it up. To fool the member,
+// its own disk and all of theirs would have to be old, which is more than f.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	farewellTimeout = time.Second
+	claimTimeout    = 2 * time.Second
+)
+
+// claim is what a member that stopped cleanly keeps. The zero value is none.
+type claim struct {
+	boot    Boot
+	member  id.Member
+	holders []id.Node
+}
+
+// proof is what its holders keep.
+type proof struct {
+	node   id.Node
+	boot   Boot
+	usedBy Boot
+}
+
+type departure struct {
+	claim    claim
+	resend   retry
+	deadline time.Duration
+	done     bool
+}
+
+// Leave begins a clean stop. The caller keeps the Group running until [Group.Left].
+func (g *Group) Leave(now time.Duration) {
+	g.run(now, func() {
+		if g.leaving != nil {
+			return
+		}
+		d := &departure{claim: claim{boot: g.config.Boot, member: g.self}, deadline: now + farewellTimeout}
+		d.done = g.self == 0 || g.barred() || len(g.pending) > 0 || g.roster.F == 0
+		g.relinquish()
+		g.leaving = d
+		if d.done {
+			g.outbox = append(g.outbox, g.Absences()...)
+		}
+	})
+}
+
+// Left reports whether a clean stop has finished, with or without proof.
+func (g *Group) Left() bool {
+	return g.err != nil || g.leaving != nil && g.leaving.done && g.synced == g.written
+}
+
+// Absences returns what to send when a Group is dropped while its node lives on,
+// so that the others need not wait for it. It works after a failure too.
+func (g *Group) Absences() []Packet {
+	var out []Packet
+	for _, to := range g.acquaintances() {
+		out = append(out, Packet{to.node, Absence()})
+	}
+	return out
+}
+
+func (g *Group) tendDeparture() {
+	d := g.leaving
+	if d.done {
+		return
+	}
+	reachable := g.roster.countVoters(func(m *Member) bool { return m.Node != g.config.Self && g.alive(m.Node) })
+	if g.retryDue(&d.resend, 0) {
+		for _, to := range g.acquaintances() {
+			g.outbox = append(g.outbox, Packet{to.node, encode(&message{
+				from: d.claim.member, body: &farewell{boot: d.claim.boot, roster: g.roster.At, resigned: g.resigned},
+			})})
+		}
+	}
+	d.done = g.due(d.deadline) || reachable < g.roster.F
+}
+
+func (g *Group) onFarewell(f *farewell) {
+	node := g.sender.node
+	g.markAbsent(node)
+	g.noteResignation(f.resigned)
+	if g.roster == nil || g.roster.At != f.roster || len(g.pending) > 0 || g.roster.On(node) == nil {
+		return
+	}
+	if !slices.ContainsFunc(g.proofs, func(p proof) bool { return p.boot == f.boot }) {
+		g.proofs = slices.DeleteFunc(g.proofs, func(p proof) bool { return p.node == node || g.roster.On(p.node) == nil })
+		g.proofs = append(g.proofs, proof{node: node, boot: f.boot})
+		g.save()
+	}
+	g.sendSynced(g.sender, &receipt{f.boot})
+}
+
+func (g *Group) onReceipt(r *receipt) {
+	d, node := g.leaving, g.sender.node
+	if d == nil || d.done || r.boot != d.claim.boot || slices.Contains(d.claim.holders, node) {
+		return
+	}
+	if m := g.roster.On(node); m != nil && m.Voter {
+		d.claim.holders = append(d.claim.holders, node)
+	}
+	if len(d.claim.holders) == g.roster.F {
+		d.done, g.claim = true, d.claim
+		g.save()
+	}
+}
+
+// redeemProof gives the sender's proof to the first run that says hello, whether
+// or not it makes a claim, and reports whether that is this run and its claim.
+func (g *Group) redeemProof(h *hello) bool {
+	i := slices.IndexFunc(g.proofs, func(p proof) bool { return p.node == g.sender.node })
+	if i < 0 {
+		return false
+	}
+	p := &g.proofs[i]
+	if p.usedBy == 0 {
+		p.usedBy = h.boot
+		g.save()
+	}
+	return p.boot == h.claim && p.usedBy == h.boot
+}
+
+// voidProofs drops all proofs when the voters change. A recovery asks only
+// voters, so it could leave unused the proof of a holder that is no longer one.
+func (g *Group) voidProofs(next *Roster) {
+	if g.roster != nil && !g.roster.sameVoters(next) {
+		g.proofs = nil
+	}
+}
+
+// tendClaim resumes under the old ID once all holders vouch for it, and gives up
+// if one cannot.
+func (g *Group) tendClaim() {
+	if g.claim.boot == 0 {
+		return
+	}
+	m := g.roster.On(g.config.Self)
+	hopeless := m == nil || m.ID != g.claim.member || g.due(g.survey.began+claimTimeout)
+	vouched := 0
+	for _, holder := range g.claim.holders {
+		if r := g.survey.reports[holder]; r != nil && r.vouches {
+			vouched++
+		} else if r != nil {
+			hopeless = true
+		}
+	}
+	if hopeless {
+		g.claim = claim{}
+		g.survey.resend.reset()
+	} else if vouched == len(g.claim.holders) {
+		g.assume(m.ID)
+		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.config.Self, m.ID)
+	}
+}

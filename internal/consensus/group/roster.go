@@ -1,0 +1,168 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Position names one entry of the log.
+type Position struct {
+	Index id.Index
+	Term  id.Term
+}
+
+// Origin is where every log begins. A founder's state stands there.
+var Origin = Position{Index: 1, Term: 1}
+
+// compare orders the ends of two logs as Raft does: the greater is the better.
+func (p Position) compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+func (p Position) before(q Position) bool { return p.compare(q) < 0 }
+
+// Kind says what a member keeps.
+type Kind uint8
+
+// The kinds of member.
+const (
+	Full    Kind = iota + 1 // the log and a copy of the state
+	Witness                 // the log alone
+)
+
+func (k Kind) String() string {
+	switch k {
+	case Full:
+		return "full"
+	case Witness:
+		return "witness"
+	}
+	return "none"
+}
+
+// Boot names one run of a Group. It is random and never zero.
+type Boot uint64
+
+// Member is one line of a roster.
+type Member struct {
+	ID    id.Member
+	Node  id.Node
+	Site  id.Site
+	Kind  Kind
+	Voter bool
+	// Returning marks a voter that crashed and was added anew. The leader
+	// promotes it once it has caught up.
+	Returning bool
+	// Keeper marks a copy that the floor may rest on.
+	Keeper bool
+	// Boot is the run to which the ID was given. It is zero until the node has
+	// been heard from.
+	Boot Boot
+}
+
+// maxMembers bounds a roster, and with it all that is kept per member.
+const maxMembers = 64
+
+// Roster is a group's whole configuration. Each change is a log entry that holds
+// a new one, in force from when it is known to be committed. A committed roster
+// may be adopted from anyone, even ahead of the local log: whoever lacks its
+// entry cannot win an election under it. A Roster is never modified once shared.
+type Roster struct {
+	At      Position // of its entry
+	F       int
+	Floor   Position // where a new log begins, and how far any may be truncated
+	NextID  id.Member
+	Members []Member // at most one for each node
+}
+
+func (r *Roster) clone() *Roster {
+	c := *r
+	c.Members = slices.Clone(r.Members)
+	return &c
+}
+
+// On returns the member on a node, or nil.
+func (r *Roster) On(node id.Node) *Member {
+	for i := range r.Members {
+		if r.Members[i].Node == node {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+func (r *Roster) member(member id.Member) *Member {
+	for i := range r.Members {
+		if r.Members[i].ID == member {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+// retired reports whether an ID was in the group and has left it.
+func (r *Roster) retired(member id.Member) bool {
+	return member < r.NextID && r.member(member) == nil
+}
+
+func (r *Roster) newID() id.Member {
+	r.NextID++
+	return r.NextID - 1
+}
+
+func (r *Roster) countVoters(matches func(*Member) bool) int {
+	n := 0
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Voter && matches(m) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Roster) voters() int { return r.countVoters(func(*Member) bool { return true }) }
+
+func (r *Roster) quorum() int { return r.voters()/2 + 1 }
+
+func (r *Roster) hasQuorum(matches func(*Member) bool) bool {
+	return r.countVoters(matches) >= r.quorum()
+}
+
+func (r *Roster) isVoter(member id.Member) bool {
+	m := r.member(member)
+	return m != nil && m.Voter
+}
+
+func (r *Roster) sameVoters(other *Roster) bool {
+	shared := r.countVoters(func(m *Member) bool { return other.isVoter(m.ID) })
+	return shared == r.voters() && shared == other.voters()
+}
+
+// doubled counts the voters that share a site with an earlier one.
+func (r *Roster) doubled() int {
+	seen := map[id.Site]bool{}
+	return r.countVoters(func(m *Member) bool {
+		again := seen[m.Site]
+		seen[m.Site] = true
+		return again
+	})
+}
+
+// spread is the least number of sites in a quorum, while at most one site has
+// two voters.
+func (r *Roster) spread() int { return r.quorum() - r.doubled() }
+
+// valid reports whether a roster from a peer or a disk is fit to hand to Raft.
+func (r *Roster) valid() bool {
+	for i := range r.Members {
+		m := &r.Members[i]
+		if m.ID == 0 || m.ID >= r.NextID || r.member(m.ID) != m || r.On(m.Node) != m ||
+			m.Kind != Full && m.Kind != Witness {
+			return false
+		}
+	}
+	return r.voters() > 0 && r.F >= 0 && r.F < maxMembers &&
+		r.Floor.Index >= Origin.Index && r.Floor.Index <= r.At.Index
+}

@@ -1,0 +1,125 @@
+package group
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// stuckAfter keeps an ordinary failover or recovery from being called stuck.
+const stuckAfter = 3 * time.Second
+
+// Standing is the part of a [Status] that changes rarely.
+type Standing struct {
+	Leader id.Node // empty if none is known
+	Term   id.Term
+	Self   id.Member // zero while this run has no ID
+	Kind   Kind      // zero if this node is not in the roster
+	// Admitted says that this run has an ID and has caught up with a leader since
+	// it started. Until then it must answer nothing (I8, I10).
+	Admitted bool
+	HasCopy  bool
+	// Removed says that this node is not a member, and that its copy can go.
+	Removed bool
+	// Roster is the newest known to be committed, or nil. It must not be modified.
+	Roster *Roster
+	// Problem says why this node is not part of a working group.
+	Problem string
+	// Stuck says that the problem has lasted, and looks like the loss of more than
+	// f members.
+	Stuck bool
+}
+
+// Status is one node's view of its group.
+type Status struct {
+	Standing
+	F                     int
+	Commit, Applied, Last id.Index
+	// LogBytes keeps growing while fewer than f+1 copies take checkpoints.
+	LogBytes int64
+	Members  []MemberStatus
+}
+
+// MemberStatus is one node's view of a member.
+type MemberStatus struct {
+	Member
+	Up bool
+	// Only the leader knows the rest.
+	Match, Applied, Checkpoint id.Index
+	HasCopy, CaughtUp          bool
+}
+
+// Standing is cheap enough to call after every input.
+func (g *Group) Standing() Standing {
+	s := Standing{
+		Leader: g.leader.node, Term: g.term, Self: g.self, Kind: g.kind(), Admitted: g.catchUp.admitted,
+		HasCopy: g.copy.present, Removed: g.removed, Roster: g.roster,
+	}
+	if g.err != nil {
+		s.Leader, s.Admitted = "", false
+	}
+	s.Problem, s.Stuck = g.problem()
+	return s
+}
+
+func (g *Group) problem() (problem string, stuck bool) {
+	lasting := g.now-g.election.since >= stuckAfter
+	switch {
+	case g.err != nil:
+		return "it has failed: " + g.err.Error(), false
+	case g.leaving != nil:
+		return "it is stopping", false
+	case g.removed:
+		return "it is not a member", false
+	case g.self == 0 && (g.survey.problem == "" || g.survey.leaderSeen > max(g.survey.began, g.now-stuckAfter)):
+		return "it is rejoining the group", false
+	case g.self == 0:
+		return g.survey.problem, lasting
+	case g.leader.id == 0 && !g.roster.hasQuorum(g.live):
+		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or crashed", g.roster.voters(), g.missingVoters()), lasting
+	case g.leader.id == 0 && g.barred() && g.survey.problem != "":
+		return g.survey.problem, lasting
+	case g.leader.id == 0:
+		return "a leader is being elected", false
+	case g.lead != nil && !g.copy.present:
+		if _, sites := g.keptThrough(0); sites == 0 {
+			return "no member that can be reached has a full copy", true
+		}
+		return "the leader has no full copy, and is waiting to hand over", false
+	}
+	return "", false
+}
+
+func (g *Group) missingVoters() string {
+	var nodes []string
+	for i := range g.roster.Members {
+		if m := &g.roster.Members[i]; m.Voter && !g.live(m) {
+			nodes = append(nodes, string(m.Node))
+		}
+	}
+	return strings.Join(nodes, ", ")
+}
+
+// Status describes the group as this node sees it.
+func (g *Group) Status() Status {
+	s := Status{
+		Standing: g.Standing(), Commit: g.commit, Applied: g.copy.applied.Index,
+		Last: g.last().Index, LogBytes: g.log.Bytes(g.log.First()),
+	}
+	if g.roster == nil {
+		return s
+	}
+	s.F = g.roster.F
+	for _, m := range g.roster.Members {
+		member := MemberStatus{Member: m, Up: g.live(&m)}
+		if g.lead != nil && g.err == nil {
+			f := g.lead.followers[m.ID]
+			member.Match, member.Applied, member.Checkpoint = f.match, f.progress.applied, f.progress.checkpoint
+			member.HasCopy, member.CaughtUp = f.progress.hasCopy, f.progress.caughtUp
+		}
+		s.Members = append(s.Members, member)
+	}
+	return s
+}

@@ -1,0 +1,194 @@
+package group
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// TaskKind says what a [Task] asks of the state machine.
+type TaskKind uint8
+
+// The kinds of task.
+const (
+	// Apply some or all of the entries From..Through, and call [Group.Applied].
+	Apply TaskKind = iota + 1
+	// Lead in Term: the copy holds every entry of earlier terms.
+	Lead
+	// Follow ends a Lead. It comes before any entry of a later term.
+	Follow
+	// Fetch a copy from one of Sources, and call [Group.Fetched].
+	Fetch
+)
+
+// Task is the next step for the state machine.
+type Task struct {
+	Kind          TaskKind
+	From, Through id.Index
+	Term          id.Term
+	Sources       []id.Node // best first
+}
+
+// localCopy is what the Group knows of the state on this node.
+type localCopy struct {
+	present    bool
+	applied    Position
+	checkpoint id.Index
+
+	led        id.Term  // of the last Lead, until its Follow
+	ledThrough id.Index // the commit when that leadership ended
+
+	fetching bool
+	fetches  int // begun since a copy last proved usable
+	fetchAt  time.Duration
+}
+
+// HasTask reports whether [Group.NextTask] would return one.
+func (g *Group) HasTask() bool { return g.nextTask().Kind != 0 }
+
+// NextTask hands out a task, if there is one. The caller finishes it before
+// asking for another.
+func (g *Group) NextTask() (Task, bool) {
+	task := g.nextTask()
+	switch c := &g.copy; task.Kind {
+	case Lead:
+		c.led, g.catchUp.admitted = task.Term, true
+	case Follow:
+		c.led = 0
+	case Fetch:
+		c.fetching = true
+		c.fetches++
+		g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.config.Self)
+	}
+	return task, task.Kind != 0
+}
+
+func (g *Group) nextTask() Task {
+	c := &g.copy
+	next := c.applied.Index + 1
+	deposed := c.led != 0 && (g.lead == nil || g.term != c.led || !c.present)
+	switch {
+	case g.err != nil || c.fetching:
+	case deposed && c.present && next <= c.ledThrough:
+		return Task{Kind: Apply, From: next, Through: c.ledThrough}
+	case deposed:
+		return Task{Kind: Follow}
+	case g.self == 0 || g.kind() != Full:
+	case !c.present:
+		if sources := g.sources(); len(sources) > 0 && g.now >= c.fetchAt {
+			return Task{Kind: Fetch, Sources: sources}
+		}
+	case c.led == 0 && g.established() && next > g.lead.first && next <= g.commit+1 && g.lead.handover == nil:
+		return Task{Kind: Lead, Term: g.term}
+	case next <= g.commit:
+		return Task{Kind: Apply, From: next, Through: g.commit}
+	}
+	return Task{}
+}
+
+// sources lists where a copy may be had, nearest first. Each attempt begins with
+// another, in case the nearest has one that is too old.
+func (g *Group) sources() []id.Node {
+	var nodes []id.Node
+	for _, m := range g.roster.Members {
+		if m.Kind == Full && m.ID != g.self && g.alive(m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(g.config.Peers.RTT(a), g.config.Peers.RTT(b)) })
+	first := g.copy.fetches % len(nodes)
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+// Applied tells the Group how far an [Apply] task got.
+func (g *Group) Applied(now time.Duration, through Position) {
+	g.run(now, func() {
+		if g.copy.present {
+			g.copy.applied, g.copy.fetches = through, 0
+		}
+	})
+}
+
+// Fetching reports whether the result of a [Fetch] task is still wanted.
+func (g *Group) Fetching() bool { return g.copy.fetching }
+
+// Fetched ends a [Fetch] task with the mark of a durable copy, or nil if it failed.
+func (g *Group) Fetched(now time.Duration, mark []byte) {
+	g.run(now, func() {
+		c := &g.copy
+		if !c.fetching {
+			return
+		}
+		c.fetching = false
+		c.fetchAt = now + min(time.Duration(c.fetches)*retryInterval, maxRetryInterval)
+		if at, err := ParseMark(mark); err == nil {
+			c.present, c.applied, c.checkpoint = true, at, at.Index
+		}
+	})
+}
+
+// Checkpointed tells the Group that the copy is durable as of a mark.
+func (g *Group) Checkpointed(now time.Duration, mark []byte) {
+	g.run(now, func() {
+		if at, err := ParseMark(mark); err == nil && g.copy.present {
+			g.copy.checkpoint = max(g.copy.checkpoint, at.Index)
+			g.compact()
+		}
+	})
+}
+
+func (g *Group) dropCopy() {
+	g.copy = localCopy{led: g.copy.led, fetches: g.copy.fetches, fetchAt: g.copy.fetchAt}
+}
+
+// tendCopy gives up a copy that the log does not continue.
+func (g *Group) tendCopy() {
+	c := &g.copy
+	if g.self != 0 && c.present && c.applied.Index <= g.commit && !g.holds(c.applied) {
+		g.dropCopy()
+	}
+	if !c.present {
+		g.due(c.fetchAt)
+	}
+}
+
+// Entry is a log entry as the state machine sees it.
+type Entry struct {
+	Index id.Index
+	Term  id.Term
+	Data  []byte // nil for the group's own entries
+	Mark  []byte // to be stored atomically with the state that includes this entry
+}
+
+// Position returns where the entry stands.
+func (e Entry) Position() Position { return Position{e.Index, e.Term} }
+
+// maxReadBytes bounds the memory of one [ReadEntries], and how long a Follow waits.
+const maxReadBytes = 1 << 20
+
+// ReadEntries returns the first of the entries from..through, or none if the log
+// has since moved past them. It may be called while the Group is in use.
+func ReadEntries(log *wal.Log, from, through id.Index) ([]Entry, error) {
+	stored, err := log.Entries(from, through+1, maxReadBytes)
+	if errors.Is(err, wal.ErrCompacted) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read entry %d: %w", from, err)
+	}
+	entries := make([]Entry, len(stored))
+	for i, e := range stored {
+		entries[i] = Entry{Index: e.Index, Term: e.Term, Mark: Position{e.Index, e.Term}.Mark()}
+		if e.Type != entryRoster && len(e.Data) > 0 {
+			entries[i].Data = e.Data
+		}
+	}
+	return entries, nil
+}
