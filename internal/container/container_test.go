@@ -273,15 +273,14 @@ func TestFreezeStopsEverythingAndKillStillWorks(t *testing.T) {
 	}
 }
 
-func TestTheWatchdogThawsAndSaysSo(t *testing.T) {
+func TestTheWatchdogThaws(t *testing.T) {
 	t.Parallel()
 	c, count := startCounter(t)
 	check(t, c.Freeze())
 	frozen := count()
 	eventually(t, "the app goes on", func() bool { return count() > frozen })
-	if err := c.Thaw(); !errors.Is(err, ErrThawedEarly) {
-		t.Errorf("Thaw gave %v", err)
-	}
+	check(t, c.Thaw())
+	check(t, c.Freeze())
 }
 
 // stuckRoot takes a request and does not answer it, even when interrupted.

@@ -14,10 +14,6 @@ const (
 	maxFrozen = 5 * time.Second
 )
 
-// ErrThawedEarly means that the app ran between Freeze and Thaw, so what was
-// collected meanwhile is not a state that it could have crashed in (I1).
-var ErrThawedEarly = errors.New("the watchdog thawed the container, which had been frozen for too long")
-
 type freezer struct {
 	mu       sync.Mutex
 	watchdog *time.Timer // set from Freeze until Thaw
@@ -26,6 +22,9 @@ type freezer struct {
 // Freeze returns once no process of the container is running or in the middle
 // of a call on a file. The state directory must go on serving meanwhile. On an
 // error the container is left running.
+//
+// A watchdog thaws it after five seconds, so a caller must not conclude from
+// Freeze alone that nothing has changed since.
 func (c *Container) Freeze() error {
 	c.freezer.mu.Lock()
 	defer c.freezer.mu.Unlock()
@@ -47,21 +46,17 @@ func (c *Container) Freeze() error {
 	return nil
 }
 
-// Thaw lets the container run again. It returns nil only if the container stayed
-// frozen ever since [Container.Freeze], or was not frozen.
+// Thaw lets the container run again. It does nothing to one that is running.
 func (c *Container) Thaw() error {
 	c.freezer.mu.Lock()
 	defer c.freezer.mu.Unlock()
 	if c.freezer.watchdog == nil {
 		return nil
 	}
-	inTime := c.freezer.watchdog.Stop()
+	c.freezer.watchdog.Stop()
 	c.freezer.watchdog = nil
 	if err := c.cgroup.Thaw(); err != nil {
 		return fmt.Errorf("thaw container: %w", err)
-	}
-	if !inTime {
-		return ErrThawedEarly
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func Isolate() error {
 		if os.Getenv(isolatedEnv) == "" {
 			return nil
 		}
-		return errors.Join(os.Unsetenv(isolatedEnv), DetachMounts())
+		return errors.Join(os.Unsetenv(isolatedEnv), detachMounts())
 	}
 	if os.Geteuid() != 0 {
 		return errors.New("running containers needs root")
@@ -61,9 +61,21 @@ func Isolate() error {
 	return nil
 }
 
-// DetachMounts completes new pid and mount namespaces, from their first process:
+// SetIsolated makes cmd begin where the second process of [Isolate] does, so that
+// its own call of Isolate starts no other. It is killed when the thread that
+// started it ends.
+func SetIsolated(cmd *exec.Cmd) {
+	cmd.Env = append(cmd.Environ(), isolatedEnv+"=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS,
+		Pdeathsig:  unix.SIGKILL,
+		Setsid:     true, // or Ctrl-C would arrive twice, once from the terminal and once forwarded
+	}
+}
+
+// detachMounts completes new pid and mount namespaces, from their first process:
 // its mounts stay its own, and /proc shows its pids.
-func DetachMounts() error {
+func detachMounts() error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach mounts from the host's: %w", err)
 	}
@@ -79,17 +91,8 @@ func runIsolated() (status int, err error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2)
 	defer signal.Stop(signals)
-	child := &exec.Cmd{
-		Path:  "/proc/self/exe",
-		Args:  os.Args,
-		Env:   append(os.Environ(), isolatedEnv+"=1"),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{
-			Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS,
-			Pdeathsig:  unix.SIGKILL,
-			Setsid:     true, // or Ctrl-C would arrive twice, once from the terminal and once from us
-		},
-	}
+	child := &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
+	SetIsolated(child)
 	if err := child.Start(); err != nil {
 		return 0, err
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// On v2, a group that gives controllers to its children may hold no process
 	// itself. A process that makes groups therefore moves into this child.
 	leafName = "driftwell-self"
+
+	controllers = "+cpu +memory +pids"
 )
 
 // ErrNotSettled means that some process had not stopped when time ran out.
@@ -78,7 +81,7 @@ func Vacate() (limits bool, err error) {
 			return false, err
 		}
 	}
-	return write(home, "cgroup.subtree_control", "+cpu +memory +pids") == nil, nil
+	return write(home, "cgroup.subtree_control", controllers) == nil, nil
 }
 
 // Child returns the group called name directly beneath g.
@@ -96,6 +99,8 @@ func (g Group) Add(pid int) error {
 		if err := os.MkdirAll(g[unified], 0o755); err != nil {
 			return err
 		}
+		// Where this is refused, Vacate reports that there can be no limits.
+		_ = write(filepath.Dir(g[unified]), "cgroup.subtree_control", controllers)
 		return cgroups.WriteCgroupProc(g[unified], pid)
 	}
 	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &cgroups.Resources{SkipDevices: true}}, g)
@@ -103,6 +108,19 @@ func (g Group) Add(pid int) error {
 		return err
 	}
 	return m.Apply(pid)
+}
+
+// Weigh gives g as much of a busy machine as that many threads outside it get.
+// A new group, however many processes it holds, gets as much as one.
+func (g Group) Weigh(threads int) error {
+	dir, file, weight := g["cpu"], "cpu.shares", min(1024*threads, 1<<18)
+	if cgroups.IsCgroup2UnifiedMode() {
+		dir, file, weight = g[unified], "cpu.weight", min(100*threads, 10_000)
+	}
+	if _, err := os.Stat(filepath.Join(dir, file)); err != nil {
+		return nil // without the controller, threads count singly anyway
+	}
+	return write(dir, file, strconv.Itoa(weight))
 }
 
 // freezer returns the directory through which g is frozen. That of v2 is

@@ -1,0 +1,112 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/devcluster/relay"
+)
+
+const (
+	bootTimeout   = 90 * time.Second
+	settleTimeout = 3 * time.Second
+	// threadsPerNode is about how many threads of a busy node and its apps can run at once.
+	threadsPerNode = 4
+)
+
+// boot starts every machine and waits until the cluster is ready for a deploy.
+func (s *supervisor) boot(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
+	defer cancel()
+	// Founding the catalog and joining it take dozens of round trips that nobody
+	// wants to study. Nodes see their true distances from the start.
+	instant := relay.Impairment{Delay: -maxRTTMillis * time.Millisecond}
+	s.network.Impair(names(s.catalog), names(s.machines), instant)
+	s.network.Impair(names(s.machines), names(s.catalog), instant)
+	defer s.network.Heal()
+
+	err := inParallel(s.machines, func(m *machine) error {
+		if m.isNode() {
+			return m.disk.Format(m.diskBytes)
+		}
+		return m.perform(ctx, request{Verb: verbStart})
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.plan.Cgroup.Weigh(threadsPerNode * len(s.nodes)); err != nil {
+		return err
+	}
+	if err := inParallel(s.nodes, func(m *machine) error { return m.perform(ctx, request{Verb: verbStart}) }); err != nil {
+		return err
+	}
+	config, err := credentials.LoadClientConfig(s.dir.config())
+	if err != nil {
+		return err
+	}
+	return inParallel(s.nodes, func(m *machine) error { return s.awaitReady(ctx, m, config) })
+}
+
+// awaitReady waits until m is healthy and in touch with every other node.
+func (s *supervisor) awaitReady(ctx context.Context, m *machine, config credentials.ClientConfig) error {
+	for _, endpoint := range config.Endpoints {
+		if endpoint.Address == m.admin {
+			config.Endpoints = []credentials.Endpoint{endpoint}
+			break
+		}
+	}
+	client := admin.NewClient(config)
+	defer client.Close()
+	return m.await(ctx, func() error {
+		if err := m.checkHealth(ctx); err != nil {
+			return err
+		}
+		nodes, err := client.Nodes(ctx)
+		up := 0
+		for _, node := range nodes {
+			if node.Up {
+				up++
+			}
+		}
+		if err == nil && up < len(s.nodes) {
+			return fmt.Errorf("it is in touch with %d of %d nodes", up, len(s.nodes))
+		}
+		return err
+	})
+}
+
+// settle gives a node that has just started time to find the others, if all of
+// them are there to be found. It may have good reason to stay unhealthy.
+func (s *supervisor) settle(ctx context.Context, m *machine) {
+	for _, other := range s.nodes {
+		if status := other.status(); !m.isNode() || !status.Up || status.Paused || !s.network.Reaches(m.name, other.name) {
+			return
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	_ = m.await(ctx, func() error { return m.checkHealth(ctx) })
+}
+
+// direct ignores any proxy in the environment, and leaves no connection open.
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (m *machine) checkHealth(ctx context.Context) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.listen+"/.driftwell/health", nil)
+	if err != nil {
+		return err
+	}
+	answer, err := direct.Do(req)
+	if err != nil {
+		return err
+	}
+	_ = answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		return fmt.Errorf("its health check says %s", answer.Status)
+	}
+	return nil
+}

@@ -1,0 +1,336 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
+	"github.com/driftwell/driftwell/internal/devcluster/relay"
+)
+
+const (
+	startTimeout = time.Minute
+	stopTimeout  = time.Minute
+	// An app that is waiting for its frozen node never counts as frozen, but is as good as.
+	pauseTimeout = 50 * time.Millisecond
+)
+
+var errDown = errors.New("it is not running")
+
+// machine is a node or a member of the catalog, across all runs of its process.
+type machine struct {
+	name, site string
+	sourceIP   netip.Addr
+	listen     string // a node's gateway, or where a member of the catalog takes clients
+	admin      string
+	dir        string
+	disk       loopdisk.Disk // nodes only
+	diskBytes  int64
+	binary     string
+	args       []string
+	extra      Extra
+	layout     layout
+	cgroup     cgroup.Group
+	network    *relay.Network
+	logger     *slog.Logger
+
+	mu         sync.Mutex // one request at a time
+	diskFailed bool
+	run        atomic.Pointer[run] // the latest; status reads it without the lock
+}
+
+// run is one life of a machine's process.
+type run struct {
+	process *os.Process
+	paused  atomic.Bool
+	ended   chan struct{}
+	err     error // set before ended closes
+}
+
+func (m *machine) isNode() bool        { return m.disk != "" }
+func (m *machine) credentials() string { return filepath.Join(m.layout.machine(m.name), "credentials") }
+
+// running returns the current run, or nil.
+func (m *machine) running() *run {
+	r := m.run.Load()
+	if r == nil {
+		return nil
+	}
+	select {
+	case <-r.ended:
+		return nil
+	default:
+		return r
+	}
+}
+
+func (m *machine) status() Machine {
+	status := Machine{Name: m.name, Site: m.site, Admin: m.admin, Dir: m.dir, Log: m.layout.log(m.name)}
+	if m.isNode() {
+		status.Gateway = "http://" + m.listen
+	}
+	if r := m.running(); r != nil {
+		status.Up, status.Paused, status.Pid = true, r.paused.Load(), r.process.Pid
+		status.ContainerPids = m.containerPids(status.Pid)
+	}
+	return status
+}
+
+// containerPids tells containers from the node's own helpers by their pid namespace.
+func (m *machine) containerPids(nodePid int) []int {
+	namespace := func(pid int) string {
+		name, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid)) // empty if it has ended
+		return name
+	}
+	own := namespace(nodePid)
+	pids, _ := m.cgroup.Pids() // the group may be going away
+	return slices.DeleteFunc(pids, func(pid int) bool { return slices.Contains([]string{"", own}, namespace(pid)) })
+}
+
+func (m *machine) perform(ctx context.Context, req request) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch req.Verb {
+	case verbStart:
+		return m.start(ctx, req.Extra)
+	case verbKill:
+		return m.kill()
+	case verbStop:
+		return m.stop(ctx)
+	case verbPowerOff:
+		return m.powerOff()
+	case verbPause:
+		return m.pause()
+	case verbResume:
+		return m.resume()
+	}
+	if !m.isNode() {
+		return errors.New("only nodes have a disk of their own")
+	}
+	return m.performOnDisk(req)
+}
+
+func (m *machine) performOnDisk(req request) error {
+	switch req.Verb {
+	case verbFillDisk:
+		return m.disk.Fill(req.LeaveBytes)
+	case verbFreeDisk:
+		return m.disk.Free()
+	case verbFailDisk:
+		m.diskFailed = true
+		return m.disk.Fail()
+	case verbSaveDisk:
+		return m.disk.Save()
+	case verbWipe:
+		return m.replaceDisk(func() error { return m.disk.Format(m.diskBytes) })
+	case verbRestoreDisk:
+		if !m.disk.Saved() {
+			return errors.New("its disk has not been saved")
+		}
+		return m.replaceDisk(m.disk.Restore)
+	}
+	return errors.New("the supervisor does not know this request")
+}
+
+func (m *machine) replaceDisk(replace func() error) error {
+	if err := m.halt(); err != nil {
+		return err
+	}
+	_ = m.disk.CutPower() // only saves flushing what is about to be replaced
+	err := replace()
+	m.diskFailed = err != nil
+	return err
+}
+
+func (m *machine) start(ctx context.Context, extra Extra) error {
+	if m.running() != nil {
+		return nil
+	}
+	if err := m.kill(); err != nil { // clears up after a run that ended by itself
+		return err
+	}
+	m.network.Plug(m.name)
+	if err := m.spawn(extra); err != nil {
+		return fmt.Errorf("start %s: %w", m.name, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return m.await(ctx, func() error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.listen)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}
+
+func (m *machine) command(extra Extra) *exec.Cmd {
+	// The shell holds the program back until it has been put in its control group.
+	gate := []string{"-c", `read -r _ && exec "$@"`, "sh", m.binary}
+	own := []string{"--name", m.name, "--dir", m.dir, "--source-ip", m.sourceIP.String(), "--credentials", m.credentials()}
+	cmd := exec.Command("/bin/sh", slices.Concat(gate, m.args, own, m.extra.Flags, extra.Flags)...)
+	cmd.Env = slices.Concat(os.Environ(), m.extra.Env, extra.Env)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	if m.isNode() {
+		container.SetIsolated(cmd)
+	}
+	return cmd
+}
+
+func (m *machine) spawn(extra Extra) error {
+	log, err := m.layout.openLog(m.name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }()
+	cmd := m.command(extra)
+	cmd.Stdout, cmd.Stderr = log, log
+	gate, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = gate.Close() }()
+
+	r := &run{ended: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the parent-death signal follows the thread, not the process
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		r.process = cmd.Process
+		if started <- err; err == nil {
+			r.err = cmd.Wait()
+			m.logger.Info("ended", "machine", m.name, "how", cmd.ProcessState.String())
+			close(r.ended)
+		}
+	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	m.run.Store(r)
+	if err := m.cgroup.Add(r.process.Pid); err != nil {
+		return err
+	}
+	_, err = gate.Write([]byte("\n"))
+	return err
+}
+
+// await polls ready until it succeeds, the process ends or ctx does.
+func (m *machine) await(ctx context.Context, ready func() error) error {
+	var failure error
+	err := poll(ctx, func() error {
+		if m.running() == nil {
+			failure = errors.New("its process ended")
+			return nil
+		}
+		return ready()
+	})
+	if err = errors.Join(err, failure); err != nil {
+		return fmt.Errorf("%s did not become ready: %w%s", m.name, err, lastLines(m.layout.log(m.name)))
+	}
+	return nil
+}
+
+// halt ends every process and removes the machine's control groups, frozen or not.
+func (m *machine) halt() error {
+	r := m.run.Load()
+	if r == nil {
+		return nil
+	}
+	_ = r.process.Kill() // first, so that it never sees a container die; it may have ended already
+	if err := m.cgroup.Destroy(killTimeout); err != nil {
+		return err
+	}
+	select {
+	case <-r.ended:
+		return nil
+	case <-time.After(killTimeout):
+		return errors.New("its process is stuck in the kernel")
+	}
+}
+
+func (m *machine) kill() error {
+	if err := m.halt(); err != nil || !m.diskFailed {
+		return err
+	}
+	err := m.disk.Remount()
+	m.diskFailed = err != nil
+	return err
+}
+
+// powerOff silences the node before its disk stops, so that it can tell nobody,
+// client or peer, of anything that it sees afterwards.
+func (m *machine) powerOff() error {
+	m.network.Unplug(m.name)
+	if err := m.pause(); err != nil && !errors.Is(err, errDown) {
+		return err
+	}
+	if m.isNode() {
+		m.diskFailed = true
+		if err := m.disk.CutPower(); err != nil {
+			return errors.Join(err, m.kill())
+		}
+	}
+	return m.kill()
+}
+
+func (m *machine) stop(ctx context.Context) error {
+	r := m.running()
+	if r == nil {
+		return nil
+	}
+	if err := errors.Join(m.resume(), r.process.Signal(unix.SIGTERM)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	var unclean error
+	select {
+	case <-r.ended:
+		unclean = r.err
+	case <-ctx.Done():
+		unclean = errors.New("it had to be killed")
+	}
+	if unclean != nil {
+		unclean = fmt.Errorf("it did not stop cleanly: %w%s", unclean, lastLines(m.layout.log(m.name)))
+	}
+	return errors.Join(unclean, m.kill())
+}
+
+func (m *machine) pause() error {
+	r := m.running()
+	if r == nil {
+		return errDown
+	}
+	if err := m.cgroup.Freeze(pauseTimeout); err != nil && !errors.Is(err, cgroup.ErrNotSettled) {
+		return err
+	}
+	r.paused.Store(true)
+	return nil
+}
+
+func (m *machine) resume() error {
+	r := m.running()
+	if r == nil {
+		return errDown
+	}
+	r.paused.Store(false)
+	return m.cgroup.Thaw()
+}

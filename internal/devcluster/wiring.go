@@ -1,0 +1,158 @@
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
+	"github.com/driftwell/driftwell/internal/devcluster/relay"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const catalogMembers = 3
+
+// wire decides every machine's addresses, credentials and command line.
+func (s *supervisor) wire() (err error) {
+	topology := s.plan.Topology
+	for _, site := range topology.Sites {
+		for _, name := range site.nodeNames() {
+			m := s.addMachine(name, site.Name)
+			m.disk, m.diskBytes = loopdisk.Disk(s.dir.machine(name)), site.diskBytes()
+			m.dir = filepath.Join(m.disk.Root(), "node")
+			s.nodes = append(s.nodes, m)
+		}
+	}
+	members := 1
+	if len(topology.Sites) >= catalogMembers {
+		members = catalogMembers
+	}
+	for i, site := range topology.Sites[:members] {
+		m := s.addMachine(fmt.Sprintf("%s-%d", Catalog, i+1), site.Name)
+		m.dir = filepath.Join(s.dir.machine(m.name), "data")
+		s.catalog = append(s.catalog, m)
+	}
+	config := relay.Config{
+		Delay: func(a, b string) time.Duration { return topology.RTT(a, b) / 2 },
+		Mbit:  cmp.Or(topology.LinkMbit, defaultLinkMbit),
+	}
+	for _, m := range s.machines {
+		config.Hosts = append(config.Hosts, relay.Host{Name: m.name, Site: m.site, IP: m.sourceIP})
+	}
+	if s.network, err = relay.New(config); err != nil {
+		return err
+	}
+	for _, m := range s.machines {
+		m.network = s.network
+	}
+	catalog, err := s.wireCatalog()
+	if err != nil {
+		return err
+	}
+	if err := s.wireNodes(catalog); err != nil {
+		return err
+	}
+	return s.issueCredentials()
+}
+
+func (s *supervisor) addMachine(name, site string) *machine {
+	const perBlock = 250
+	n := len(s.machines)
+	m := &machine{
+		name: name, site: site, layout: s.dir, binary: s.plan.Binary, logger: s.logger,
+		cgroup: s.plan.Cgroup.Child(name),
+		// Other clusters use the same ones, but never towards our relays.
+		sourceIP: netip.AddrFrom4([4]byte{127, 1, byte(n / perBlock), byte(n%perBlock + 1)}),
+	}
+	s.machines = append(s.machines, m)
+	return m
+}
+
+// wireCatalog returns the addresses at which nodes reach the catalog.
+func (s *supervisor) wireCatalog() (string, error) {
+	var endpoints, cluster []string
+	for _, m := range s.catalog {
+		listen, endpoint, err := s.relayedAddress(m)
+		if err != nil {
+			return "", err
+		}
+		peer, advertised, err := s.relayedAddress(m)
+		if err != nil {
+			return "", err
+		}
+		m.listen, m.args = listen, []string{"catalog", "--listen", listen, "--peer", peer}
+		endpoints, cluster = append(endpoints, endpoint), append(cluster, m.name+"="+advertised)
+	}
+	for _, m := range s.catalog {
+		m.args = append(m.args, "--cluster", strings.Join(cluster, ","))
+	}
+	return strings.Join(endpoints, ","), nil
+}
+
+func (s *supervisor) wireNodes(catalog string) error {
+	for _, m := range s.nodes {
+		peer, advertised, peerErr := s.relayedAddress(m)
+		gateway, gatewayErr := reserveAddress()
+		admin, adminErr := reserveAddress()
+		if err := errors.Join(peerErr, gatewayErr, adminErr); err != nil {
+			return err
+		}
+		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
+		m.args = []string{
+			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,
+			"--catalog", catalog, "--domain", "localhost",
+		}
+	}
+	return nil
+}
+
+// relayedAddress returns an address for m to listen on, and the one that leads there through the network.
+func (s *supervisor) relayedAddress(m *machine) (listen, relayed string, err error) {
+	if listen, err = reserveAddress(); err == nil {
+		relayed, err = s.network.Listen(m.name, listen)
+	}
+	return listen, relayed, err
+}
+
+// reserveAddress keeps a port for as long as this process lives, by binding a
+// socket that never listens. The kernel then hands the port to nobody else,
+// even while its machine is down, but lets a listener that names it share it.
+func reserveAddress() (string, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", os.NewSyscallError("socket", err)
+	}
+	// Shared only after binding, so that the port chosen is one that nobody has.
+	err = errors.Join(unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	address, nameErr := unix.Getsockname(fd)
+	if err = errors.Join(err, nameErr); err != nil {
+		return "", fmt.Errorf("reserve a port: %w", errors.Join(err, unix.Close(fd)))
+	}
+	return fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port), nil
+}
+
+func (s *supervisor) issueCredentials() error {
+	authority, err := credentials.OpenAuthority(s.dir.authority())
+	if err != nil {
+		return err
+	}
+	for _, m := range s.machines {
+		if err := authority.Issue(id.Node(m.name), m.credentials()); err != nil {
+			return err
+		}
+	}
+	var endpoints []credentials.Endpoint
+	for _, m := range s.nodes {
+		endpoints = append(endpoints, credentials.Endpoint{Node: id.Node(m.name), Address: m.admin})
+	}
+	return authority.ClientConfig(endpoints).Save(s.dir.config())
+}
