@@ -52,7 +52,9 @@ type batches struct {
 	committed     id.Version
 	writtenBytes  int64 // of pending
 	proposedBytes int
-	progress      notify.Signal
+	// commitTime is a moving average of the time from sealing a cut to its commit.
+	commitTime time.Duration
+	progress   notify.Signal
 }
 
 func newBatches(committed id.Version) *batches {
@@ -110,6 +112,9 @@ func (b *batches) commit(entryBytes int, version id.Version) {
 func (b *batches) release() {
 	for len(b.pending) > 0 && b.pending[0].version <= b.committed {
 		b.writtenBytes -= b.pending[0].writtenBytes
+		if !b.pending[0].empty {
+			b.commitTime += (time.Since(b.pending[0].sealedAt) - b.commitTime) / 8
+		}
 		close(b.pending[0].committed)
 		b.pending[0] = nil
 		b.pending = b.pending[1:]

@@ -142,6 +142,13 @@ func (p *Primary) Committed(entryBytes int, version id.Version) {
 	p.batches.commit(entryBytes, version)
 }
 
+// CommitTime returns how long cuts have lately taken to commit.
+func (p *Primary) CommitTime() time.Duration {
+	p.batches.mu.Lock()
+	defer p.batches.mu.Unlock()
+	return p.batches.commitTime
+}
+
 // Drain holds new writes, and returns once those under way have finished and
 // are committed. Whether or not it succeeds, writes stay held until resume is called.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {

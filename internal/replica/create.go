@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// stallTimeout is how long a deploy goes on without any progress towards full redundancy.
+	stallTimeout = time.Minute
+	lastLogLines = 20
+)
+
+// AppError reports an app that did not become healthy.
+type AppError struct {
+	Err error
+	// Output is the last that it printed.
+	Output []string
+}
+
+func (e *AppError) Error() string { return e.Err.Error() }
+func (e *AppError) Unwrap() error { return e.Err }
+
+// Create founds a service's group on this node, from a tar archive of its state
+// if there is one. It returns when the app is healthy and the group has full
+// redundancy. After an error the caller deletes the record, which erases the rest.
+func (h *Host) Create(ctx context.Context, record catalog.Service, state io.Reader, progress func(Progress)) error {
+	m, err := h.found(record.ID.Name, func() (*member, error) {
+		m := newMember(h, record)
+		if err := m.createVolume(ctx, state); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(m.dir()))
+		}
+		return m, nil
+	})
+	if err != nil {
+		return err
+	}
+	progress(Progress{Phase: "starting the app", Node: h.Self})
+	if err := m.awaitHealthy(ctx); err != nil {
+		return err
+	}
+	return m.awaitRedundant(ctx, progress)
+}
+
+// found starts a new group on the volume that prepare leaves on disk. Until then
+// the Host keeps away from all files of that name.
+func (h *Host) found(name string, prepare func() (*member, error)) (*member, error) {
+	h.mu.Lock()
+	busy := h.founding[name]
+	h.founding[name] = true
+	h.mu.Unlock()
+	if busy {
+		return nil, fmt.Errorf("%s is already being deployed or recovered on this node", name)
+	}
+	m, err := prepare()
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.founding, name)
+	defer h.founded.Broadcast()
+	if err != nil {
+		return nil, err
+	}
+	if h.start(m, true) == nil {
+		return nil, errShutdown
+	}
+	return m, nil
+}
+
+func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) {
+	img, err := m.host.Images.Get(m.imageDigest)
+	if err != nil {
+		return err
+	}
+	if err := m.makeDir(); err != nil {
+		return err
+	}
+	v, err := volume.Create(disk.OS{}, m.volumeDir(), m.volumeOptions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, v.Close()) }()
+	head, err := v.Head()
+	if err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	if state != nil {
+		if err := archive.Import(ctx, head, state, archive.Options{Skip: m.spec.Scratch, Now: now}); err != nil {
+			return fmt.Errorf("import the state: %w", err)
+		}
+	}
+	if err := furnish(head, m.spec.Scratch, img.User, now); err != nil {
+		return fmt.Errorf("prepare the state directory: %w", err)
+	}
+	cut, err := head.Seal()
+	if err != nil {
+		return err
+	}
+	if cut != nil {
+		cut.Release()
+	}
+	return follow.Found(v, driver.FoundingMark())
+}
+
+// furnish gives the state directory to the image's user, and makes the mount
+// points of the scratch directories.
+func furnish(head *volume.View, scratch []string, user image.User, now int64) error {
+	uid, gid := uint32(user.UID), uint32(user.GID)
+	root, err := head.GetAttr(volume.RootInode)
+	if err != nil {
+		return err
+	}
+	if root.UID == 0 {
+		update := volume.Update{Fields: volume.SetUID | volume.SetGID | volume.SetMtime | volume.SetCtime, UID: uid, GID: gid, Mtime: now, Ctime: now}
+		if _, err := head.SetAttr(volume.RootInode, update); err != nil {
+			return err
+		}
+	}
+	for _, path := range scratch {
+		dir := root
+		for name := range strings.SplitSeq(path, "/") {
+			parent := dir.Inode
+			if dir, err = head.Lookup(parent, name); errors.Is(err, fs.ErrNotExist) {
+				dir, err = head.Create(parent, name, volume.NewFile{Mode: syscall.S_IFDIR | 0o755, UID: uid, GID: gid}, now)
+			}
+			if err == nil && !dir.IsDir() {
+				err = syscall.ENOTDIR
+			}
+			if err != nil {
+				return fmt.Errorf("scratch directory %s: %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+// awaitHealthy gives a new app one chance.
+func (m *member) awaitHealthy(ctx context.Context) error {
+	for deadline := time.Now().Add(m.spec.Limits.StartTimeout + stallTimeout); time.Now().Before(deadline); {
+		if failure := m.failure.Load(); failure != nil {
+			return *failure
+		}
+		if t, err := m.host.tenure(m.id); err == nil {
+			if p := t.current(); p != nil {
+				if stats := p.Stats(); stats.AppError != nil {
+					return m.appError(stats.AppError)
+				} else if stats.Healthy {
+					return nil
+				}
+			}
+		}
+		if !sleep(ctx, progressPoll/10) {
+			return context.Cause(ctx)
+		}
+	}
+	return m.appError(errors.New("the app could not be started"))
+}
+
+func (m *member) appError(err error) error {
+	e := &AppError{Err: err}
+	lines := m.output.Lines()
+	for _, line := range lines[max(0, len(lines)-lastLogLines):] {
+		e.Output = append(e.Output, line.Text)
+	}
+	return e
+}
+
+func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) error {
+	last, deadline := map[Progress]bool{}, time.Now().Add(stallTimeout)
+	for {
+		c, err := m.host.takeCensus(ctx, m.id.Name)
+		if err != nil {
+			return err
+		}
+		status, serving := c.status(), c.reports[c.best].Serving
+		if status.Redundant && serving && len(c.record.Members) >= m.spec.Voters() {
+			return nil
+		}
+		now := map[Progress]bool{}
+		for _, member := range status.Members {
+			if member.Role == RoleCopying {
+				now[Progress{Phase: "copying", Node: member.Node, Done: member.CopiedBytes, Total: member.TotalBytes}] = true
+			}
+		}
+		for p := range now {
+			if !last[p] {
+				progress(p)
+				deadline = time.Now().Add(stallTimeout)
+			}
+		}
+		last = now
+		if time.Now().After(deadline) {
+			if !serving {
+				return m.appError(errors.New(status.Problem))
+			}
+			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec.Voters(), status.Problem)
+		}
+		if !sleep(ctx, progressPoll) {
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,313 @@
+// Package replica is a node's part in the services that it holds.
+//
+// The types nest by lifetime. A [Host] lasts as long as the node and has one
+// member for each service. A member has a stay for each time that it joins its
+// group; a failure ends the stay, and never the node. A stay's log drives its
+// machine, which holds a store while the member has a full copy, and a tenure
+// for each term in which it leads. A tenure keeps a primary running. Each of
+// them owns its goroutines, and has ended them when it stops.
+//
+// The catalog says which services exist, and hints at their members. Who is a
+// member is decided by each group's log alone, and a group is founded only by
+// [Host.Create] or [Host.Recover], so no loss of a disk can found it twice.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	// With less free disk than writeReserveBytes a primary refuses writes, and
+	// with less than startReserveBytes a member does not try to join its group.
+	writeReserveBytes = 96 << 20
+	startReserveBytes = 32 << 20
+	// logSlackBytes is how far a log may outgrow its limit, while it waits for
+	// checkpoints (I7), before writes are refused.
+	logSlackBytes = 1 << 30
+
+	reclaimInterval = time.Second
+)
+
+// Catalog is the node's mirror of the catalog. Its reads never block.
+type Catalog interface {
+	Service(name string) (catalog.Service, bool)
+	Services() []catalog.Service
+	Nodes() []catalog.Node
+	// Changed returns a channel that is closed at the next change.
+	Changed() <-chan struct{}
+	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error
+	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
+}
+
+// Config is what a Host works with.
+type Config struct {
+	Self id.Node
+	Site id.Site
+	// Dir holds the node's log and volumes, and belongs to the Host.
+	Dir     string
+	Peers   *peer.Mesh
+	Runtime *container.Runtime
+	Images  *image.Store
+	Spool   *exchange.Spool
+	Catalog Catalog
+	Events  *event.Log
+	Logger  *slog.Logger
+}
+
+// Host runs all the members on one node. It is safe for concurrent use.
+type Host struct {
+	Config
+	logs logKeeper
+
+	mu      sync.RWMutex
+	members map[id.Service]*member
+	// founding holds the names whose files belong to a Create or a Recover.
+	founding map[string]bool
+	founded  notify.Signal
+	stopped  bool
+}
+
+// NewHost returns a Host that answers its peers. It must then be run.
+func NewHost(cfg Config) (*Host, error) {
+	h := &Host{
+		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")},
+		members: map[id.Service]*member{}, founding: map[string]bool{},
+	}
+	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
+		return nil, err
+	}
+	h.Peers.OnMessage(h.receive)
+	h.Peers.OnChange(h.livenessChanged)
+	h.handlePeers()
+	return h, nil
+}
+
+// Run follows the catalog until ctx ends, and then stops every member cleanly.
+func (h *Host) Run(ctx context.Context) error {
+	var reclaiming sync.WaitGroup
+	reclaiming.Go(func() {
+		for sleep(ctx, reclaimInterval) {
+			if err := h.logs.reclaim(); err != nil {
+				h.Logger.Warn("reclaiming the log's space", "error", err)
+			}
+		}
+	})
+	for ctx.Err() == nil {
+		changed, founded := h.Catalog.Changed(), h.founded.Wait()
+		var retry <-chan time.Time
+		if err := h.reconcile(); err != nil {
+			h.Logger.Warn("following the catalog", "error", err)
+			retry = time.After(maxRestartDelay)
+		}
+		select {
+		case <-changed:
+		case <-founded:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+
+	h.mu.Lock()
+	h.stopped = true
+	h.mu.Unlock()
+	members := h.allMembers()
+	for _, m := range members {
+		m.stop(errShutdown)
+	}
+	for _, m := range members {
+		<-m.done
+	}
+	reclaiming.Wait()
+	return h.logs.close()
+}
+
+// reconcile starts the members that this node may have, and ends those whose
+// incarnation is over.
+func (h *Host) reconcile() error {
+	for _, m := range h.allMembers() {
+		if record, ok := h.Catalog.Service(m.id.Name); ok && isOver(m.id, record) {
+			m.stop(errRemoved)
+			<-m.done
+		}
+	}
+	for _, record := range h.Catalog.Services() {
+		if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) {
+			h.join(record.ID)
+		}
+	}
+	var errs []error
+	for _, service := range h.onDisk() {
+		if record, ok := h.Catalog.Service(service.Name); ok && h.mayErase(service, record) {
+			errs = append(errs, h.erase(service))
+		} else if _, err := os.Stat(h.serviceDir(service)); err == nil {
+			h.join(service)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func isOver(service id.Service, record catalog.Service) bool {
+	return service.Incarnation < record.ID.Incarnation || service == record.ID && record.State == catalog.Deleted
+}
+
+// mayErase spares what a recovery came from until the new incarnation is safe without it.
+func (h *Host) mayErase(service id.Service, record catalog.Service) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return isOver(service, record) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
+}
+
+// recovering reports whether record comes from a recovery whose group has yet to
+// be founded, or to reach full redundancy. A deploy is ready only after both.
+func recovering(record catalog.Service) bool {
+	return record.State == catalog.Ready && (record.Revision == 1 || len(record.Members) < record.Spec.Voters())
+}
+
+// onDisk returns the services of which this node has a directory or a log.
+func (h *Host) onDisk() []id.Service {
+	names, err := disk.OS{}.List(h.servicesDir())
+	if err != nil {
+		h.Logger.Warn("listing the node's services", "error", err)
+	}
+	if logs, err := h.logs.get(); err == nil {
+		names = append(names, logs.Names()...)
+	}
+	slices.Sort(names)
+	var services []id.Service
+	for _, name := range slices.Compact(names) {
+		if service, err := id.ParseService(name); err == nil {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+func (h *Host) erase(service id.Service) error {
+	err := errors.Join(
+		os.RemoveAll(h.serviceDir(service)),
+		os.RemoveAll(h.mountsDir(service)),
+		h.logs.remove(service.String()),
+	)
+	if err != nil {
+		return fmt.Errorf("erase %s: %w", service, err)
+	}
+	return nil
+}
+
+// join returns the node's member of a service that exists, starting one if need be.
+func (h *Host) join(service id.Service) *member {
+	record, ok := h.Catalog.Service(service.Name)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if m := h.members[service]; m != nil {
+		return m
+	}
+	if !ok || record.ID != service || record.State == catalog.Deleted || h.founding[service.Name] {
+		return nil
+	}
+	return h.start(newMember(h, record), false)
+}
+
+// start runs m, unless the Host has stopped. The caller holds mu.
+func (h *Host) start(m *member, found bool) *member {
+	if h.stopped {
+		return nil
+	}
+	var ctx context.Context
+	ctx, m.stop = context.WithCancelCause(context.Background())
+	h.members[m.id] = m
+	go func() {
+		defer close(m.done)
+		if err := m.run(ctx, found); errors.Is(err, errRemoved) && ctx.Err() == nil {
+			// The log stays: its last roster keeps former members from reviving an old group.
+			if err := os.RemoveAll(m.dir()); err != nil {
+				m.logger.Warn("erasing a copy that left its group", "error", err)
+			}
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.members, m.id)
+	}()
+	return m
+}
+
+func (h *Host) receive(from id.Node, topic string, msg []byte) {
+	service, err := id.ParseService(topic)
+	if err != nil {
+		return
+	}
+	m := h.member(service)
+	if m == nil && driver.Opens(msg) {
+		m = h.join(service)
+	}
+	if m != nil {
+		if s := m.stay.Load(); s != nil {
+			s.driver.Receive(from, msg)
+			return
+		}
+	}
+	if driver.Opens(msg) {
+		h.Peers.Send(from, topic, driver.Absence())
+	}
+}
+
+func (h *Host) livenessChanged(node id.Node) {
+	for _, m := range h.allMembers() {
+		if s := m.stay.Load(); s != nil {
+			s.driver.LivenessChanged(node)
+			m.changed.Broadcast()
+		}
+	}
+}
+
+func (h *Host) member(service id.Service) *member {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.members[service]
+}
+
+func (h *Host) allMembers() []*member {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.Collect(maps.Values(h.members))
+}
+
+// freeBytes is zero for a disk that cannot even be asked.
+func (h *Host) freeBytes() int64 {
+	free, _ := disk.OS{}.Free(h.Dir)
+	return free
+}
+
+func (h *Host) servicesDir() string { return filepath.Join(h.Dir, "services") }
+
+func (h *Host) serviceDir(service id.Service) string {
+	return filepath.Join(h.servicesDir(), service.String())
+}
+
+func (h *Host) volumeDir(service id.Service) string {
+	return filepath.Join(h.serviceDir(service), "volume")
+}
+
+func (h *Host) mountsDir(service id.Service) string {
+	return filepath.Join(h.Dir, "mounts", service.String())
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// machine is the state that a stay's log drives: a store, if the member holds a
+// full copy, and a tenure while it leads. It implements [driver.Machine].
+type machine struct {
+	stay *stay
+
+	// store and tenure can be read at any time. mu serialises changes to the
+	// store, and every use of its follower.
+	mu      sync.Mutex
+	store   atomic.Pointer[store]
+	tenure  atomic.Pointer[tenure]
+	applied id.Index
+
+	// replacing is held while the volume's directory is rebuilt or erased.
+	replacing sync.Mutex
+
+	retired  atomic.Bool
+	progress atomic.Pointer[transfer.Progress] // of the copy that is being fetched
+}
+
+// open loads the volume if there is a sound one, and returns the log's mark for it.
+func (m *machine) open(ctx context.Context) (mark []byte, err error) {
+	member := m.stay.member
+	if member.distrusted() {
+		return nil, nil
+	}
+	v, err := volume.Open(disk.OS{}, member.volumeDir(), member.volumeOptions())
+	if err == nil {
+		mark, err = m.adopt(ctx, v)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case isDamage(err):
+		member.distrust(err)
+		return nil, nil
+	}
+	return mark, err
+}
+
+func (m *machine) adopt(ctx context.Context, v *volume.Volume) (mark []byte, err error) {
+	s, err := newStore(ctx, m.stay, v)
+	if err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.store.Store(s)
+	return s.follower.Mark(), nil
+}
+
+// drop closes the store, if there is one. A clean drop saves the replay of the log.
+func (m *machine) drop(clean bool) (err error) {
+	m.mu.Lock()
+	s := m.store.Swap(nil)
+	m.mu.Unlock()
+	if s == nil {
+		return nil
+	}
+	if clean {
+		_, err = s.follower.Checkpoint()
+	}
+	return errors.Join(err, s.close())
+}
+
+// erase gives up the copy of a member that has become a witness.
+func (m *machine) erase() error {
+	m.replacing.Lock()
+	defer m.replacing.Unlock()
+	if m.stay.driver.Status().Kind != driver.Witness {
+		return nil
+	}
+	return errors.Join(m.drop(false), disk.OS{}.RemoveAll(m.stay.member.volumeDir()))
+}
+
+// Apply implements [driver.Machine].
+func (m *machine) Apply(committed driver.Entry) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.store.Load()
+	if s == nil {
+		return errors.New("an entry arrived for a member without a copy")
+	}
+	e, err := s.follower.Apply(committed.Term, committed.Data, committed.Mark)
+	if err != nil {
+		return err
+	}
+	m.applied = committed.Index
+
+	switch t := m.tenure.Load(); e.Kind {
+	case entry.Part, entry.Report:
+		if !s.follower.MidCut() {
+			s.show()
+		}
+		if p := t.current(); p != nil {
+			p.Committed(len(committed.Data), s.follower.Version())
+		}
+	case entry.Barrier:
+		if t != nil && committed.Data != nil {
+			t.barrier.Broadcast()
+		}
+	case entry.Plan:
+		m.stay.member.changed.Broadcast()
+	case entry.Verify:
+		s.pins.add(string(e.Payload), s.volume)
+	case entry.Tombstone:
+		m.retired.Store(true)
+		m.stay.member.changed.Broadcast()
+	}
+	s.committed.Broadcast()
+	return nil
+}
+
+// plan returns the committed plan, or none if it cannot be read.
+func (m *machine) plan() (plan mover.Plan) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s := m.store.Load(); s == nil || json.Unmarshal(s.follower.Plan(), &plan) != nil {
+		return mover.Plan{}
+	}
+	return plan
+}
+
+var errCaughtUp = errors.New("caught up")
+
+// rollBack drops what a primary had not committed. If the first parts of a cut
+// had committed they were never decoded, and the rest may yet follow, so they
+// are applied again the way a backup would. The caller holds mu.
+func (m *machine) rollBack(s *store) error {
+	if interrupted := s.follower.Reset(); !interrupted {
+		return nil
+	}
+	err := driver.Tail(m.stay.log(), s.follower.Mark(), func(e driver.Entry) error {
+		if e.Index > m.applied {
+			return errCaughtUp
+		}
+		_, err := s.follower.Apply(e.Term, e.Data, e.Mark)
+		return err
+	})
+	if errors.Is(err, errCaughtUp) {
+		return nil
+	}
+	return err
+}
+
+// Lead implements [driver.Machine].
+func (m *machine) Lead(term id.Term) {
+	t := newTenure(m, m.store.Load(), term)
+	m.tenure.Store(t)
+	t.begin()
+}
+
+// Follow implements [driver.Machine].
+func (m *machine) Follow() {
+	if t := m.tenure.Load(); t != nil {
+		t.end()
+		m.tenure.Store(nil)
+	}
+}
+
+// Fetch implements [driver.Machine]. Whatever the old volume holds that verifies is reused.
+func (m *machine) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error) {
+	m.replacing.Lock()
+	defer m.replacing.Unlock()
+	member := m.stay.member
+	if err := m.drop(false); err != nil {
+		member.logger.Warn("closing a copy that is to be replaced", "error", err)
+	}
+	defer m.progress.Store(nil)
+	err = errors.New("no member with a full copy is reachable")
+	for _, source := range from {
+		var v *volume.Volume
+		if v, err = m.receive(ctx, source); err == nil {
+			return m.adopt(ctx, v)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		member.logger.Warn("copy failed", "from", source, "error", err)
+	}
+	return nil, err
+}
+
+func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, error) {
+	member := m.stay.member
+	v, err := transfer.Receive(ctx, disk.OS{}, member.volumeDir(), transfer.Options{Volume: member.volumeOptions()},
+		func(ctx context.Context) (io.ReadWriteCloser, error) {
+			return member.host.openStream(ctx, source, methodCopy, member.id.String())
+		},
+		func(p transfer.Progress) { m.progress.Store(&p) })
+	if err != nil {
+		return nil, fmt.Errorf("copy from %s: %w", source, err)
+	}
+	if err := member.trust(); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	var p transfer.Progress
+	if last := m.progress.Load(); last != nil {
+		p = *last
+	}
+	version, _, _ := v.Committed()
+	member.record("copied", fmt.Sprintf("built a full copy at version %d from %s: %d bytes received, %d reused", version, source, p.WireBytes, p.ReusedBytes))
+	return v, nil
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// A member that fails is started again after a pause that doubles each time,
+	// until a stay has lasted steadyAfter.
+	firstRestartDelay = 200 * time.Millisecond
+	maxRestartDelay   = 5 * time.Second
+	steadyAfter       = 30 * time.Second
+	// absenceInterval is how often a stopped member tells the others, who can
+	// see only that its node is alive.
+	absenceInterval = 200 * time.Millisecond
+)
+
+// member is this node's part in one service, across all of its stays.
+type member struct {
+	host        *Host
+	id          id.Service
+	spec        spec.Spec
+	imageDigest string
+	logger      *slog.Logger
+	output      app.Output
+
+	stay atomic.Pointer[stay] // nil between stays
+	// failure is why the last stay ended or could not begin.
+	failure atomic.Pointer[error]
+	// damaged is set while the volume must not be opened, even if the disk is
+	// too broken to record that.
+	damaged atomic.Bool
+	// roster is the members that the last stay knew of.
+	roster atomic.Pointer[[]id.Node]
+	// changed is broadcast when the stay, the leader or the primary changes.
+	changed notify.Signal
+
+	stop context.CancelCauseFunc
+	done chan struct{}
+}
+
+func newMember(h *Host, record catalog.Service) *member {
+	return &member{
+		host: h, id: record.ID, spec: record.Spec, imageDigest: record.ImageDigest,
+		logger: h.Logger.With("service", record.ID.String()), done: make(chan struct{}),
+	}
+}
+
+// run keeps the member in its group, and returns why it no longer should be.
+func (m *member) run(ctx context.Context, found bool) error {
+	for delay := firstRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+		began := time.Now()
+		err := m.runStay(ctx, found)
+		found = false
+		if ctx.Err() != nil || errors.Is(err, errRemoved) {
+			return err
+		}
+		last := m.failure.Swap(&err)
+		if isDamage(err) {
+			m.distrust(err)
+		} else if last == nil || (*last).Error() != err.Error() {
+			m.record("member-failed", fmt.Sprintf("stopped answering, and will rejoin when it can: %v", err))
+		}
+		if time.Since(began) >= steadyAfter {
+			delay = firstRestartDelay
+		}
+		if !m.stayAway(ctx, delay) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (m *member) runStay(ctx context.Context, found bool) error {
+	s, err := startStay(ctx, m, found)
+	if err != nil {
+		return err
+	}
+	m.failure.Store(nil)
+	m.stay.Store(s)
+	err = s.run(ctx)
+	roster := nodesOf(s.driver.Status())
+	m.roster.Store(&roster)
+	m.stay.Store(nil)
+	m.changed.Broadcast()
+	return err
+}
+
+func (m *member) stayAway(ctx context.Context, d time.Duration) bool {
+	for ; d > 0; d -= absenceInterval {
+		for _, node := range m.contacts() {
+			if node != m.host.Self {
+				m.host.Peers.Send(node, m.id.String(), driver.Absence())
+			}
+		}
+		if !sleep(ctx, absenceInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// contacts returns the nodes that may be members.
+func (m *member) contacts() []id.Node {
+	var nodes []id.Node
+	if record, ok := m.host.Catalog.Service(m.id.Name); ok && record.ID == m.id {
+		nodes = slices.Clone(record.Members)
+	}
+	if roster := m.roster.Load(); roster != nil {
+		nodes = append(nodes, *roster...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func nodesOf(status driver.Status) []id.Node {
+	nodes := make([]id.Node, len(status.Members))
+	for i, member := range status.Members {
+		nodes[i] = member.Node
+	}
+	return nodes
+}
+
+func (m *member) record(kind, message string) { m.host.Events.Record(m.id.Name, kind, message) }
+
+func (m *member) dir() string       { return m.host.serviceDir(m.id) }
+func (m *member) volumeDir() string { return m.host.volumeDir(m.id) }
+
+func (m *member) makeDir() error {
+	if err := (disk.OS{}).MkdirAll(m.dir()); err != nil {
+		return err
+	}
+	return disk.OS{}.SyncDir(m.host.servicesDir())
+}
+
+func (m *member) volumeOptions() volume.Options {
+	return volume.Options{QuotaBytes: m.spec.Resources.DiskBytes}
+}
+
+func (m *member) launcher(ctx context.Context) (app.Launcher, error) {
+	img, err := m.image(ctx)
+	return app.Launcher{Runtime: m.host.Runtime, Image: img, Spec: m.spec, Spool: m.host.Spool, Output: &m.output}, err
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, volume.ErrDamaged) || errors.Is(err, volume.ErrDiverged) || errors.Is(err, follow.ErrDiverged)
+}
+
+// A damaged volume is kept, because its sound blocks shorten the rebuild and may
+// be all that is left. This file says that it is no more than that (I5).
+func (m *member) damageMarker() string { return filepath.Join(m.dir(), "damaged") }
+
+func (m *member) distrust(why error) {
+	m.damaged.Store(true)
+	m.record("copy-damaged", fmt.Sprintf("stopped answering, and will rebuild its copy from another: %v", why))
+	if err := os.WriteFile(m.damageMarker(), nil, 0o600); err != nil {
+		m.logger.Warn("marking the volume as damaged", "error", err) // its checksums will tell again
+	}
+}
+
+func (m *member) distrusted() bool {
+	_, err := os.Stat(m.damageMarker())
+	return err == nil || m.damaged.Load()
+}
+
+func (m *member) trust() error {
+	m.damaged.Store(false)
+	if err := os.Remove(m.damageMarker()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return disk.OS{}.SyncDir(m.dir())
+}

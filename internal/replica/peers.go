@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+)
+
+// What hosts ask of each other, besides their groups' messages.
+const (
+	methodReport    = "replica.report"
+	methodLogs      = "replica.logs"
+	methodPin       = "replica.pin"
+	methodDigest    = "replica.digest"
+	methodPlan      = "replica.plan"
+	methodCommitted = "replica.committed"
+	methodRetire    = "replica.retire"
+	methodSurvey    = "replica.survey"
+	methodRecover   = "replica.recover"
+
+	// A stream begins with a line that names its subject.
+	methodCopy   = "replica.copy"
+	methodExport = "replica.export"
+	methodImage  = "replica.image"
+)
+
+var (
+	errNotMember  = errors.New("this node holds no part of the service")
+	errNoCopy     = errors.New("this node holds no sound copy of the service")
+	errNotPrimary = errors.New("this node is not the primary")
+)
+
+func (h *Host) handlePeers() {
+	handle(h, methodReport, h.report)
+	handle(h, methodLogs, h.localLogs)
+	handle(h, methodPin, h.pinCopies)
+	handle(h, methodDigest, h.digest)
+	handle(h, methodPlan, h.commitRequest)
+	handle(h, methodCommitted, h.committed)
+	handle(h, methodRetire, h.commitTombstone)
+	handle(h, methodSurvey, h.surveyRemains)
+	handle(h, methodRecover, h.refound)
+	h.handleStream(methodCopy, h.sendCopy)
+	h.handleStream(methodExport, h.sendExport)
+	h.handleStream(methodImage, h.sendImage)
+}
+
+func handle[Req, Resp any](h *Host, method string, f func(context.Context, Req) (Resp, error)) {
+	peer.HandleJSON(h.Peers, method, func(ctx context.Context, _ id.Node, req Req) (Resp, error) { return f(ctx, req) })
+}
+
+// reply is one node's answer to a call that went to several.
+type reply[T any] struct {
+	node  id.Node
+	value T
+	err   error
+}
+
+// askAll calls the nodes at once, and returns their replies in the same order.
+func askAll[T any](ctx context.Context, h *Host, nodes []id.Node, method string, req any) []reply[T] {
+	replies := make([]reply[T], len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			value, err := peer.CallJSON[T](ctx, h.Peers, node, method, req)
+			replies[i] = reply[T]{node, value, err}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+func (h *Host) openStream(ctx context.Context, node id.Node, method, subject string) (io.ReadWriteCloser, error) {
+	stream, err := h.Peers.Stream(ctx, node, method)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.WriteString(stream, subject+"\n"); err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	return stream, nil
+}
+
+// servedStream is the answering end of a stream, which ends when its handler returns.
+type servedStream struct {
+	io.Reader
+	io.Writer
+}
+
+func (servedStream) Close() error { return nil }
+
+func (h *Host) handleStream(method string, f func(ctx context.Context, subject string, stream servedStream) error) {
+	h.Peers.HandleStream(method, func(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
+		r := bufio.NewReader(stream)
+		line, err := r.ReadSlice('\n')
+		if err != nil {
+			return fmt.Errorf("read a stream's subject: %w", err)
+		}
+		return f(ctx, strings.TrimSuffix(string(line), "\n"), servedStream{r, stream})
+	})
+}
+
+func (h *Host) sendCopy(ctx context.Context, subject string, stream servedStream) error {
+	service, err := id.ParseService(subject)
+	if err != nil {
+		return err
+	}
+	s, err := h.store(service)
+	if err != nil {
+		return err
+	}
+	return transfer.Send(ctx, s.volume, stream)
+}
+
+func (h *Host) sendExport(ctx context.Context, subject string, stream servedStream) error {
+	service, err := id.ParseService(subject)
+	if err != nil {
+		return err
+	}
+	t, err := h.tenure(service)
+	if err != nil {
+		return err
+	}
+	view, err := t.view(ctx)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	w := bufio.NewWriterSize(stream, 256<<10)
+	if err := archive.Export(ctx, view, w); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+func (h *Host) sendImage(_ context.Context, digest string, stream servedStream) error {
+	pack, err := h.Images.Open(digest)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(stream, pack)
+	return errors.Join(err, pack.Close())
+}
+
+// image returns the service's image, and first fetches it from another node if need be.
+func (m *member) image(ctx context.Context) (*image.Image, error) {
+	h := m.host
+	img, err := h.Images.Get(m.imageDigest)
+	if !errors.Is(err, image.ErrNotFound) {
+		return img, err
+	}
+	sources := m.contacts()
+	if s := m.stay.Load(); s != nil {
+		sources = append(sources, nodesOf(s.driver.Status())...)
+	}
+	for _, source := range slices.DeleteFunc(sources, func(n id.Node) bool { return n == h.Self }) {
+		var stream io.ReadCloser
+		if stream, err = h.openStream(ctx, source, methodImage, m.imageDigest); err != nil {
+			continue
+		}
+		err = h.Images.Put(m.imageDigest, stream)
+		_ = stream.Close() // Put has checked all that was read
+		if err == nil {
+			return h.Images.Get(m.imageDigest)
+		}
+	}
+	return nil, fmt.Errorf("fetch the image from another member: %w", err)
+}
+
+func (h *Host) stay(service id.Service) (*stay, error) {
+	if m := h.member(service); m != nil {
+		if s := m.stay.Load(); s != nil {
+			return s, nil
+		}
+	}
+	return nil, errNotMember
+}
+
+func (h *Host) store(service id.Service) (*store, error) {
+	if s, err := h.stay(service); err == nil {
+		if store := s.machine.store.Load(); store != nil {
+			return store, nil
+		}
+	}
+	return nil, errNoCopy
+}
+
+func (h *Host) tenure(service id.Service) (*tenure, error) {
+	if s, err := h.stay(service); err == nil {
+		if t := s.machine.tenure.Load(); t != nil {
+			return t, nil
+		}
+	}
+	return nil, errNotPrimary
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+var (
+	errRemoved  = errors.New("this node is no longer a member")
+	errShutdown = errors.New("the node is stopping")
+	errDiskFull = errors.New("the node's disk is full")
+	errLogFull  = errors.New("the log is full, because too few full copies are keeping up with it")
+)
+
+const (
+	// leaveTimeout bounds the handover of a primary whose node is stopping.
+	leaveTimeout = 5 * time.Second
+	// roomInterval is how long an answer to "is there room?" is reused.
+	roomInterval = 50 * time.Millisecond
+)
+
+// stay is one run of a member, from its joining the group until it stops or
+// fails. The group treats the next as a member that crashed (I8).
+type stay struct {
+	member  *member
+	logs    *sharedLog
+	machine *machine
+
+	// started is closed once driver is set. The driver can call the machine before that.
+	started chan struct{}
+	driver  *driver.Driver
+	failed  chan error
+
+	// admitted is set once the member has caught up, and so may answer (I8).
+	admitted atomic.Bool
+	// leader is the last that the member knew of.
+	leader    atomic.Pointer[Place]
+	freshness freshness
+
+	retainBytes int64
+	lastRoom    atomic.Pointer[roomCheck]
+}
+
+// startStay joins the group, or with found begins it from the volume on disk.
+func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
+	h := m.host
+	free := h.freeBytes()
+	if free < startReserveBytes {
+		return nil, errDiskFull
+	}
+	if err := m.makeDir(); err != nil {
+		return nil, err
+	}
+	logs, err := h.logs.get()
+	if err != nil {
+		return nil, err
+	}
+	s := &stay{
+		member: m, logs: logs, started: make(chan struct{}), failed: make(chan error, 1),
+		retainBytes: min(m.spec.Limits.LogBytes, free/4),
+	}
+	s.machine = &machine{stay: s}
+	s.leader.Store(&Place{})
+	mark, err := s.machine.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	start := driver.Start
+	if found {
+		start = driver.Found
+	}
+	s.driver, err = start(driver.Config{
+		Self: h.Self, Site: h.Site, F: m.spec.F, Service: m.id,
+		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Mark: mark,
+		Contacts: m.contacts, RetainBytes: s.retainBytes, OnEvent: m.record, Logger: m.logger,
+	})
+	close(s.started)
+	if err != nil {
+		return nil, errors.Join(err, s.machine.drop(false))
+	}
+	return s, nil
+}
+
+// run returns why the stay ended, once it has let go of everything.
+func (s *stay) run(ctx context.Context) error {
+	err := s.watch(ctx)
+	clean := errors.Is(err, errShutdown)
+	if clean {
+		s.leave()
+	}
+	s.driver.Stop(clean)
+	s.machine.Follow()
+	if closeErr := s.machine.drop(clean); closeErr != nil {
+		s.member.logger.Warn("closing the volume", "error", closeErr)
+	}
+	return err
+}
+
+func (s *stay) watch(ctx context.Context) error {
+	for {
+		changed := s.driver.Changed()
+		status := s.driver.Status()
+		for _, m := range status.Members {
+			if m.Node == status.Leader {
+				s.leader.Store(&Place{m.Node, m.Site})
+			}
+		}
+		s.admitted.Store(status.Admitted && status.HasCopy)
+		s.member.changed.Broadcast()
+		if status.Removed {
+			return errRemoved
+		}
+		if status.Kind == driver.Witness && status.Admitted {
+			if err := s.machine.erase(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case err := <-s.failed:
+			return err
+		case <-s.driver.Failed():
+			return s.driver.Err()
+		case <-s.logs.broken:
+			return fmt.Errorf("the node's log failed: %w", s.logs.Err())
+		}
+	}
+}
+
+// leave spares the clients a failover when a primary's node is told to stop.
+func (s *stay) leave() {
+	t := s.machine.tenure.Load()
+	if t == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if err := t.stepDown(ctx, errShutdown, func(id.Node) bool { return true }); err != nil {
+		s.member.logger.Warn("stopping without a handover", "error", err)
+	}
+}
+
+// fail ends the stay. It never blocks.
+func (s *stay) fail(err error) {
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+func (s *stay) group() *driver.Driver {
+	<-s.started
+	return s.driver
+}
+
+func (s *stay) checkpointed(mark []byte) { s.group().Checkpointed(mark) }
+
+func (s *stay) log() *wal.Log { return s.logs.Log(s.member.id.String()) }
+
+type roomCheck struct {
+	at  time.Time
+	err error
+}
+
+// room returns why the member should take no more writes, or nil.
+func (s *stay) room() error {
+	if last := s.lastRoom.Load(); last != nil && time.Since(last.at) < roomInterval {
+		return last.err
+	}
+	check := &roomCheck{at: time.Now()}
+	if s.member.host.freeBytes() < writeReserveBytes {
+		check.err = errDiskFull
+		s.member.changed.Broadcast() // the steward may find a primary with more room
+	} else if s.group().Status().LogBytes > s.retainBytes+logSlackBytes {
+		check.err = errLogFull
+	}
+	s.lastRoom.Store(check)
+	return check.err
+}
+
+// network carries one group's messages.
+type network struct {
+	*peer.Mesh
+	topic string
+}
+
+func (n network) Send(to id.Node, msg []byte) { n.Mesh.Send(to, n.topic, msg) }

@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+)
+
+const (
+	// stewardPoll is how often a group that is not at rest is looked at.
+	stewardPoll = 100 * time.Millisecond
+	stepTimeout = 10 * time.Second
+	// A step that fails is tried again after stepRetry, and so is the catalog.
+	stepRetry = time.Second
+	// roomTTL is how long another node's word on its free disk is believed.
+	roomTTL = 5 * time.Second
+)
+
+// steward keeps a primary's group in shape, by taking the mover's steps.
+type steward struct {
+	tenure *tenure
+	member *member
+	host   *Host
+
+	// mu is held for each step, so that an operator's plan never lands in the middle of one.
+	mu        sync.Mutex
+	downSince map[id.Node]time.Time
+	free      map[id.Node]freeDisk
+}
+
+type freeDisk struct {
+	bytes int64
+	at    time.Time
+}
+
+func newSteward(t *tenure) *steward {
+	return &steward{
+		tenure: t, member: t.member, host: t.member.host,
+		downSince: map[id.Node]time.Time{}, free: map[id.Node]freeDisk{},
+	}
+}
+
+func (s *steward) run(ctx context.Context) {
+	for ctx.Err() == nil && !s.tenure.machine.retired.Load() {
+		groupChanged, catalogChanged := s.member.changed.Wait(), s.host.Catalog.Changed()
+		var poll <-chan time.Time
+		switch action, err := s.step(ctx); {
+		case err != nil:
+			s.member.logger.Info("a change to the group did not succeed", "error", err)
+			sleep(ctx, stepRetry)
+			continue
+		case action == mover.Wait:
+			poll = time.After(stewardPoll)
+		case action != mover.Rest:
+			continue
+		}
+		select {
+		case <-groupChanged:
+		case <-catalogChanged:
+		case <-poll:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *steward) step(ctx context.Context) (mover.Action, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if errors.Is(s.tenure.stay.room(), errDiskFull) {
+		roomy := func(node id.Node) bool { return s.freeBytes(ctx, node) >= 2*writeReserveBytes }
+		if s.tenure.stepDown(ctx, errDiskFull, roomy) == nil {
+			return mover.Wait, nil
+		}
+	}
+
+	// Disks are asked about only when it matters, and an answer may change the step.
+	step, before := mover.Next(s.survey()), mover.Step{}
+	for step.Action == mover.Wait && before.Action != mover.Wait || step.Action == mover.AddCopy && step.Node.Name != before.Node.Name {
+		s.askDisks(ctx, func(n mover.Node) bool { return n.Name == step.Node.Name || n.Full && !n.HasCopy })
+		step, before = mover.Next(s.survey()), step
+	}
+	return step.Action, s.take(ctx, step)
+}
+
+func (s *steward) take(ctx context.Context, step mover.Step) error {
+	group, node := s.tenure.stay.group(), step.Node.Name
+	var kind, did string
+	var err error
+	switch step.Action {
+	case mover.Rest, mover.Wait:
+		return nil
+	case mover.AddWitness:
+		kind, did, err = "witness-added", "made "+string(node)+" a witness", group.Add(ctx, node, step.Node.Site, driver.Witness)
+	case mover.AddCopy:
+		kind, did, err = "copy-started", "began a full copy at "+string(node), group.Add(ctx, node, step.Node.Site, driver.Full)
+	case mover.Promote:
+		kind, did, err = "promoted", "gave "+string(node)+" a vote", group.Promote(ctx, node)
+	case mover.Demote:
+		kind, did, err = "demoted", "took the vote from "+string(node), group.Demote(ctx, node)
+	case mover.Remove:
+		kind, did, err = "removed", "removed "+string(node), group.Remove(ctx, node)
+	case mover.HandOver:
+		// A handover that succeeds ends the tenure, and with it ctx.
+		s.member.record("handover", fmt.Sprintf("handing over to %s: %s", node, step.Reason))
+		return s.tenure.handOver(ctx, node)
+	case mover.Finish:
+		return s.commitPlan(ctx, step.Plan)
+	case mover.Abandon:
+		kind, did, err = "plan-abandoned", "abandoned the plan", s.commitPlan(ctx, step.Plan)
+	}
+	if err == nil {
+		s.member.record(kind, did+": "+step.Reason)
+	}
+	return err
+}
+
+// survey describes the group to the mover. The caller holds mu.
+func (s *steward) survey() mover.Group {
+	h, spec := s.host, s.member.spec
+	members := s.tenure.stay.group().Status().Members
+	g := mover.Group{F: spec.F, MaxCopies: spec.Copies, Primary: h.Self, Plan: s.tenure.machine.plan()}
+	for _, m := range members {
+		g.Nodes = append(g.Nodes, mover.Node{
+			Name: m.Node, Site: m.Site, Down: s.downFor(m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
+			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.CaughtUp && !m.Returning,
+		})
+	}
+	for _, n := range h.Catalog.Nodes() {
+		i := slices.IndexFunc(g.Nodes, func(known mover.Node) bool { return known.Name == n.Name })
+		if i < 0 && spec.AllowsSite(n.Site) {
+			g.Nodes = append(g.Nodes, mover.Node{Name: n.Name, Site: n.Site, Down: s.downFor(n.Name, h.Peers.Alive(n.Name)), Draining: n.Draining})
+		} else if i >= 0 {
+			g.Nodes[i].Draining = n.Draining
+		}
+	}
+	stats := s.tenure.store.volume.Stats()
+	needed := (stats.StateBytes+stats.SystemBytes)*5/4 + writeReserveBytes
+	for i := range g.Nodes {
+		n := &g.Nodes[i]
+		n.RTT = h.Peers.RTT(n.Name)
+		if free, ok := s.free[n.Name]; ok && time.Since(free.at) < mover.ReplaceCopyAfter {
+			// A copy under way has already taken some of what it needs.
+			n.NoRoom = n.Full && free.bytes < startReserveBytes || !n.Full && free.bytes < needed
+		}
+	}
+	return g
+}
+
+func (s *steward) downFor(node id.Node, up bool) time.Duration {
+	if up {
+		delete(s.downSince, node)
+		return 0
+	}
+	if _, known := s.downSince[node]; !known {
+		s.downSince[node] = time.Now()
+	}
+	return max(time.Since(s.downSince[node]), 1)
+}
+
+func (s *steward) askDisks(ctx context.Context, matters func(mover.Node) bool) {
+	for _, n := range s.survey().Nodes {
+		if n.Down == 0 && matters(n) {
+			s.freeBytes(ctx, n.Name)
+		}
+	}
+}
+
+// freeBytes returns zero for a node that has never said.
+func (s *steward) freeBytes(ctx context.Context, node id.Node) int64 {
+	if time.Since(s.free[node].at) >= roomTTL {
+		if r, err := s.host.askReport(ctx, node, s.member.id); err == nil {
+			s.free[node] = freeDisk{r.FreeBytes, time.Now()}
+		}
+	}
+	return s.free[node].bytes
+}
+
+// request commits the plan that grants r, in place of any other.
+func (s *steward) request(ctx context.Context, r mover.Request) (planReply, error) {
+	if spec := s.member.spec; !spec.AllowsSite(r.Site) {
+		return planReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", r.Site, spec.Sites)}, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.free)
+	s.askDisks(ctx, func(n mover.Node) bool { return n.Site == r.Site })
+	plan, refusal := s.survey().Resolve(r)
+	if refusal != nil {
+		return planReply{Refusal: refusal.Error()}, nil
+	}
+	return planReply{Plan: plan}, s.commitPlan(ctx, plan)
+}
+
+func (s *steward) commitPlan(ctx context.Context, plan mover.Plan) error {
+	e := entry.Entry{Kind: entry.Plan}
+	if plan != (mover.Plan{}) {
+		e.Payload, _ = json.Marshal(plan) // a struct of strings
+	}
+	if err := s.tenure.Propose(e.Encode()); err != nil {
+		return err
+	}
+	return s.tenure.await(ctx, func() bool { return s.tenure.machine.plan() == plan })
+}
+
+// publish keeps the catalog's hints up to date. Nothing waits for it.
+func (s *steward) publish(ctx context.Context) {
+	for ctx.Err() == nil {
+		groupChanged, catalogChanged := s.tenure.stay.group().Changed(), s.host.Catalog.Changed()
+		if err := s.publishOnce(ctx); err != nil {
+			sleep(ctx, stepRetry)
+			continue
+		}
+		select {
+		case <-groupChanged:
+		case <-catalogChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *steward) publishOnce(ctx context.Context) error {
+	members := nodesOf(s.tenure.stay.group().Status())
+	slices.Sort(members)
+	record, _ := s.host.Catalog.Service(s.member.id.Name)
+	if record.Primary == s.host.Self && slices.Equal(record.Members, members) && record.Revision > 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	// A deposed primary that has yet to hear of it must not argue with its successor.
+	if err := s.tenure.Confirm(ctx); err != nil {
+		return err
+	}
+	return s.host.Catalog.PublishMembers(ctx, s.member.id, s.host.Self, members)
+}

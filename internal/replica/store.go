@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/state/patch"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// checkpointInterval bounds the log that a restarted member must replay.
+	checkpointInterval = 5 * time.Second
+	checkpointPoll     = 100 * time.Millisecond
+
+	// The scrub reads 16 MiB/s, and rests between passes for as long as the last
+	// took, or scrubRest if that is longer.
+	scrubStepBytes    = 4 << 20
+	scrubStepInterval = 250 * time.Millisecond
+	scrubRest         = 15 * time.Second
+)
+
+// store is an open volume, and the background work that keeps it sound.
+type store struct {
+	volume   *volume.Volume
+	follower *follow.Follower
+	encoder  *patch.Encoder
+	launcher app.Launcher
+	reader   *reader.Reader
+	shown    atomic.Uint64
+	// committed is broadcast after each entry that is applied.
+	committed notify.Signal
+	pins      pins
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// newStore takes ownership of v, if it succeeds. Whatever makes the volume
+// unusable later ends the stay.
+func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error) {
+	m := owner.member
+	// Fetching and checking an image takes too long to leave for a failover.
+	launcher, err := m.launcher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	follower, err := follow.New(v)
+	if err != nil {
+		return nil, err
+	}
+	s := &store{
+		volume: v, follower: follower, launcher: launcher,
+		encoder: patch.NewEncoder(v, patch.Options{Logger: m.logger}),
+		reader: reader.New(reader.Config{
+			Volume: v, Launcher: launcher, Dir: filepath.Join(m.host.mountsDir(m.id), "readers"), Logger: m.logger, OnEvent: m.record,
+		}),
+	}
+	// Any full copy may be the next primary, which must not start with a cold index.
+	follower.Warm(s.encoder)
+	s.show()
+
+	ctx, s.cancel = context.WithCancel(context.Background())
+	for _, work := range []func() error{
+		func() error { return s.checkpointLoop(ctx, owner.checkpointed) },
+		func() error { return s.scrubLoop(ctx) },
+		func() error { return s.encoder.BuildIndex(ctx) },
+		func() error { return s.watch(ctx) },
+	} {
+		s.goroutines.Go(func() {
+			if err := work(); err != nil && ctx.Err() == nil {
+				owner.fail(err)
+			}
+		})
+	}
+	return s, nil
+}
+
+// show tells the reader of the committed version. The caller has the follower to itself.
+func (s *store) show() {
+	moment := s.follower.Moment()
+	s.shown.Store(uint64(s.follower.Version()))
+	s.reader.Committed(s.follower.Version(), moment.Quiet, moment.Locks)
+}
+
+// version returns the committed version. No answer shows a later one.
+func (s *store) version() id.Version { return id.Version(s.shown.Load()) }
+
+func (s *store) demoted() bool { return s.reader.Stats().Kind != s.launcher.Spec.Readers }
+
+func (s *store) watch(ctx context.Context) error {
+	select {
+	case <-s.volume.Failed():
+		return s.volume.Err()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// checkpointLoop sleeps without a timer while nothing is committed.
+func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byte)) error {
+	for changed := s.committed.Wait(); ; {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.volume.Stats().CheckpointDue; {
+			if !sleep(ctx, checkpointPoll) {
+				return nil
+			}
+		}
+		changed = s.committed.Wait()
+		mark, err := s.follower.Checkpoint()
+		switch {
+		case err == nil:
+			checkpointed(mark)
+		case errors.Is(err, syscall.ENOSPC) && s.volume.Err() == nil:
+			// The last checkpoint still stands, and so does the log since.
+			s.committed.Broadcast()
+			sleep(ctx, time.Second)
+		default:
+			return fmt.Errorf("checkpoint: %w", err)
+		}
+	}
+}
+
+// scrubLoop looks for damage in the blocks that nobody reads (I5).
+func (s *store) scrubLoop(ctx context.Context) error {
+	for began, pause := time.Now(), scrubStepInterval; sleep(ctx, pause); {
+		wrapped, err := s.volume.Scrub(scrubStepBytes)
+		if err != nil {
+			return fmt.Errorf("scrub: %w", err)
+		}
+		if pause = scrubStepInterval; wrapped {
+			pause = max(scrubRest, time.Since(began))
+			began = time.Now().Add(pause)
+		}
+	}
+	return nil
+}
+
+// close drops whatever is not in a checkpoint.
+func (s *store) close() error {
+	s.cancel()
+	s.goroutines.Wait()
+	s.reader.Close()
+	s.follower.Reset()
+	s.encoder.Close()
+	return s.volume.Close()
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

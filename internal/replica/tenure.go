@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// primaryRestartDelay keeps a primary that fails at once from spinning.
+	primaryRestartDelay = 200 * time.Millisecond
+	// drainTimeout is how long a handover waits for running writes before it is abandoned.
+	drainTimeout = 3 * time.Second
+)
+
+// tenure is one term in which a full copy leads its group. It keeps a primary
+// running, and the group whole. It implements [primary.Group].
+type tenure struct {
+	machine *machine
+	stay    *stay
+	member  *member
+	store   *store
+	term    id.Term
+
+	primary atomic.Pointer[primary.Primary]
+	// barrier is broadcast when one is applied.
+	barrier notify.Signal
+	steward *steward
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+func newTenure(m *machine, s *store, term id.Term) *tenure {
+	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, term: term}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.steward = newSteward(t)
+	return t
+}
+
+func (t *tenure) begin() {
+	ctx := t.ctx
+	t.goroutines.Go(func() { t.keepPrimary(ctx) })
+	t.goroutines.Go(func() { t.steward.run(ctx) })
+	t.goroutines.Go(func() { t.steward.publish(ctx) })
+}
+
+// end returns when the app is dead and the volume is back at its committed version.
+func (t *tenure) end() {
+	t.cancel()
+	t.goroutines.Wait()
+}
+
+// current returns the running primary. It is nil between two, and for a nil tenure.
+func (t *tenure) current() *primary.Primary {
+	if t == nil {
+		return nil
+	}
+	return t.primary.Load()
+}
+
+// Propose implements [primary.Group].
+func (t *tenure) Propose(data []byte) error { return t.stay.group().Propose(t.term, data) }
+
+// Confirm implements [primary.Group].
+func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Confirm(ctx, t.term) }
+
+func (t *tenure) keepPrimary(ctx context.Context) {
+	t.member.record("elected", fmt.Sprintf("became the primary in term %d, at version %d", t.term, t.store.volume.Stats().Version))
+	for !t.machine.retired.Load() {
+		err := t.runPrimary(ctx)
+		// A handover also ends the primary, a moment before it ends the tenure.
+		if !sleep(ctx, primaryRestartDelay) {
+			return
+		}
+		t.member.record("primary-restarted", fmt.Sprintf("going back to the last committed version: %v", err))
+		if !t.passBarrier(ctx) {
+			return
+		}
+	}
+}
+
+// passBarrier waits out the last primary's proposals. The next one's cuts must
+// extend whichever of those commit (I6).
+func (t *tenure) passBarrier(ctx context.Context) bool {
+	applied := t.barrier.Wait()
+	for t.Propose(entry.Entry{Kind: entry.Barrier}.Encode()) != nil {
+		if !sleep(ctx, primaryRestartDelay) {
+			return false
+		}
+	}
+	select {
+	case <-applied:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// runPrimary returns why the primary ended, once all trace of it is gone.
+func (t *tenure) runPrimary(ctx context.Context) error {
+	t.machine.mu.Lock()
+	p, mount, err := t.startPrimary()
+	t.primary.Store(p)
+	t.machine.mu.Unlock()
+
+	if err == nil {
+		t.member.changed.Broadcast()
+		select {
+		case <-p.Done():
+		case <-ctx.Done():
+		}
+		p.Stop()
+		err = errors.Join(p.Err(), mount.Close())
+	}
+
+	t.machine.mu.Lock()
+	defer t.machine.mu.Unlock()
+	t.primary.Store(nil)
+	t.member.changed.Broadcast()
+	if err := t.machine.rollBack(t.store); err != nil {
+		t.stay.fail(err)
+	}
+	return err
+}
+
+// startPrimary runs with the machine locked, so that none of the primary's
+// entries is applied before the machine knows whose they are.
+func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
+	t.store.follower.Lead()
+	head, err := t.store.volume.Head()
+	if err != nil {
+		return nil, nil, err
+	}
+	mount, err := capture.New(filepath.Join(t.member.host.mountsDir(t.member.id), "primary"), head, capture.Options{
+		Locks: t.member.spec.Readers == spec.ReadersLive, Logger: t.member.logger,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := primary.Start(primary.Config{
+		Service: t.member.id, Spec: t.member.spec, Group: t,
+		Head: head, Mount: mount, Encoder: t.store.encoder,
+		Launch: func() (primary.App, error) { return t.store.launcher.Start(mount.Dir()) },
+		Room:   t.stay.room, Report: t.member.record,
+	})
+	if err != nil {
+		return nil, nil, errors.Join(err, mount.Close())
+	}
+	return p, mount, nil
+}
+
+// handOver makes another full copy the primary. The log is the fence (I10): the
+// last write here commits before the other member is asked to lead.
+func (t *tenure) handOver(ctx context.Context, to id.Node) error {
+	if p := t.current(); p != nil {
+		draining, cancel := context.WithTimeout(ctx, drainTimeout)
+		defer cancel()
+		resume, err := p.Drain(draining)
+		defer resume()
+		if err != nil {
+			return fmt.Errorf("the running writes did not finish: %w", err)
+		}
+	}
+	return t.stay.group().Handover(ctx, to)
+}
+
+// stepDown hands over to the nearest full copy that can lead now and that fits.
+func (t *tenure) stepDown(ctx context.Context, why error, fits func(id.Node) bool) error {
+	h := t.member.host
+	members := t.stay.group().Status().Members
+	slices.SortFunc(members, func(a, b driver.MemberStatus) int { return cmp.Compare(h.Peers.RTT(a.Node), h.Peers.RTT(b.Node)) })
+	for _, m := range members {
+		if m.Node != h.Self && m.Voter && m.Up && m.HasCopy && m.CaughtUp && fits(m.Node) {
+			t.member.record("handover", fmt.Sprintf("handing over to %s: %v", m.Node, why))
+			return t.handOver(ctx, m.Node)
+		}
+	}
+	return errors.New("no other full copy is ready to lead")
+}
+
+// view returns the committed state, with every write acknowledged so far.
+func (t *tenure) view(ctx context.Context) (*volume.View, error) {
+	if err := t.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	return t.store.volume.View(), nil
+}
+
+// await returns when done, which it asks again after each change to the member.
+func (t *tenure) await(ctx context.Context, done func() bool) error {
+	for {
+		changed := t.member.changed.Wait()
+		if done() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-t.ctx.Done():
+			return errNotPrimary
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
