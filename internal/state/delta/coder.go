@@ -1,0 +1,127 @@
+package delta
+
+import "math/bits"
+
+// coder is a binary arithmetic coder. A delta is too short for a general
+// compressor to learn anything, and its fields are mostly a few bits wide.
+//
+// Each method both writes and reads: it takes the value to write, which it
+// ignores when reading, and returns the value coded. So the syntax is stated
+// once, and the two directions cannot drift apart.
+type coder struct {
+	reading   bool
+	low, high uint32
+	value     uint32 // the next four bytes of input
+	bytes     []byte // the output so far, or the input that remains
+}
+
+func newWriter(buffer []byte) coder { return coder{high: 1<<32 - 1, bytes: buffer} }
+
+func newReader(input []byte) coder {
+	c := coder{reading: true, high: 1<<32 - 1, bytes: input}
+	for range 4 {
+		c.shiftIn()
+	}
+	return c
+}
+
+// shiftIn reads zeros past the end, which spares the writer from flushing them.
+func (c *coder) shiftIn() {
+	c.value <<= 8
+	if len(c.bytes) > 0 {
+		c.value |= uint32(c.bytes[0])
+		c.bytes = c.bytes[1:]
+	}
+}
+
+func (c *coder) finish() []byte { return append(c.bytes, byte(c.low>>24)+1) }
+
+// code codes a bit that is set with a chance of so many in 65,536.
+func (c *coder) code(bit bool, chance uint32) bool {
+	middle := c.low + uint32(uint64(c.high-c.low)*uint64(chance)>>16)
+	if c.reading {
+		bit = c.value <= middle
+	}
+	if bit {
+		c.high = middle
+	} else {
+		c.low = middle + 1
+	}
+	for (c.low^c.high)>>24 == 0 {
+		if c.reading {
+			c.shiftIn()
+		} else {
+			c.bytes = append(c.bytes, byte(c.low>>24))
+		}
+		c.low, c.high = c.low<<8, c.high<<8|0xff
+	}
+	return bit
+}
+
+// plain codes the low width bits of x at a bit each.
+func (c *coder) plain(x uint64, width int) (coded uint64) {
+	for i := width - 1; i >= 0; i-- {
+		coded = coded<<1 | one(c.code(x>>i&1 == 1, 1<<15))
+	}
+	return coded
+}
+
+func one(bit bool) uint64 {
+	if bit {
+		return 1
+	}
+	return 0
+}
+
+// flag learns the odds of one decision. The zero value gives even odds.
+type flag struct{ set, unset uint8 }
+
+func (f *flag) code(c *coder, bit bool) bool {
+	bit = c.code(bit, (2*uint32(f.set)+1)<<15/(uint32(f.set)+uint32(f.unset)+1))
+	if bit {
+		f.set++
+	} else {
+		f.unset++
+	}
+	if f.set+f.unset > 100 { // forget, so as to follow a window that changes in kind
+		f.set, f.unset = f.set/2, f.unset/2
+	}
+	return bit
+}
+
+// choose codes one of len(tree) values, a power of two, and learns their odds.
+func choose(c *coder, tree []flag, x int) int {
+	node := 1
+	for mask := len(tree) / 2; mask > 0; mask /= 2 {
+		node = 2*node + int(one(tree[node].code(c, x&mask != 0)))
+	}
+	return node - len(tree)
+}
+
+// number learns the odds of an integer: its width, and the bits of a small one.
+type number struct {
+	narrow [16]flag
+	wide   [64]flag
+	small  [1 << (smallBits + 1)]flag
+}
+
+const smallBits = 6
+
+func (n *number) code(c *coder, x uint64) uint64 {
+	width := choose(c, n.narrow[:], min(bits.Len64(x), 15))
+	if width == 15 {
+		width = min(15+choose(c, n.wide[:], bits.Len64(x)-15), 64)
+	}
+	switch size := 1 << width / 2; {
+	case width == 0:
+		return 0
+	case width <= smallBits:
+		return uint64(size + choose(c, n.small[size:2*size], int(x)))
+	}
+	return 1<<(width-1) | c.plain(x, width-1)
+}
+
+func (n *number) signed(c *coder, x int64) int64 {
+	zigzag := n.code(c, uint64(x<<1^x>>63))
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}

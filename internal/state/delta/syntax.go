@@ -1,0 +1,197 @@
+package delta
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// A delta is the length of its coded part, that part, and the literal bytes. The
+// coded part names the window's blocks, and then gives instructions until they
+// are full.
+
+// syntax codes one delta. Like the coder's, its methods both write and read.
+type syntax struct {
+	coder
+	window *Window
+	recent [recentDiagonals]diagonal // most recently used first
+	last   instruction
+	way    way
+	far    uint64 // the last file to be named in full
+	odds
+}
+
+// odds is all that a syntax learns as it goes.
+type odds struct {
+	blocks, fileGap, firstBlock, blockGap number
+	newFile, adjacent                     flag
+
+	literals                      [2]number
+	way                           [ways][ways]flag
+	rank                          [2][recentDiagonals]flag
+	nudge, distance               number
+	file, block, offset           number
+	sameFile, aligned             flag
+	stepped, bigEndian            flag
+	stride, amount                number
+	toEnd, toBlockEnd, sameLength [ways]flag
+	length                        [2]number
+}
+
+const recentDiagonals = 8
+
+// way is how a diagonal is named.
+type way int
+
+const (
+	wayLast    way = iota // the previous copy's
+	wayRecent             // an earlier copy's
+	wayNear               // a recent one, nudged
+	wayInPlace            // the bytes that are being overwritten
+	wayOutput             // a distance back in the window
+	wayFar                // a full address
+	ways       = 8
+)
+
+func (s *syntax) start(c coder, w *Window) {
+	*s = syntax{coder: c, window: w}
+	for i := range s.recent {
+		s.recent[i] = diagonal{output, -1 - int64(i)}
+	}
+}
+
+// blockNames codes the names of the window's blocks, and reports whether they are valid.
+func (s *syntax) blockNames() bool {
+	w := s.window
+	count := s.blocks.code(&s.coder, uint64(len(w.Blocks)))
+	if count > MaxBlocks {
+		return false
+	}
+	if s.reading {
+		w.Blocks = slices.Grow(w.Blocks[:0], int(count))[:count]
+	}
+	var last Block
+	for i, b := range w.Blocks {
+		switch {
+		case i == 0 || s.newFile.code(&s.coder, b.File != last.File):
+			b.File = last.File + 1 + s.fileGap.code(&s.coder, b.File-last.File-1)
+			b.Number = int64(s.firstBlock.code(&s.coder, uint64(b.Number)))
+		case s.adjacent.code(&s.coder, b.Number == last.Number+1):
+			b = Block{last.File, last.Number + 1}
+		default:
+			b = Block{last.File, last.Number + 2 + int64(s.blockGap.code(&s.coder, uint64(b.Number-last.Number-2)))}
+		}
+		if b.File < last.File || b.File == last.File && (i == 0 || b.Number <= last.Number) || uint64(b.Number) > maxBlockNumber {
+			return false
+		}
+		if last = b; s.reading {
+			w.Blocks[i] = b
+		}
+	}
+	return true
+}
+
+// instruction codes the instruction that starts at a position. If it is valid it
+// makes progress, and its copy stays within one run of blocks.
+func (s *syntax) instruction(in instruction, at int) (_ instruction, valid bool) {
+	literals := s.literals[one(s.last.literals == 0)].code(&s.coder, uint64(in.literals))
+	if room := uint64(len(s.window.Data) - at); literals >= room {
+		return instruction{literals: int(room)}, literals == room
+	}
+	in.literals = int(literals)
+	at += in.literals
+	in.from = s.diagonal(in.from, at, in.literals > 0)
+	in.step = s.step(in.step)
+	room := s.window.runEnd(at) - at
+	in.length = s.copyLength(in.length, at, room)
+	s.last = in
+	return in, in.length > 0 && in.length <= room && in.step.stride >= 0 && in.step.stride != 1
+}
+
+// name returns the cheapest way to name d at a position, and about how many bits it takes.
+func (s *syntax) name(d diagonal, at int) (w way, rank, cost int) {
+	switch rank = slices.Index(s.recent[:], d); {
+	case rank == 0:
+		return wayLast, 0, 1
+	case d == s.window.inPlace(at):
+		return wayInPlace, 0, 3
+	case rank > 0:
+		return wayRecent, rank, 5
+	case d.file == output:
+		w, cost = wayOutput, 6+bits.Len64(uint64(-d.shift))
+	default:
+		w, cost = wayFar, 10+bits.Len64(uint64(d.shift+int64(at)))
+	}
+	for i, r := range s.recent {
+		gap := d.shift - r.shift
+		if near := 7 + min(i, 2) + bits.Len64(uint64(max(gap, -gap))); r.file == d.file && near < cost {
+			w, rank, cost = wayNear, i, near
+		}
+	}
+	return w, rank, cost
+}
+
+func (s *syntax) diagonal(d diagonal, at int, afterLiterals bool) diagonal {
+	var w way
+	var rank int
+	if !s.reading {
+		w, rank, _ = s.name(d, at)
+	}
+	s.way = way(choose(&s.coder, s.odds.way[one(afterLiterals)+2*one(at%BlockSize == 0)][:], int(w)))
+	switch s.way {
+	case wayLast:
+		d = s.recent[0]
+	case wayRecent:
+		d = s.recent[choose(&s.coder, s.rank[0][:], rank)]
+	case wayNear:
+		r := s.recent[choose(&s.coder, s.rank[1][:], rank)]
+		d = diagonal{r.file, r.shift + s.nudge.signed(&s.coder, d.shift-r.shift)}
+	case wayInPlace:
+		d = s.window.inPlace(at)
+	case wayOutput:
+		d = diagonal{output, -int64(s.distance.code(&s.coder, uint64(-d.shift)))}
+	default:
+		d = s.address(d, at)
+	}
+	if rank = slices.Index(s.recent[:], d); rank < 0 {
+		rank = recentDiagonals - 1
+	}
+	copy(s.recent[1:rank+1], s.recent[:rank])
+	s.recent[0] = d
+	return d
+}
+
+func (s *syntax) address(d diagonal, at int) diagonal {
+	if !s.sameFile.code(&s.coder, d.file == s.far) {
+		here := s.window.inPlace(at).file
+		s.far = here + uint64(s.file.signed(&s.coder, int64(d.file-here)))
+	}
+	source := uint64(d.shift + int64(at))
+	block, offset := s.block.code(&s.coder, source/BlockSize), uint64(at%BlockSize)
+	if !s.aligned.code(&s.coder, source%BlockSize == offset) {
+		offset = s.offset.code(&s.coder, source%BlockSize)
+	}
+	return diagonal{s.far, int64(block*BlockSize+offset) - int64(at)}
+}
+
+func (s *syntax) step(st step) step {
+	if !s.stepped.code(&s.coder, st.stride != 0) {
+		return step{}
+	}
+	return step{
+		stride:    int(min(s.stride.code(&s.coder, uint64(st.stride)), BlockSize)),
+		amount:    int16(s.amount.signed(&s.coder, int64(st.amount))),
+		bigEndian: s.bigEndian.code(&s.coder, st.bigEndian),
+	}
+}
+
+func (s *syntax) copyLength(length, at, room int) int {
+	switch {
+	case s.toEnd[s.way].code(&s.coder, length == room):
+		return room
+	case room > BlockSize && s.toBlockEnd[s.way].code(&s.coder, length == BlockSize-at%BlockSize):
+		return BlockSize - at%BlockSize
+	case s.sameLength[s.way].code(&s.coder, length == s.last.length):
+		return s.last.length
+	}
+	return int(s.length[one(s.way == wayOutput)].code(&s.coder, uint64(length)))
+}

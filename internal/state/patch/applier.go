@@ -1,0 +1,124 @@
+package patch
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/delta"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Applier turns parts into versions of a volume. Only Warm may be called
+// concurrently with its other methods.
+type Applier struct {
+	volume  *volume.Volume
+	warm    atomic.Pointer[Encoder]
+	current *unfinished
+	version id.Version
+}
+
+// unfinished is a cut whose last part has not arrived.
+type unfinished struct {
+	parent  id.Version
+	builder *volume.Builder
+	meta    []byte
+
+	// These are set if an encoder is being kept warm.
+	tracker *tracker
+	index   *delta.Index
+	changes [][]delta.Change
+}
+
+// NewApplier returns an applier for v.
+func NewApplier(v *volume.Volume) *Applier { return &Applier{volume: v} }
+
+// Warm keeps an encoder's index up to date with the cuts that follow, so that a
+// standby encodes well from its first moment as primary. Nil stops that.
+func (a *Applier) Warm(e *Encoder) { a.warm.Store(e) }
+
+// Apply adds a part to its cut. If that was the last, the volume has a new
+// tentative version, for the caller to commit. A first part drops any unfinished
+// cut, and so does an error.
+func (a *Applier) Apply(part []byte) (done bool, err error) {
+	header, err := Describe(part)
+	if err == nil {
+		err = a.apply(header, part)
+	}
+	if err != nil {
+		a.Reset()
+		return false, fmt.Errorf("apply a cut: %w", err)
+	}
+	return header.Last, nil
+}
+
+// Version returns the version that the last finished cut made.
+func (a *Applier) Version() id.Version { return a.version }
+
+// Reset drops an unfinished cut.
+func (a *Applier) Reset() {
+	if a.current != nil {
+		a.current.builder.Abort()
+		a.current = nil
+	}
+}
+
+func (a *Applier) apply(header Header, part []byte) error {
+	if header.First {
+		if err := a.begin(header.Parent); err != nil {
+			return err
+		}
+	}
+	cut := a.current
+	if cut == nil {
+		return fmt.Errorf("%w: its first part is missing", ErrMalformed)
+	}
+	if err := cut.add(part); err != nil || !header.Last {
+		return err
+	}
+	if err := cut.builder.Finish(cut.meta, header.Sum); err != nil {
+		return err
+	}
+	if cut.index != nil {
+		cut.tracker.learn(cut.index, cut.parent+1, cut.changes)
+	}
+	a.current, a.version = nil, cut.parent+1
+	return nil
+}
+
+func (a *Applier) begin(parent id.Version) error {
+	a.Reset()
+	builder, err := a.volume.Begin(parent)
+	if err != nil {
+		return err
+	}
+	a.current = &unfinished{parent: parent, builder: builder}
+	if e := a.warm.Load(); e != nil {
+		a.current.tracker, a.current.index = &e.index, e.index.follow(parent)
+	}
+	return nil
+}
+
+func (u *unfinished) add(part []byte) error {
+	ws := workspaces.Get().(*workspace)
+	defer workspaces.Put(ws)
+	w, base := &ws.decoded, baseOf(u.builder.Base())
+	meta, err := unpack(w, part, base)
+	if err != nil {
+		return err
+	}
+	if u.meta = append(u.meta, meta...); len(u.meta) > maxMetaBytes {
+		return fmt.Errorf("%w: too much metadata", ErrMalformed)
+	}
+	for i, b := range w.Blocks {
+		if err := u.builder.PutBlock(volume.Inode(b.File), b.Number, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
+			return err
+		}
+	}
+	if u.index != nil {
+		changes, err := delta.Changes(w, base)
+		u.changes = append(u.changes, changes)
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package patch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/state/delta"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// Codec is how hard an encoder looks for sources. An [Applier] reads them all.
+type Codec int
+
+// The codecs. The lesser ones are there to measure the first against.
+const (
+	Resemblance Codec = iota // copies from any part of the state
+	SameOffset               // copies only from the bytes overwritten, and within a part
+	Plain                    // only compresses
+)
+
+// Options configure an Encoder. The zero value suits a node.
+type Options struct {
+	Codec Codec
+	// Workers is how many parts of one cut are made at once. Each takes a few
+	// megabytes. Zero means one for each CPU, up to 8.
+	Workers int
+	Logger  *slog.Logger
+}
+
+// Stats describe an Encoder's work so far.
+type Stats struct {
+	Cuts         uint64
+	DirtyBytes   uint64 // of the blocks in those cuts
+	EncodedBytes uint64
+	Fallbacks    uint64 // parts whose delta did not decode, each of which is a bug
+	IndexBytes   int64
+	IndexReady   bool // the index covers the whole state
+}
+
+// Encoder encodes the cuts of one volume. Keep it across changes of role: its
+// index is only a hint, and a rollback does it no harm.
+type Encoder struct {
+	options Options
+	index   tracker
+
+	cuts, dirtyBytes, encodedBytes, fallbacks atomic.Uint64
+}
+
+// NewEncoder returns an encoder that knows nothing yet of what v holds.
+func NewEncoder(v *volume.Volume, options Options) *Encoder {
+	if options.Workers <= 0 {
+		options.Workers = min(runtime.GOMAXPROCS(0), 8)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Encoder{options: options, index: tracker{volume: v, tentative: map[uint64]extent{}, disabled: options.Codec != Resemblance}}
+}
+
+// BuildIndex reads the whole state into the index, or returns at once if it is
+// there already. Encode works meanwhile, but finds fewer sources.
+func (e *Encoder) BuildIndex(ctx context.Context) error { return e.index.build(ctx) }
+
+// Close frees the index for good.
+func (e *Encoder) Close() { e.index.disable() }
+
+// Stats returns the current figures.
+func (e *Encoder) Stats() Stats {
+	s := Stats{
+		Cuts: e.cuts.Load(), DirtyBytes: e.dirtyBytes.Load(),
+		EncodedBytes: e.encodedBytes.Load(), Fallbacks: e.fallbacks.Load(),
+	}
+	s.IndexBytes, s.IndexReady = e.index.status()
+	return s
+}
+
+// Encode passes the parts of a cut to emit, in order, and stops at its first
+// error. Emit owns each part, and may block to slow the encoder down. Cuts must
+// come one at a time, in order.
+func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error {
+	index := e.index.follow(cut.Parent())
+	jobs := plan(cut, e.options.Workers)
+	var changes [][]delta.Change
+	err := inOrder(len(jobs), e.options.Workers,
+		func(i int) (encoded, error) { return e.encode(cut, jobs[i], index) },
+		func(i int, result encoded) error {
+			changes = append(changes, result.changes)
+			e.encodedBytes.Add(uint64(len(result.part)))
+			return emit(result.part, jobs[i].Last)
+		})
+	if err != nil {
+		return fmt.Errorf("encode version %d: %w", cut.Version(), err)
+	}
+	e.index.learn(index, cut.Version(), changes)
+	e.cuts.Add(1)
+	e.dirtyBytes.Add(uint64(cut.Len()) * volume.BlockSize)
+	return nil
+}
+
+// job is what one part is to hold.
+type job struct {
+	Header
+	meta     []byte
+	from, to int // of the cut's blocks
+}
+
+// minSharedBlocks is the fewest blocks worth a part of their own. Below it,
+// parts lose more in sources that they cannot share than they gain in time.
+const minSharedBlocks = 64
+
+func plan(cut *volume.Cut, workers int) []job {
+	blocks, meta := cut.Len(), cut.Meta()
+	count := max(1, min(workers, blocks/minSharedBlocks),
+		(blocks+delta.MaxBlocks-1)/delta.MaxBlocks, (len(meta)+metaPieceBytes-1)/metaPieceBytes)
+	jobs := make([]job, count)
+	for i := range jobs {
+		piece := max(0, len(meta)-(count-1-i)*metaPieceBytes) // as late as it fits
+		jobs[i] = job{
+			Header: Header{First: i == 0, Last: i == count-1, Parent: cut.Parent()},
+			meta:   meta[:piece],
+			from:   blocks * i / count, to: blocks * (i + 1) / count,
+		}
+		meta = meta[piece:]
+	}
+	jobs[count-1].Sum = cut.Sum()
+	return jobs
+}
+
+// inOrder produces count results, a few at a time, and consumes them in order.
+func inOrder[T any](count, workers int, produce func(int) (T, error), consume func(int, T) error) error {
+	type slot struct {
+		sync.WaitGroup
+		value T
+		err   error
+	}
+	slots := make([]slot, min(count, workers))
+	defer func() {
+		for i := range slots {
+			slots[i].Wait()
+		}
+	}()
+	for i, started := 0, 0; i < count; i++ {
+		for ; started < min(count, i+len(slots)); started++ {
+			s, n := &slots[started%len(slots)], started
+			if run := func() { s.value, s.err = produce(n) }; len(slots) == 1 {
+				run()
+			} else {
+				s.Go(run)
+			}
+		}
+		s := &slots[i%len(slots)]
+		if s.Wait(); s.err != nil {
+			return s.err
+		}
+		if err := consume(i, s.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type encoded struct {
+	part    []byte
+	changes []delta.Change
+}
+
+// workspace is the memory in which one part is made or applied.
+type workspace struct {
+	window, decoded delta.Window
+	body            wire.Writer
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, error) {
+	ws := workspaces.Get().(*workspace)
+	defer workspaces.Put(ws)
+	if err := ws.load(cut, j); err != nil {
+		return encoded{}, err
+	}
+	return e.encodeWindow(ws, j, baseOf(cut.Base()), index)
+}
+
+func (ws *workspace) load(cut *volume.Cut, j job) error {
+	w, size := &ws.window, (j.to-j.from)*volume.BlockSize
+	w.Blocks, w.Data = w.Blocks[:0], slices.Grow(w.Data[:0], size)[:size]
+	for i := j.from; i < j.to; i++ {
+		ino, n := cut.At(i)
+		w.Blocks = append(w.Blocks, delta.Block{File: uint64(ino), Number: n})
+		if err := cut.Block(i, w.Data[(i-j.from)*volume.BlockSize:][:volume.BlockSize]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errWrongDelta = errors.New("part does not decode to what it was made from")
+
+func (e *Encoder) encodeWindow(ws *workspace, j job, base delta.Base, index *delta.Index) (result encoded, err error) {
+	if e.options.Codec != Plain {
+		result.part, err = ws.checkedPart(j, base, func(dst []byte) (_ []byte, err error) {
+			dst, result.changes, err = delta.Encode(dst, &ws.window, base, index)
+			return dst, err
+		})
+		if !errors.Is(err, errWrongDelta) {
+			return result, err
+		}
+		e.fallbacks.Add(1)
+		e.options.Logger.Error("sending blocks without a delta", "parent", j.Parent, "error", err)
+	}
+	result.part, err = ws.checkedPart(j, base, func(dst []byte) ([]byte, error) { return delta.Literal(dst, &ws.window) })
+	return result, err
+}
+
+// checkedPart makes a part and decodes it as a backup will. The search for
+// sources runs on tenants' bytes, so a panic in it must not stop the node.
+func (ws *workspace) checkedPart(j job, base delta.Base, appendDelta func([]byte) ([]byte, error)) (part []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: panic: %v", errWrongDelta, cause)
+		}
+	}()
+	ws.body = ws.body[:0]
+	ws.body.Bytes(j.meta)
+	if ws.body, err = appendDelta(ws.body); err != nil {
+		return nil, err
+	}
+	part = pack(j.Header, ws.body)
+	meta, err := unpack(&ws.decoded, part, base)
+	if err != nil && !errors.Is(err, ErrMalformed) {
+		return nil, err
+	}
+	if err != nil || !bytes.Equal(meta, j.meta) ||
+		!slices.Equal(ws.decoded.Blocks, ws.window.Blocks) || !bytes.Equal(ws.decoded.Data, ws.window.Data) {
+		return nil, errors.Join(errWrongDelta, err)
+	}
+	return part, nil
+}

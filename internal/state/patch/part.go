@@ -1,0 +1,122 @@
+// Package patch turns a volume's cuts into log entries, and back.
+//
+// A cut becomes one or more parts of about 1 MiB at most. Each decodes from the
+// cut's parent version alone, so a backup needs no state but its volume, and the
+// parts of a large cut are made in parallel. The first names the parent (I6). The
+// last carries the checksum that the volume took of the app's own bytes, so a
+// wrong delta cannot become a version (I5). Nor can it stop the backups: the
+// encoder decodes each part before it lets it go, and sends plain bytes instead
+// of one that comes back wrong.
+//
+// [Encoder.Encode] starts goroutines for a large cut, and ends them before it
+// returns. Nothing else does: the owner runs [Encoder.BuildIndex].
+package patch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/delta"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// ErrMalformed reports a part that no encoder wrote, or one that is out of order.
+var ErrMalformed = errors.New("malformed patch")
+
+// A part is a byte of flags, the parent if it is first, the sum if it is last,
+// and a body, which may be compressed: a piece of the cut's metadata behind its
+// length, and then the delta of some blocks.
+const (
+	flagFirst = 1 << iota
+	flagLast
+	flagCompressed
+	flagsEnd
+
+	metaPieceBytes = 64 << 10
+	maxMetaBytes   = 1 << 30
+	maxBodyBytes   = 2 * delta.MaxBlocks * delta.BlockSize
+)
+
+// Header is what can be learned from a part without decoding it.
+type Header struct {
+	First, Last bool
+	Parent      id.Version // if First
+	Sum         volume.Sum // if Last
+}
+
+// Describe returns a part's header.
+func Describe(part []byte) (Header, error) {
+	header, _, _, err := split(part)
+	return header, err
+}
+
+func split(part []byte) (h Header, body []byte, compressed bool, err error) {
+	r := wire.NewReader(part)
+	flags := r.Byte()
+	if h.First = flags&flagFirst != 0; h.First {
+		h.Parent = id.Version(r.Uint())
+	}
+	if h.Last = flags&flagLast != 0; h.Last {
+		h.Sum = volume.Sum(r.Fixed64())
+	}
+	if r.Err() != nil || flags >= flagsEnd {
+		return Header{}, nil, false, ErrMalformed
+	}
+	return h, r.Raw(r.Len()), flags&flagCompressed != 0, nil
+}
+
+// zstdMagic begins every zstd frame, so parts leave it out.
+const zstdMagic = "\x28\xb5\x2f\xfd"
+
+// The options are constant and valid, so neither constructor can fail.
+var (
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(16))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(16))
+)
+
+// pack returns the part with a header and a body.
+func pack(h Header, body []byte) []byte {
+	w := wire.Writer{0}
+	if h.First {
+		w[0] |= flagFirst
+		w.Uint(uint64(h.Parent))
+	}
+	if h.Last {
+		w[0] |= flagLast
+		w.Fixed64(uint64(h.Sum))
+	}
+	if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
+		w[0] |= flagCompressed
+		body = frame
+	}
+	return slices.Concat(w, body)
+}
+
+// unpack decodes a part's blocks into w, and returns its piece of the metadata.
+func unpack(w *delta.Window, part []byte, base delta.Base) (meta []byte, err error) {
+	_, body, compressed, err := split(part)
+	if err != nil {
+		return nil, err
+	}
+	if compressed {
+		if body, err = decompressor.DecodeAll(append([]byte(zstdMagic), body...), nil); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+	}
+	r := wire.NewReader(body)
+	meta = r.Bytes()
+	if err = delta.Decode(w, r.Raw(r.Len()), base); errors.Is(err, delta.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return meta, err
+}
+
+func baseOf(r volume.BlockReader) delta.Base {
+	return func(b delta.Block, p []byte) error { return r.ReadBlock(volume.Inode(b.File), b.Number, p) }
+}
