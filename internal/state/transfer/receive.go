@@ -214,8 +214,7 @@ func (r *receiver) fetch(ctx context.Context, requests []request) error {
 	close(queue)
 	var workers sync.WaitGroup
 	for i := range min(len(r.links), (len(requests)+requestsInFlight-1)/requestsInFlight) {
-		// One more than the channel holds is being received, and one being asked.
-		asked := make(chan request, requestsInFlight-2)
+		asked := make(chan request, requestsInFlight-1) // One more is being received.
 		workers.Go(func() {
 			defer close(asked)
 			r.check(r.askAll(ctx, i, queue, asked))
@@ -238,13 +237,14 @@ func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, aske
 				return err
 			}
 		}
-		if err := r.links[i].ask(askBlocks, q.encode()); err != nil {
-			return err
-		}
+		// The reader comes first, or a source that is writing an error would block us both.
 		select {
 		case asked <- q:
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		if err := r.links[i].ask(askBlocks, q.encode()); err != nil {
+			return err
 		}
 	}
 	return nil
