@@ -47,9 +47,9 @@ type unpacker struct {
 // unpack fills a tree from a stream, leaving out the skipped directories.
 func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 	u := unpacker{tree: t, skip: skip, buffer: make([]byte, bufferBytes), isDir: map[string]bool{rootPath: true}}
-	source := &countingReader{ctx: ctx, r: r}
+	source := &countingReader{r: r}
 	in := tar.NewReader(source)
-	for {
+	for ctx.Err() == nil {
 		before := source.bytes
 		h, err := in.Next()
 		if errors.Is(err, io.EOF) {
@@ -62,27 +62,21 @@ func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 		if err != nil {
 			return err
 		}
-		if err = u.add(h, in); err == nil {
-			_, err = io.Copy(io.Discard, in)
-		}
-		if err != nil {
+		if err := u.add(ctx, h, in); err != nil {
 			return fmt.Errorf("%s: %w", h.Name, err)
 		}
 	}
+	return ctx.Err()
 }
 
 const endMarkerBytes = 1024
 
 type countingReader struct {
-	ctx   context.Context
 	r     io.Reader
 	bytes int64
 }
 
 func (c *countingReader) Read(p []byte) (int, error) {
-	if err := c.ctx.Err(); err != nil {
-		return 0, err
-	}
 	n, err := c.r.Read(p)
 	c.bytes += int64(n)
 	return n, err
@@ -105,16 +99,20 @@ func (u *unpacker) skips(name string) bool {
 	return slices.ContainsFunc(u.skip, func(dir string) bool { return strings.HasPrefix(name, path.Clean(dir)+"/") })
 }
 
-func (u *unpacker) add(h *tar.Header, data io.Reader) error {
+func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error {
 	if h.Typeflag == tar.TypeXGlobalHeader {
 		return nil
 	}
 	name, err := localPath(h.Name)
-	if err != nil || u.skips(name) {
+	if err != nil {
 		return err
 	}
+	if u.skips(name) {
+		// Left for the next header to skip, these bytes would pass for an end marker.
+		return u.read(ctx, h.Size, data, func([]byte, int64) error { return nil })
+	}
 	if offset, ok := h.PAXRecords[offsetRecord]; ok {
-		return u.addRun(name, offset, h.Size, data)
+		return u.addRun(ctx, name, offset, h.Size, data)
 	}
 	if err := u.finishFile(); err != nil {
 		return err
@@ -140,7 +138,7 @@ func (u *unpacker) add(h *tar.Header, data io.Reader) error {
 		return u.tree.setAttrs(e)
 	}
 	u.current = e
-	return u.fill(0, h.Size, data)
+	return u.fill(ctx, 0, h.Size, data)
 }
 
 func describe(name string, h *tar.Header) (e entry, err error) {
@@ -192,7 +190,7 @@ func (u *unpacker) addLink(target, name string) error {
 	return u.tree.link(target, name)
 }
 
-func (u *unpacker) addRun(name, offsetText string, length int64, data io.Reader) error {
+func (u *unpacker) addRun(ctx context.Context, name, offsetText string, length int64, data io.Reader) error {
 	offset, err := strconv.ParseInt(offsetText, 10, 64)
 	if err != nil {
 		return err
@@ -200,19 +198,26 @@ func (u *unpacker) addRun(name, offsetText string, length int64, data io.Reader)
 	if name != u.current.path {
 		return errors.New("data comes apart from its file")
 	}
-	return u.fill(offset, length, data)
+	return u.fill(ctx, offset, length, data)
 }
 
-func (u *unpacker) fill(offset, length int64, data io.Reader) error {
+func (u *unpacker) fill(ctx context.Context, offset, length int64, data io.Reader) error {
 	if offset < 0 || length > u.current.size || offset > u.current.size-length {
 		return errors.New("data lies outside its file")
 	}
-	for end := offset + length; offset < end; offset += bufferBytes {
-		part := u.buffer[:min(end-offset, bufferBytes)]
+	return u.read(ctx, length, data, func(p []byte, done int64) error { return u.tree.writeAt(p, offset+done) })
+}
+
+func (u *unpacker) read(ctx context.Context, length int64, data io.Reader, use func(p []byte, done int64) error) error {
+	for done := int64(0); done < length; done += bufferBytes {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		part := u.buffer[:min(length-done, bufferBytes)]
 		if _, err := io.ReadFull(data, part); err != nil {
 			return err
 		}
-		if err := u.tree.writeAt(part, offset); err != nil {
+		if err := use(part, done); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,241 @@
+package archive
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// must is for calls that fail only if the code is broken.
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(errs ...error) {
+	if err := errors.Join(errs...); err != nil {
+		panic(err)
+	}
+}
+
+func newView(o volume.Options) *volume.View {
+	return must(must(volume.Create(crashdisk.New(1), "volume", o)).Head())
+}
+
+const sparseBytes = 1 << 40
+
+// sampleDir makes one of everything.
+func sampleDir(t testing.TB) string {
+	dir := t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	check(
+		os.MkdirAll(in("a/b/"+strings.Repeat("long", 60)), 0o750),
+		os.WriteFile(in("a/b/text"), []byte("some text"), 0o640),
+		os.WriteFile(in("a/not \xff UTF-8"), nil, 0o600),
+		os.WriteFile(in("zeros"), slices.Concat([]byte{1}, make([]byte, 3*bufferBytes), []byte{2}), 0o600),
+		os.Link(in("a/b/text"), in("hard")),
+		os.Symlink("/etc/passwd", in("a/outside")),
+		os.Lchown(in("a/outside"), 5, 6),
+		unix.Mkfifo(in("pipe"), 0o620),
+		os.Chown(in("a/b/text"), 1000, 3_000_000),
+		unix.Chmod(in("a/b/text"), 0o6750),
+		unix.Chmod(in("a/b"), 0o3550),
+		os.Chown(dir, 70, 71),
+		unix.Chmod(dir, 0o710),
+	)
+	sparse := must(os.Create(in("sparse")))
+	must(sparse.WriteAt([]byte("middle"), sparseBytes/2))
+	must(sparse.WriteAt([]byte("start"), 0))
+	check(sparse.Truncate(sparseBytes), sparse.Close())
+	return dir
+}
+
+// describeDir lists all that an archive promises to keep.
+func describeDir(dir string) map[string]string {
+	list := map[string]string{}
+	check(filepath.Walk(dir, func(name string, info fs.FileInfo, err error) error {
+		check(err)
+		stat := info.Sys().(*syscall.Stat_t)
+		text := fmt.Sprintf("%o %d:%d links=%d mtime=%v", stat.Mode, stat.Uid, stat.Gid, stat.Nlink, stat.Mtim)
+		if info.Mode().IsRegular() {
+			file := must(os.Open(name))
+			for _, offset := range []int64{0, sparseBytes / 2} {
+				data := must(io.ReadAll(io.NewSectionReader(file, offset, 1<<20)))
+				text += fmt.Sprintf(" %d %x", stat.Size, sha256.Sum256(data))
+			}
+			check(file.Close())
+		} else if target, err := os.Readlink(name); err == nil {
+			text += " " + target
+		}
+		list[strings.TrimPrefix(name, dir)] = text
+		return nil
+	}))
+	return list
+}
+
+func TestRoundTrip(t *testing.T) {
+	from, to, view := sampleDir(t), filepath.Join(t.TempDir(), "new"), newView(volume.Options{})
+	var packed, exported bytes.Buffer
+	check(PackDir(t.Context(), from, &packed))
+	if estimate, got := must(DirBytes(from)), int64(packed.Len()); got < estimate*95/100 || got > estimate*105/100 {
+		t.Errorf("packed %d bytes, against an estimate of %d", got, estimate)
+	}
+	check(Import(t.Context(), view, &packed, Options{Now: 1}))
+	check(Export(t.Context(), view, &exported))
+	check(UnpackDir(t.Context(), &exported, to))
+
+	if got, want := describeDir(to), describeDir(from); !maps.Equal(got, want) {
+		t.Errorf("got\n%v\nwant\n%v", got, want)
+	}
+	for _, name := range []string{"sparse", "zeros"} {
+		onDisk := must(os.Stat(filepath.Join(to, name))).Sys().(*syscall.Stat_t).Blocks * 512
+		if blocks := must(view.Lookup(volume.RootInode, name)).Blocks; blocks != 2 || onDisk > bufferBytes {
+			t.Errorf("%s takes %d blocks in the volume and %d bytes on disk", name, blocks, onDisk)
+		}
+	}
+}
+
+func stream(headers ...tar.Header) []byte {
+	var b bytes.Buffer
+	w := tar.NewWriter(&b)
+	for _, h := range headers {
+		check(w.WriteHeader(&h))
+		must(w.Write(bytes.Repeat([]byte{'x'}, int(h.Size))))
+	}
+	check(w.Close())
+	return b.Bytes()
+}
+
+func file(name string) tar.Header { return tar.Header{Name: name, Size: 3, Mode: 0o777} }
+
+func link(kind byte, name, target string) tar.Header {
+	return tar.Header{Typeflag: kind, Name: name, Linkname: target}
+}
+
+func withRecord(h tar.Header, key, value string) tar.Header {
+	h.PAXRecords = map[string]string{key: value}
+	return h
+}
+
+func hostileStreams(outside string) map[string][]byte {
+	whole := stream(file("a"), file("b"))
+	return map[string][]byte{
+		"dot dot":                  stream(file("../secret")),
+		"hidden dot dot":           stream(file("a/../../secret")),
+		"absolute":                 stream(file(outside + "/secret")),
+		"file through a link":      stream(link(tar.TypeSymlink, "l", outside), file("l/new")),
+		"file over a link":         stream(link(tar.TypeSymlink, "l", outside+"/secret"), file("l")),
+		"directory over a link":    stream(link(tar.TypeSymlink, "l", ".."), tar.Header{Name: "l/", Mode: 0o777}),
+		"hard link outside":        stream(link(tar.TypeLink, "h", "../secret")),
+		"hard link through a link": stream(link(tar.TypeSymlink, "l", ".."), link(tar.TypeLink, "h", "l/secret")),
+		"file as the root":         stream(file(".")),
+		"the same file twice":      stream(file("a"), file("a")),
+		"device":                   stream(tar.Header{Typeflag: tar.TypeBlock, Name: "sda"}),
+		"data with no file":        stream(withRecord(file("a"), offsetRecord, "0")),
+		"data past the end":        stream(file("a"), withRecord(file("a"), offsetRecord, "1")),
+		"negative size":            stream(withRecord(file("a"), sizeRecord, "-1")),
+		"cut inside a file":        whole[:513],
+		"cut between files":        whole[:1024],
+		"nothing":                  nil,
+	}
+}
+
+func TestHostileStreamsAreRefused(t *testing.T) {
+	outside := t.TempDir()
+	target := filepath.Join(outside, "target")
+	check(os.WriteFile(filepath.Join(outside, "secret"), []byte("secret"), 0o600))
+	want := describeDir(filepath.Join(outside, "secret"))
+	for name, data := range hostileStreams(outside) {
+		if Import(t.Context(), newView(volume.Options{}), bytes.NewReader(data), Options{}) == nil {
+			t.Errorf("%s: Import accepted it", name)
+		}
+		if UnpackDir(t.Context(), bytes.NewReader(data), target) == nil {
+			t.Errorf("%s: UnpackDir accepted it", name)
+		}
+		if len(must(os.ReadDir(outside))) != 2 || !maps.Equal(describeDir(filepath.Join(outside, "secret")), want) {
+			t.Fatalf("%s: it reached outside", name)
+		}
+		check(os.RemoveAll(target))
+	}
+}
+
+func TestImportMakesParentsAndSkipsScratch(t *testing.T) {
+	view := newView(volume.Options{})
+	data := stream(file("./logs/today"), tar.Header{Name: "logs/", Mode: 0o700}, file("logs2/deep/file"))
+	check(Import(t.Context(), view, bytes.NewReader(data), Options{Skip: []string{"logs/"}}))
+	var exported bytes.Buffer
+	check(Export(t.Context(), view, &exported))
+	var got []string
+	for in := tar.NewReader(&exported); ; {
+		h, err := in.Next()
+		if err != nil {
+			break
+		}
+		got = append(got, fmt.Sprintf("%s %o", h.Name, h.Mode))
+	}
+	if want := []string{"./ 755", "logs/ 700", "logs2/ 755", "logs2/deep/ 755", "logs2/deep/file 777"}; !slices.Equal(got, want) {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestFailuresAreReported(t *testing.T) {
+	dir := sampleDir(t)
+	var packed bytes.Buffer
+	check(PackDir(t.Context(), dir, &packed))
+	err := Import(t.Context(), newView(volume.Options{QuotaBytes: 3 * volume.BlockSize}), bytes.NewReader(packed.Bytes()), Options{})
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("past the quota: %v", err)
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, err := range []error{
+		PackDir(cancelled, dir, io.Discard), UnpackDir(cancelled, &packed, t.TempDir()), Export(cancelled, newView(volume.Options{}), io.Discard),
+	} {
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("after cancelling: %v", err)
+		}
+	}
+}
+
+// Whatever can be imported can be exported, and then comes back the same.
+func FuzzImport(f *testing.F) {
+	f.Add(stream(file("a/b"), link(tar.TypeLink, "h", "a/b"), link(tar.TypeSymlink, "l", "a")))
+	f.Add(stream(withRecord(file("a"), sizeRecord, "9000000"), withRecord(file("a"), offsetRecord, "8000000")))
+	for _, data := range hostileStreams("/outside") {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// A GNU sparse entry of a few bytes can stand for terabytes of zeros.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		first, second := newView(volume.Options{}), newView(volume.Options{})
+		if Import(ctx, first, bytes.NewReader(data), Options{}) != nil {
+			return
+		}
+		var once, twice bytes.Buffer
+		check(Export(t.Context(), first, &once))
+		check(Import(t.Context(), second, bytes.NewReader(once.Bytes()), Options{}))
+		check(Export(t.Context(), second, &twice))
+		if !bytes.Equal(once.Bytes(), twice.Bytes()) {
+			t.Fatal("the second export differs")
+		}
+	})
+}
