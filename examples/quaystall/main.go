@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -69,6 +70,8 @@ func env(name, fallback string) string {
 func serve(addr string, s settings) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// The live heap is tiny, so by default a busy server would collect it dozens of times a second.
+	debug.SetGCPercent(800)
 
 	store, err := openStore(s)
 	if err != nil {

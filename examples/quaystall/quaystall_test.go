@@ -50,7 +50,7 @@ func TestBookingsAreNumberedAndShown(t *testing.T) {
 	if b.LastTicket != 5 || len(b.Stalls) != 3 || b.Stalls[1].Bookings != 0 || b.Stalls[2].Latest[0] != made[1] {
 		t.Errorf("board: %+v", b)
 	}
-	if s := call[stall](t, h, "GET", "/stalls/7", "", 200); s.Bookings != 4 || len(s.Latest) != latestShown || s.Latest[0] != last {
+	if s := call[stall](t, h, "GET", "/stalls/7", "", 200); s.Bookings != 4 || len(s.Latest) != 3 || s.Latest[0] != last {
 		t.Errorf("stall: %+v", s)
 	}
 	if page := call[bookingList](t, h, "GET", "/bookings?after=2&limit=2", "", 200).Bookings; len(page) != 2 || page[0] != made[2] {

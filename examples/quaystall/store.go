@@ -12,13 +12,10 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-
-	_ "github.com/mattn/go-sqlite3"
 )
 
 const (
 	stallCount      = 10_000
-	latestShown     = 3
 	readConnections = 8
 	databaseName    = "quaystall.db"
 )
@@ -49,7 +46,7 @@ type stall struct {
 	ID       int64     `json:"id"`
 	Name     string    `json:"name"`
 	Bookings int64     `json:"bookings"`
-	Latest   []booking `json:"latest"` // newest first
+	Latest   []booking `json:"latest"` // up to three, newest first
 }
 
 // A board shows some stalls at one moment: when LastTicket was the newest ticket.
@@ -146,7 +143,7 @@ func (s *store) prepare() error {
 		boards = `SELECT (SELECT coalesce(max(ticket), 0) FROM bookings), s.id, s.name, s.bookings,
 			coalesce(b.ticket, 0), coalesce(b.id, ''), coalesce(b.sequence, 0), coalesce(b.reference, ''),
 			coalesce(b.customer, ''), coalesce(b.day, ''), coalesce(b.note, ''), coalesce(b.created_at, '')
-			FROM stalls s LEFT JOIN bookings b ON b.stall = s.id AND b.sequence > s.bookings - ?2 WHERE `
+			FROM stalls s LEFT JOIN bookings b ON b.stall = s.id AND b.sequence > s.bookings - 3 WHERE `
 		boardOrder = ` ORDER BY s.id, b.sequence DESC`
 	)
 	for _, p := range []struct {
@@ -156,7 +153,8 @@ func (s *store) prepare() error {
 	}{
 		{&s.countBooking, s.writer, countBookingSQL},
 		{&s.insertBooking, s.writer, insertBookingSQL},
-		{&s.oneStall, s.readers, boards + `s.id = ?1` + boardOrder},
+		// With a bare parameter here, SQLite would plan the query again for each value.
+		{&s.oneStall, s.readers, boards + `s.id = CAST(?1 AS INTEGER)` + boardOrder},
 		{&s.someStalls, s.readers, boards + `s.id IN (SELECT value FROM json_each(?1))` + boardOrder},
 		{&s.afterTicket, s.readers, columns + `WHERE ticket > ? ORDER BY ticket LIMIT ?`},
 		{&s.byID, s.readers, columns + `WHERE id = ?`},
@@ -220,7 +218,7 @@ func (s *store) board(ids []int64) (board, error) {
 		stmt, wanted = s.someStalls, string(list)
 	}
 	var result board
-	err := eachRow(stmt, []any{wanted, latestShown}, func(rows *sql.Rows) error {
+	err := eachRow(stmt, []any{wanted}, func(rows *sql.Rows) error {
 		st, b := stall{Latest: []booking{}}, booking{}
 		if err := rows.Scan(&result.LastTicket, &st.ID, &st.Name, &st.Bookings,
 			&b.Ticket, &b.ID, &b.Sequence, &b.Reference, &b.Customer, &b.Day, &b.Note, &b.CreatedAt); err != nil {
