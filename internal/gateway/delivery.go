@@ -12,23 +12,10 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-const (
-	// attemptGrace is added to the app's own deadline, for the network and the commit.
-	attemptGrace = 5 * time.Second
-	// minSpacing and maxSpacing bound the time from the start of one attempt to
-	// the start of the next at the same node, which doubles each time.
-	minSpacing = 2 * time.Millisecond
-	maxSpacing = 200 * time.Millisecond
-	// watchInterval is how often the first request in line looks at liveness, the
-	// catalog and the scouts' timers; recheckInterval, how often a read further
-	// back looks for a copy that can do without the primary.
-	watchInterval   = 10 * time.Millisecond
-	recheckInterval = 250 * time.Millisecond
-	// maxReadFailures spares the app a read that may be what makes it fail.
-	maxReadFailures = 3
-)
+// maxReadFailures spares the app a read that may be what makes it fail.
+const maxReadFailures = 3
 
-// delivery is all the attempts at one request.
+// delivery is all the attempts at one request, and what their outcomes add up to.
 type delivery struct {
 	cfg    *Config
 	svc    Service
@@ -37,6 +24,7 @@ type delivery struct {
 	choice choice
 	start  time.Time
 
+	outcomes     chan outcome // of the attempts that choice.pending lists
 	attempts     int
 	last         target
 	lastStart    time.Time
@@ -74,109 +62,25 @@ func (d *delivery) mintKey() {
 	d.req.Header.Set(headerKey, d.req.Key)
 }
 
-func (d *delivery) timeLeft() time.Duration { return d.cfg.Deadline - time.Since(d.start) }
-
 // run returns either an answer or a problem. ctx ends when the client leaves.
 func (d *delivery) run(ctx context.Context) (*exchange.Answer, *problem) {
 	if d.req.Write {
 		ctx = context.WithoutCancel(ctx)
 	}
+	ctx, abandonPending := context.WithCancel(ctx)
+	defer abandonPending()
 	for {
-		t, ok := d.route.pick(d.choice)
+		o, ok := d.nextOutcome(ctx)
 		if !ok {
-			t, ok = d.waitInLine(ctx)
-		}
-		if !ok || !d.keepSpacing(ctx, t) {
 			return nil, d.giveUp(ctx)
 		}
-		answer, err := d.attempt(ctx, t)
-		if err == nil {
-			return d.accept(t, answer)
+		if o.err == nil {
+			return d.accept(o.target, o.answer)
 		}
-		if p := d.judge(ctx, t, err); p != nil {
+		if p := d.judge(ctx, o.target, o.err); p != nil {
 			return nil, p
 		}
-		if ctx.Err() != nil || d.timeLeft() <= 0 || !d.refresh() {
-			return nil, d.giveUp(ctx)
-		}
 	}
-}
-
-// waitInLine returns a target once there is one, or false if it is time to give up.
-func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
-	deadline := time.NewTimer(d.timeLeft())
-	defer deadline.Stop()
-	ticker := time.NewTicker(recheckInterval)
-	defer ticker.Stop()
-	if !d.choice.anyCopy {
-		ticker.Stop()
-	}
-	line, news := d.route.line, chan struct{}(nil)
-	defer func() {
-		if line == nil {
-			<-d.route.line
-		}
-	}()
-	for {
-		select {
-		case line <- struct{}{}:
-			line, news = nil, d.route.news
-			ticker.Reset(watchInterval)
-		case <-news:
-		case <-ticker.C:
-		case <-deadline.C:
-			return target{}, false
-		case <-ctx.Done():
-			return target{}, false
-		}
-		if !d.refresh() {
-			return target{}, false
-		}
-		if t, ok := d.route.pick(d.choice); ok {
-			return t, true
-		}
-	}
-}
-
-// refresh reads the catalog's hints again, and reports whether the service is
-// still the one that the request was meant for.
-func (d *delivery) refresh() bool {
-	svc, err := d.cfg.Directory.Lookup(d.req.Host)
-	if err != nil || svc.ID != d.svc.ID {
-		d.obstacle = "the service was deleted or replaced"
-		return false
-	}
-	d.route.follow(svc)
-	return true
-}
-
-// keepSpacing stops one request from spinning on a node that fails it at once.
-// An attempt that the member held has already done its waiting.
-func (d *delivery) keepSpacing(ctx context.Context, t target) bool {
-	if t.node != d.last.node {
-		d.spacing = 0
-		return true
-	}
-	d.spacing = min(max(2*d.spacing, minSpacing), maxSpacing)
-	select {
-	case <-time.After(d.spacing - time.Since(d.lastStart)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (d *delivery) attempt(ctx context.Context, t target) (*exchange.Answer, error) {
-	d.attempts++
-	d.last, d.lastStart = t, time.Now()
-	ctx, cancel := context.WithTimeout(ctx, max(d.timeLeft(), d.svc.Spec.Limits.RequestTimeout+attemptGrace))
-	defer cancel()
-	req := *d.req
-	req.Nearby, req.MaxWait, req.Unreachable = t.nearby, t.maxWait, t.unreachable
-	if t.node == d.cfg.Self {
-		return d.cfg.Local.Serve(ctx, &req)
-	}
-	return d.cfg.Forward(ctx, t.node, &req)
 }
 
 func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *problem) {
@@ -221,6 +125,9 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 
 func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange.Refused) *problem {
 	switch {
+	case len(d.choice.pending) > 0:
+		// Whether the request had an effect is not known until those have ended.
+		return nil
 	case refused.Code == exchange.StaleKey:
 		// A new key is a new write, so it is safe only if the old key never ran.
 		if !d.ownKey || d.unknown {

@@ -15,7 +15,8 @@
 // What the gateway believes about primaries and members only saves time. Members
 // decide who may answer, so a wrong belief never gives a wrong answer.
 //
-// The package starts no goroutines: each request runs on the HTTP server's.
+// Each request runs on the HTTP server's goroutine. Only while it looks for a
+// primary does it start others, one for each attempt, and cancels them as it ends.
 package gateway
 
 import (

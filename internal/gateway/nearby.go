@@ -49,7 +49,7 @@ func (d *detour) succeeded(need consistency.Need) {
 
 // pickNearby returns the nearest member that is expected to answer a read sooner
 // than the primary would. The caller holds r.mu.
-func (r *route) pickNearby(need consistency.Need, primaryWorks bool) (target, bool) {
+func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	// With no primary to turn to, any member is worth a try, and often.
 	viaPrimary, avoidAtMost := time.Duration(1<<62), minAvoid
 	if primaryWorks {
@@ -58,17 +58,17 @@ func (r *route) pickNearby(need consistency.Need, primaryWorks bool) (target, bo
 	var best id.Node
 	bestRTT := viaPrimary - minSaving
 	for node, m := range r.members {
-		if m.detour.appliesTo(need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
+		if m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
 			continue
 		}
-		if rtt := r.peers.RTT(node); rtt < bestRTT && r.peers.Alive(node) {
+		if rtt := r.peers.RTT(node); rtt < bestRTT && c.allows(node) && r.peers.Alive(node) {
 			best, bestRTT = node, rtt
 		}
 	}
 	if best == "" {
 		return target{}, false
 	}
-	if d := &r.members[best].detour; d.appliesTo(need) {
+	if d := &r.members[best].detour; d.appliesTo(c.need) {
 		d.tried = time.Now()
 	}
 	return target{node: best, nearby: true, maxWait: min(viaPrimary-bestRTT, holdFor)}, true

@@ -54,7 +54,8 @@ type member struct {
 // target is where an attempt goes, and what it tells the member there.
 type target struct {
 	node        id.Node
-	nearby      bool
+	nearby      bool // not taken for the primary
+	scout       bool // not known to be a working primary
 	maxWait     time.Duration
 	unreachable id.Node
 }
@@ -124,7 +125,11 @@ type choice struct {
 	anyCopy bool
 	// detoured is set once such a member has let the read down.
 	detoured bool
+	// pending lists the nodes at which the request has an attempt under way.
+	pending []id.Node
 }
+
+func (c choice) allows(node id.Node) bool { return !slices.Contains(c.pending, node) }
 
 // pick returns where to make an attempt now, if anywhere.
 func (r *route) pick(c choice) (target, bool) {
@@ -132,29 +137,29 @@ func (r *route) pick(c choice) (target, bool) {
 	defer r.mu.Unlock()
 	works := r.primaryWorks()
 	if c.anyCopy && (!works || !c.detoured) {
-		if t, ok := r.pickNearby(c.need, works); ok {
+		if t, ok := r.pickNearby(c, works); ok {
 			return t, true
 		}
 	}
 	if works {
-		return target{node: r.primary, maxWait: holdFor}, true
+		return target{node: r.primary, maxWait: holdFor}, c.allows(r.primary)
 	}
-	return r.pickScout()
+	return r.pickScout(c)
 }
 
 // pickScout returns the primary if that is only slow to start, and otherwise the
 // member that was asked longest ago, or the nearest of those.
-func (r *route) pickScout() (target, bool) {
-	t := target{node: r.primary, maxWait: holdFor}
+func (r *route) pickScout(c choice) (target, bool) {
+	t := target{node: r.primary, scout: true, maxWait: holdFor}
 	if !r.primaryAlive() {
 		t.node, t.unreachable = "", r.primary
 		for node := range r.members {
-			if r.peers.Alive(node) && (t.node == "" || r.scoutBefore(node, t.node)) {
+			if c.allows(node) && r.peers.Alive(node) && (t.node == "" || r.scoutBefore(node, t.node)) {
 				t.node = node
 			}
 		}
 	}
-	if t.node == "" || time.Since(r.members[t.node].scouted) < scoutInterval {
+	if t.node == "" || !c.allows(t.node) || time.Since(r.members[t.node].scouted) < scoutInterval {
 		return target{}, false
 	}
 	r.members[t.node].scouted = time.Now()
@@ -185,7 +190,7 @@ func (r *route) answered(t target, need consistency.Need, primary id.Node, versi
 	}
 	// An old primary's answer may be overtaken by its successor's.
 	firstHand := primary == t.node && version > r.version
-	if primary != "" && (firstHand || primary == r.primary || !r.primaryAlive()) {
+	if primary != "" && (firstHand || t.node == r.primary || !r.primaryAlive()) {
 		r.setPrimary(primary)
 	}
 	r.version = max(r.version, version)

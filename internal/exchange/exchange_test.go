@@ -1,0 +1,242 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+type serverFunc func(context.Context, *Request) (*Answer, error)
+
+func (f serverFunc) Serve(ctx context.Context, req *Request) (*Answer, error) { return f(ctx, req) }
+
+// newSpool fails the test if any body is left open.
+func newSpool(t testing.TB, cfg SpoolConfig) *Spool {
+	t.Helper()
+	cfg.Dir = t.TempDir()
+	spool, err := NewSpool(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		files, _ := os.ReadDir(cfg.Dir)
+		if stats := spool.Stats(); stats != (SpoolStats{}) || len(files) > 0 {
+			t.Errorf("the spool still holds %+v and %d files", stats, len(files))
+		}
+	})
+	return spool
+}
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+func holds(b *Body, want []byte) bool {
+	whole, err := b.Bytes()
+	return err == nil && bytes.Equal(whole, want) && iotest.TestReader(b.NewReader(), want) == nil
+}
+
+func sampleRequest() *Request {
+	return &Request{
+		Service: id.Service{Name: "shop", Incarnation: 3}, Method: "POST", URI: "/a%2Fb?c", Host: "shop.localhost",
+		Header: http.Header{"Accept": {"a", "b"}, "User-Agent": nil}, Write: true, Key: "k",
+		Need:   consistency.Need{MinVersion: 7, MaxStaleness: 8, Linearizable: true},
+		Nearby: true, MaxWait: 9, Unreachable: "c",
+	}
+}
+
+func sampleAnswer() *Answer {
+	return &Answer{
+		Status: 201, Header: http.Header{"Set-Cookie": {"a=1", "b=2"}}, Version: 8, Replayed: true,
+		ServedBy: "paris", Primary: "tokyo", PrimaryNode: "tokyo-1", Timing: Timing{1, 2, 3},
+	}
+}
+
+func TestSpoolKeepsBodiesUpToTheirLimit(t *testing.T) {
+	for _, memoryBytes := range []int64{1000, 1 << 30} {
+		spool := newSpool(t, SpoolConfig{MemoryBytes: memoryBytes})
+		for _, size := range []int{0, 1, 512, 513, smallBytes, smallBytes + 1, smallBytes + 2} {
+			data := noise(size)
+			body, err := spool.Read(iotest.HalfReader(bytes.NewReader(data)), int64(size))
+			kept := body.Retain()
+			body.Close()
+			body.Close()
+			if err != nil || !holds(kept, data) {
+				t.Errorf("%d bytes came back as %d: %v", size, kept.Len(), err)
+			}
+			kept.Close()
+			if _, err := spool.Read(bytes.NewReader(append(data, 0)), int64(size)); !errors.Is(err, ErrTooLarge) {
+				t.Errorf("one byte past a limit of %d gave %v", size, err)
+			}
+			broken := io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrUnexpectedEOF))
+			if _, err := spool.Read(broken, 1<<30); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("a body that broke off after %d bytes gave %v", size, err)
+			}
+		}
+	}
+}
+
+func TestSpoolHasABudget(t *testing.T) {
+	spool := newSpool(t, SpoolConfig{DiskBytes: 3 << 19})
+	read := func() (*Body, error) { return spool.Read(bytes.NewReader(noise(1<<20)), 1<<30) }
+	for range 2 {
+		first, err := read()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := read(); !errors.Is(err, ErrSpoolFull) {
+			t.Errorf("a body past the budget gave %v", err)
+		}
+		first.Close()
+	}
+}
+
+func TestOwnKey(t *testing.T) {
+	key := OwnKey(3, 1<<63)
+	if incarnation, version, ok := ParseOwnKey(key); !ok || incarnation != 3 || version != 1<<63 || key == OwnKey(3, 1<<63) {
+		t.Errorf("%q gave %d, %d, %v", key, incarnation, version, ok)
+	}
+	for _, other := range []string{"", "order-17", "driftwell.1.2", "driftwell.x.2.0123456789abcdef", key + "x"} {
+		if _, _, ok := ParseOwnKey(other); ok {
+			t.Errorf("%q was taken for an own key", other)
+		}
+	}
+}
+
+func TestForwardCarriesEverything(t *testing.T) {
+	near, far := newSpool(t, SpoolConfig{}), newSpool(t, SpoolConfig{})
+	c := peertest.New(t, "a", "b")
+	Register(c.Mesh("b"), far, serverFunc(func(_ context.Context, req *Request) (*Answer, error) {
+		want, answer := sampleRequest(), sampleAnswer()
+		if want.Body = req.Body; !reflect.DeepEqual(req, want) {
+			t.Errorf("the member got %+v", req)
+		}
+		answer.Body = req.Body.Retain()
+		return answer, nil
+	}))
+	for _, size := range []int{0, 10, smallBytes, smallBytes + 1, 20 << 20} {
+		req, want := sampleRequest(), sampleAnswer()
+		req.Body = NewBody(noise(size))
+		answer, err := Forward(t.Context(), c.Mesh("a"), near, "b", req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, _ := answer.Body.Bytes()
+		if want.Body = answer.Body; !reflect.DeepEqual(answer, want) || !bytes.Equal(got, noise(size)) {
+			t.Errorf("for %d bytes the gateway got %d, and %+v", size, len(got), answer)
+		}
+		answer.Body.Close()
+	}
+	peertest.Until(t, "the member's bodies to be freed", func() bool { return far.Stats() == SpoolStats{} })
+}
+
+func TestForwardKeepsFatesApart(t *testing.T) {
+	c := peertest.New(t, "a", "b")
+	tiny := newSpool(t, SpoolConfig{DiskBytes: 1})
+	forward := func(size int, serve serverFunc) error {
+		Register(c.Mesh("b"), tiny, serve)
+		_, err := Forward(t.Context(), c.Mesh("a"), tiny, "b", &Request{Body: NewBody(noise(size))})
+		return err
+	}
+	refused := &Refused{Code: NotPrimary, Reason: "r", Primary: "c", Members: []id.Node{"b", "c"}, Version: 4}
+	for sent, want := range map[error]error{
+		fmt.Errorf("wrapped: %w", refused): refused,
+		&Final{Code: InDoubt, Version: 5}:  &Final{Code: InDoubt, Version: 5},
+		&Unknown{Reason: "deposed"}:        &Unknown{Reason: "deposed"},
+		errors.New("anything else"):        &Unknown{Reason: "anything else"},
+	} {
+		got := forward(0, func(context.Context, *Request) (*Answer, error) { return nil, sent })
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%v came back as %#v", sent, got)
+		}
+	}
+
+	wantRefusal := func(what string, code Code, err error) {
+		if refused, ok := errors.AsType[*Refused](err); !ok || refused.Code != code {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+	wantUnknown := func(what string, err error) {
+		if _, ok := errors.AsType[*Unknown](err); !ok {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+	wantRefusal("no room for the request", Overloaded, forward(40<<20, nil))
+	wantUnknown("no room for the answer", forward(0, func(context.Context, *Request) (*Answer, error) {
+		return &Answer{Body: NewBody(noise(1 << 20))}, nil
+	}))
+	wantUnknown("a partition during the attempt", forward(0, func(ctx context.Context, _ *Request) (*Answer, error) {
+		c.Isolate("b")
+		<-ctx.Done()
+		return nil, refused
+	}))
+	wantRefusal("a partition before the attempt", Unreachable, forward(0, nil))
+}
+
+func FuzzDecodeRequest(f *testing.F) {
+	var seed wire.Writer
+	encodeRequest(&seed, sampleRequest())
+	f.Add([]byte(seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		req := decodeRequest(r)
+		if r.Finish() != nil {
+			return
+		}
+		var w wire.Writer
+		encodeRequest(&w, req)
+		if again := decodeRequest(wire.NewReader(w)); !reflect.DeepEqual(again, req) {
+			t.Errorf("%+v came back as %+v", req, again)
+		}
+	})
+}
+
+func FuzzDecodeReply(f *testing.F) {
+	var e endpoint
+	f.Add(e.reply(sampleAnswer(), nil))
+	f.Add(e.reply(nil, &Refused{Code: Behind, Members: []id.Node{"a"}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if answer, _, err := decodeReply(data); (answer == nil) == (err == nil) {
+			t.Errorf("got %+v and %v", answer, err)
+		}
+	})
+}
+
+func FuzzReadUpload(f *testing.F) {
+	var head, seed wire.Writer
+	encodeRequest(&head, sampleRequest())
+	seed.Fixed64(uint64(len(head)))
+	seed.Fixed64(4)
+	f.Add(append(append([]byte(seed), head...), "body"...))
+	spool := newSpool(f, SpoolConfig{})
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		if req, err := readUpload(spool, bytes.NewReader(data)); err == nil {
+			req.Body.Close()
+		}
+	})
+}
+
+func FuzzParseOwnKey(f *testing.F) {
+	f.Add(OwnKey(1, 2))
+	f.Fuzz(func(t *testing.T, key string) {
+		if _, _, ok := ParseOwnKey(key); ok && !strings.HasPrefix(key, ownKeyPrefix) {
+			t.Errorf("%q was taken for an own key", key)
+		}
+	})
+}

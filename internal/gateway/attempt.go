@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// attemptGrace is added to the app's own deadline, for the network and the commit.
+	attemptGrace = 5 * time.Second
+	// minSpacing and maxSpacing bound the time from the start of one attempt to
+	// the start of the next at the same node, which doubles each time.
+	minSpacing = 2 * time.Millisecond
+	maxSpacing = 200 * time.Millisecond
+	// watchInterval is how often the scouts and the first request in line look
+	// for a target; recheckInterval, how often a read further back looks for a
+	// copy that can do without the primary.
+	watchInterval   = 10 * time.Millisecond
+	recheckInterval = 250 * time.Millisecond
+)
+
+// outcome is how one attempt ended.
+type outcome struct {
+	target target
+	answer *exchange.Answer
+	err    error
+}
+
+// nextOutcome makes attempts until one of them ends. It returns false if no more
+// may be made, and for a write only once none is pending.
+//
+// A scout does not wait for its own attempt, which a member may hold for a long
+// time. It also tries the others, and the primary as soon as that is known. The
+// ledger sees to it that only one of a write's attempts runs.
+func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
+	for {
+		t, ok := d.pick(ctx)
+		if !ok && len(d.choice.pending) == 0 {
+			if t, ok = d.waitInLine(ctx); !ok {
+				return outcome{}, false
+			}
+		}
+		if ok {
+			d.keepSpacing(ctx, t)
+			if !t.scout && len(d.choice.pending) == 0 {
+				return d.prepare(t).make(ctx), true
+			}
+			d.launch(ctx, t)
+			continue
+		}
+		select {
+		case o := <-d.outcomes:
+			d.choice.pending = slices.DeleteFunc(d.choice.pending, func(node id.Node) bool { return node == o.target.node })
+			return o, true
+		case <-time.After(watchInterval):
+		case <-ctx.Done():
+			return outcome{}, false
+		}
+	}
+}
+
+func (d *delivery) timeLeft() time.Duration { return d.cfg.Deadline - time.Since(d.start) }
+
+// pick returns where to make an attempt now, if one may be made.
+func (d *delivery) pick(ctx context.Context) (target, bool) {
+	if d.attempts > 0 && !d.mayGoOn(ctx) {
+		return target{}, false
+	}
+	return d.route.pick(d.choice)
+}
+
+// mayGoOn reads the catalog's hints again, and reports whether there is time left
+// and the service is still the one that the request was meant for.
+func (d *delivery) mayGoOn(ctx context.Context) bool {
+	svc, err := d.cfg.Directory.Lookup(d.req.Host)
+	if err != nil || svc.ID != d.svc.ID {
+		d.obstacle = "the service was deleted or replaced"
+		return false
+	}
+	d.route.follow(svc)
+	return ctx.Err() == nil && d.timeLeft() > 0
+}
+
+// waitInLine returns a target once there is one, or false if it is time to give up.
+func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
+	deadline := time.NewTimer(d.timeLeft())
+	defer deadline.Stop()
+	ticker := time.NewTicker(recheckInterval)
+	defer ticker.Stop()
+	if !d.choice.anyCopy {
+		ticker.Stop()
+	}
+	line, news := d.route.line, chan struct{}(nil)
+	defer func() {
+		if line == nil {
+			<-d.route.line
+		}
+	}()
+	for d.mayGoOn(ctx) {
+		if t, ok := d.route.pick(d.choice); ok {
+			return t, true
+		}
+		select {
+		case line <- struct{}{}:
+			line, news = nil, d.route.news
+			ticker.Reset(watchInterval)
+		case <-news:
+		case <-ticker.C:
+		case <-deadline.C:
+		case <-ctx.Done():
+		}
+	}
+	return target{}, false
+}
+
+// keepSpacing stops one request from spinning on a node that fails it at once.
+// An attempt that the member held has already done its waiting, and the route
+// paces scouts.
+func (d *delivery) keepSpacing(ctx context.Context, t target) {
+	if t.node != d.last.node || t.scout {
+		d.spacing = 0
+		return
+	}
+	d.spacing = min(max(2*d.spacing, minSpacing), maxSpacing)
+	select {
+	case <-time.After(d.spacing - time.Since(d.lastStart)):
+	case <-ctx.Done():
+	}
+}
+
+// attempt shares nothing that its delivery changes, so it can run beside it.
+type attempt struct {
+	cfg     *Config
+	target  target
+	req     exchange.Request
+	timeout time.Duration
+}
+
+func (d *delivery) prepare(t target) *attempt {
+	d.attempts++
+	d.last, d.lastStart = t, time.Now()
+	a := &attempt{cfg: d.cfg, target: t, req: *d.req}
+	a.req.Nearby, a.req.MaxWait, a.req.Unreachable = t.nearby, t.maxWait, t.unreachable
+	a.timeout = max(d.timeLeft(), d.svc.Spec.Limits.RequestTimeout+attemptGrace)
+	return a
+}
+
+func (d *delivery) launch(ctx context.Context, t target) {
+	if d.outcomes == nil {
+		d.outcomes = make(chan outcome)
+	}
+	d.choice.pending = append(d.choice.pending, t.node)
+	a, outcomes := d.prepare(t), d.outcomes
+	a.req.Body = a.req.Body.Retain()
+	go func() {
+		o := a.make(ctx)
+		a.req.Body.Close()
+		select {
+		case outcomes <- o:
+		case <-ctx.Done():
+			if o.answer != nil {
+				o.answer.Body.Close()
+			}
+		}
+	}()
+}
+
+func (a *attempt) make(ctx context.Context) (o outcome) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	o.target = a.target
+	// One tenant's bug must not take the node and the others down.
+	defer func() {
+		if v := recover(); v != nil {
+			a.cfg.Logger.Error("an attempt panicked", "service", a.req.Service, "panic", v, "stack", string(debug.Stack()))
+			o.err = &exchange.Unknown{Reason: "an internal error"}
+		}
+	}()
+	if a.target.node == a.cfg.Self {
+		o.answer, o.err = a.cfg.Local.Serve(ctx, &a.req)
+	} else {
+		o.answer, o.err = a.cfg.Forward(ctx, a.target.node, &a.req)
+	}
+	return o
+}

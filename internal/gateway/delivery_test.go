@@ -1,0 +1,357 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// These tests run on synctest's clock, where sleeping takes no time and all
+// durations are exact.
+
+const ms = time.Millisecond
+
+func refusing(code exchange.Code) memberFunc {
+	return failing(&exchange.Refused{Code: code, Version: 40})
+}
+
+func TestOutcomes(t *testing.T) {
+	ok, unknown := primaryAt("a", 50), failing(&exchange.Unknown{Reason: "deposed"})
+	final := func(code exchange.Code) memberFunc { return failing(&exchange.Final{Code: code}) }
+	hang := func(ctx context.Context, _ *exchange.Request) (*exchange.Answer, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	slow := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		time.Sleep(DefaultDeadline + 5*time.Second)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return ok(ctx, req)
+	}
+	switching := func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{Status: 101}, nil
+	}
+	for name, test := range map[string]struct {
+		method, key string
+		member      memberFunc
+		status      int
+		code        exchange.Code
+		keys        int // how many different ones the member saw
+	}{
+		"refused, then served":       {"POST", "", inTurn(refusing(exchange.Starting), refusing(exchange.NoQuorum), ok), 200, "", 1},
+		"unknown, then served":       {"POST", "", inTurn(unknown, ok), 200, "", 1},
+		"always refused":             {"POST", "", refusing(exchange.NotPrimary), 503, codeUnavailable, 1},
+		"unknown, then refused":      {"POST", "", inTurn(unknown, refusing(exchange.NotPrimary)), 504, codeOutcomeUnknown, 1},
+		"untyped error":              {"POST", "k", inTurn(failing(errors.New("?")), refusing(exchange.Starting)), 504, codeOutcomeUnknown, 1},
+		"overloaded":                 {"POST", "", inTurn(refusing(exchange.Overloaded), ok), 503, exchange.Overloaded, 1},
+		"unknown, then overloaded":   {"POST", "", inTurn(unknown, refusing(exchange.Overloaded)), 504, codeOutcomeUnknown, 1},
+		"deleted":                    {"POST", "", refusing(exchange.Deleted), 404, codeUnknownService, 1},
+		"unknown, then deleted":      {"POST", "", inTurn(unknown, refusing(exchange.Deleted)), 504, codeOutcomeUnknown, 1},
+		"own key is stale":           {"POST", "", inTurn(refusing(exchange.StaleKey), ok), 200, "", 2},
+		"unknown, then stale":        {"POST", "", inTurn(unknown, refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
+		"client's own key is stale":  {"POST", exchange.OwnKey(2, 1), inTurn(refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
+		"answer gone":                {"POST", "k", final(exchange.AnswerGone), 409, exchange.AnswerGone, 1},
+		"key reused":                 {"POST", "k", final(exchange.KeyReused), 422, exchange.KeyReused, 1},
+		"write outlasts deadline":    {"POST", "", slow, 200, "", 1},
+		"write hangs":                {"POST", "", hang, 504, codeOutcomeUnknown, 1},
+		"write switches protocols":   {"POST", "", switching, 409, exchange.AnswerGone, 1},
+		"read hangs":                 {"GET", "", hang, 503, codeUnavailable, 0},
+		"read fails once":            {"GET", "k", inTurn(unknown, ok), 200, "", 0},
+		"read fails again and again": {"GET", "", inTurn(unknown, unknown, unknown, ok), 503, codeUnavailable, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.set("a", test.member)
+				p := expect(t, w.do(request(test.method, "/", "body", headerKey, test.key)), test.status, test.code)
+				var keys []string
+				for _, a := range w.attempts {
+					if a.req.Key != "" && a.req.Key == a.req.Header.Get(headerKey) {
+						keys = slices.Compact(append(keys, a.req.Key))
+					}
+				}
+				if len(keys) != test.keys || test.key != "" && len(keys) > 0 && keys[0] != test.key {
+					t.Fatalf("the member saw the keys %q", keys)
+				}
+				if test.status == 504 && p.Key != keys[0] {
+					t.Errorf("the answer names the key %q, not %q", p.Key, keys[0])
+				}
+				if len(keys) == 2 {
+					if incarnation, version, _ := exchange.ParseOwnKey(keys[1]); incarnation != 2 || version != 40 {
+						t.Errorf("the second key is %q", keys[1])
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestHangingUpCancelsOnlyReads(t *testing.T) {
+	for method, want := range map[string]error{"POST": nil, "GET": context.Canceled} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			client, hangUp := context.WithCancel(t.Context())
+			defer hangUp()
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				if hangUp(); !errors.Is(ctx.Err(), want) {
+					t.Errorf("%s: the attempt's context has error %v", method, ctx.Err())
+				}
+				return primaryAt("a", 1)(ctx, req)
+			})
+			w.do(request(method, "/", "").WithContext(client))
+		})
+	}
+}
+
+func TestHintsAreFollowedAndRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		write := func(wantPath string) {
+			t.Helper()
+			expect(t, w.do(request("POST", "/", "")), 200, "")
+			if got := w.path(); got != wantPath {
+				t.Errorf("the write went to %q, want %q", got, wantPath)
+			}
+		}
+		w.set("a", failing(&exchange.Refused{Code: exchange.NotPrimary, Primary: "d", Members: []id.Node{"d", "self"}}))
+		w.set("d", primaryAt("d", 1))
+		write("a d")
+		write("d")
+
+		// The catalog knows nothing of the member that takes over.
+		w.set("self", primaryAt("self", 2))
+		w.down = map[id.Node]bool{"a": true, "b": true, "c": true, "d": true}
+		write("self")
+
+		w.set("e", primaryAt("e", 3))
+		w.svc.Primary = "e"
+		write("e")
+	})
+}
+
+func TestWriteDoesNotCrossIntoANewIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+			w.locked(func() { w.svc.ID.Incarnation++ })
+			return nil, &exchange.Unknown{}
+		})
+		expect(t, w.do(request("POST", "/", "")), 504, codeOutcomeUnknown)
+		if got := w.path(); got != "a" {
+			t.Errorf("the write went to %q", got)
+		}
+	})
+}
+
+// electing plays a member that learns at a given time that b is the primary, and
+// until then holds requests for as long as they allow.
+func electing(node id.Node, elected time.Time) memberFunc {
+	return func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		time.Sleep(min(time.Until(elected), req.MaxWait))
+		switch {
+		case time.Now().Before(elected):
+			return nil, &exchange.Refused{Code: exchange.NotPrimary, Primary: "a"}
+		case node != "b":
+			return nil, &exchange.Refused{Code: exchange.NotPrimary, Primary: "b"}
+		default:
+			return primaryAt("b", 2)(ctx, req)
+		}
+	}
+}
+
+// offer sends 2,000 writes a second for a while, and returns when each was answered.
+func offer(t *testing.T, w *world, span time.Duration) (answered []time.Time) {
+	var wg sync.WaitGroup
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(ms / 2) {
+		wg.Go(func() {
+			if resp := w.do(request("POST", "/", "")); resp.StatusCode != 200 {
+				t.Errorf("a write got %d", resp.StatusCode)
+			}
+			w.locked(func() { answered = append(answered, time.Now()) })
+		})
+	}
+	wg.Wait()
+	return answered
+}
+
+func TestFailoverWastesNoTimeAndRaisesNoStorm(t *testing.T) {
+	const rtt = 220 * ms
+	for _, election := range []time.Duration{100 * ms, 400 * ms, 700 * ms, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.rtt = map[id.Node]time.Duration{"a": rtt, "b": rtt, "c": rtt - 10*ms}
+			w.down["a"] = true
+			elected := time.Now().Add(election)
+			w.set("b", electing("b", elected))
+			w.set("c", electing("c", elected))
+			answered := offer(t, w, election)
+
+			first, last := answered[0].Sub(elected), answered[len(answered)-1].Sub(elected)
+			extra := len(w.attempts) - len(answered)
+			t.Logf("election at %v: %d writes answered from %v to %v later, with %d extra attempts", election, len(answered), first, last, extra)
+			if first > rtt/2+scoutInterval || last > rtt/2+rtt+scoutInterval {
+				t.Error("writes waited for more than the news and one more round trip")
+			}
+			if extra > 2*int((election+rtt)/scoutInterval+1) {
+				t.Error("more than the scouts were sent in vain")
+			}
+		})
+	}
+}
+
+func TestSlowStartRaisesNoStorm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		ready := time.Now().Add(3 * time.Second)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if time.Now().Before(ready) {
+				return nil, &exchange.Refused{Code: exchange.Starting}
+			}
+			return primaryAt("a", 1)(ctx, req)
+		})
+		answered := offer(t, w, 3*time.Second)
+		if extra, late := len(w.attempts)-len(answered), answered[len(answered)-1].Sub(ready); extra > 70 || late > 2*scoutInterval {
+			t.Errorf("%d extra attempts, and the last write was answered %v after the start", extra, late)
+		}
+	})
+}
+
+// readers returns a world in which b is near, c is nearer and a is far.
+func readers(t *testing.T) (w *world, read func(path string, seen id.Version, wantPath string)) {
+	w = newWorld(t)
+	w.rtt = map[id.Node]time.Duration{"a": 80 * ms, "b": 20 * ms, "c": 10 * ms}
+	w.set("a", primaryAt("a", 50))
+	return w, func(path string, seen id.Version, wantPath string) {
+		t.Helper()
+		expect(t, w.do(request("GET", path, "", headerSession, w.token(2, seen))), 200, "")
+		if got := w.path(); got != wantPath {
+			t.Errorf("GET %s at version %d went to %q, want %q", path, seen, got, wantPath)
+		}
+	}
+}
+
+func copyAt(version id.Version) memberFunc {
+	return func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		if !req.Nearby {
+			return nil, &exchange.Refused{Code: exchange.NotPrimary, Primary: "a"}
+		}
+		if req.Need.MinVersion > version {
+			return nil, &exchange.Refused{Code: exchange.Behind, Version: version}
+		}
+		return &exchange.Answer{Status: 200, Version: version, PrimaryNode: "a"}, nil
+	}
+}
+
+func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, read := readers(t)
+		w.set("b", copyAt(30))
+		w.set("c", refusing(exchange.NoReader))
+		read("/", 0, "a")
+		read("/session", 30, "c a")
+		read("/session", 30, "b")
+
+		w.set("c", copyAt(30))
+		time.Sleep(maxAvoid)
+		read("/session", 30, "c")
+		w.down["b"] = true
+		read("/session", 31, "c a")
+		read("/session", 30, "c")
+		time.Sleep(minAvoid)
+		w.set("c", copyAt(31))
+		read("/session", 31, "c")
+
+		w.do(request("GET", "/eventual", ""))
+		if got := w.attempts[0].req.MaxWait; got != 70*ms {
+			t.Errorf("the copy may wait %v, want what the primary would cost more", got)
+		}
+	})
+}
+
+func TestFewReadsPayForADetour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := readers(t)
+		w.set("b", refusing(exchange.NoReader))
+		w.set("c", refusing(exchange.NoReader))
+		var wg sync.WaitGroup
+		for n := range 5000 {
+			if n == 500 {
+				w.path()
+			}
+			wg.Go(func() { w.do(request("GET", "/eventual", "")) })
+			time.Sleep(2 * ms)
+		}
+		wg.Wait()
+		if path := w.path(); strings.Count(path, "b")+strings.Count(path, "c") > 8 {
+			t.Errorf("%d of 4,500 reads made a detour", strings.Count(path, "b")+strings.Count(path, "c"))
+		}
+	})
+}
+
+func TestWeakReadsGoOnWithoutAPrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := readers(t)
+		w.down = map[id.Node]bool{"a": true, "b": true}
+		w.set("c", refusing(exchange.NoReader))
+		var wg sync.WaitGroup
+		for _, r := range []struct {
+			method, path string
+			seen         id.Version
+			status       int
+		}{{"POST", "/", 0, 503}, {"GET", "/", 0, 503}, {"GET", "/session", 31, 503}, {"GET", "/session", 30, 200}, {"GET", "/eventual", 31, 200}} {
+			wg.Go(func() {
+				if resp := w.do(request(r.method, r.path, "", headerSession, w.token(2, r.seen))); resp.StatusCode != r.status {
+					t.Errorf("%+v got %d", r, resp.StatusCode)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		w.set("c", copyAt(30))
+		wg.Wait()
+	})
+}
+
+func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.rtt = map[id.Node]time.Duration{"b": 220 * ms, "c": 210 * ms}
+		w.down["a"] = true
+		elected := time.Now().Add(300 * ms)
+		w.set("b", electing("b", elected))
+		w.set("c", electing("c", elected))
+		expect(t, w.do(request("POST", "/", "body")), 200, "")
+		if late := time.Since(elected); late != 110*ms {
+			t.Errorf("answered %v after the election, want the one-way trip", late)
+		}
+	})
+}
+
+func TestNoRefusalWhileAScoutIsPending(t *testing.T) {
+	for _, code := range []exchange.Code{exchange.NotPrimary, exchange.Overloaded, exchange.StaleKey} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.down["a"] = true
+			w.set("b", refusing(code))
+			w.rtt["b"] = 20 * ms
+			w.set("c", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+				time.Sleep(DefaultDeadline + time.Second)
+				return nil, &exchange.Unknown{}
+			})
+			expect(t, w.do(request("POST", "/", "body")), 504, codeOutcomeUnknown)
+			for _, a := range w.attempts {
+				if a.req.Key != w.attempts[0].req.Key {
+					t.Fatalf("%s: the key changed while an attempt was pending", code)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,262 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/url"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// listen serves w over TCP, and returns a function that sends it raw bytes.
+func listen(t *testing.T, w *world) func(raw string) (*http.Response, string) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = w.Server()
+	server.Start()
+	t.Cleanup(server.Close)
+	return func(raw string) (*http.Response, string) {
+		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+		defer func() { _ = conn.Close() }()
+		must(io.WriteString(conn, strings.ReplaceAll(raw, "\n", "\r\n")))
+		method, _, _ := strings.Cut(raw, " ")
+		resp := must(http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method}))
+		body := string(must(io.ReadAll(resp.Body)))
+		resp.Body = io.NopCloser(strings.NewReader(body))
+		return resp, body
+	}
+}
+
+func TestRequestReachesTheApp(t *testing.T) {
+	w := newWorld(t)
+	var got exchange.Request
+	var body []byte
+	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		w.locked(func() { got, body = *req, must(req.Body.Bytes()) })
+		return primaryAt("a", 1)(ctx, req)
+	})
+	resp, _ := listen(t, w)(`POST //a/../b%2Fc?x=%7e&y HTTP/1.1
+Host: Shop:8080
+Connection: keep-alive, X-Hop, Idempotency-Key, Upgrade
+Upgrade: h2c
+X-Hop: 1
+X-Many: 1
+X-Many: 2
+Idempotency-Key: order-17
+Cookie: a="1"; Driftwell-Session.2.5=` + w.token(2, 5) + `; b=2
+X-Forwarded-For: 203.0.113.9
+X-Forwarded-Host: evil.example
+Transfer-Encoding: chunked
+
+5
+hello
+0
+
+`)
+	expect(t, resp, 200, "")
+	want := http.Header{
+		"X-Many": {"1", "2"}, "Idempotency-Key": {"order-17"}, "Cookie": {`a="1"; b=2`},
+		"X-Forwarded-For": {"203.0.113.9, 127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
+	}
+	w.locked(func() {
+		if got.URI != "//a/../b%2Fc?x=%7e&y" || got.Host != "Shop:8080" || !got.Write || got.Key != "order-17" ||
+			string(body) != "hello" || !reflect.DeepEqual(got.Header, want) {
+			t.Errorf("the member got %+v with body %q", got, body)
+		}
+	})
+}
+
+func TestAnswerIsRelayedFaithfully(t *testing.T) {
+	w := newWorld(t)
+	page := "<html>" + strings.Repeat("x", 1<<20)
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		a := &exchange.Answer{Status: 418, Version: 9, ServedBy: "paris", Primary: "tokyo", PrimaryNode: "a", Replayed: req.Write}
+		a.Timing.App = 1500 * time.Microsecond
+		a.Header = http.Header{
+			"Content-Encoding": {"br"}, "Content-Length": {"1048582"}, "Vary": {"A", "B"}, "Server-Timing": {"db;dur=1"},
+			"Connection": {"X-Hop"}, "X-Hop": {"1"}, "Keep-Alive": {"timeout=5"},
+			"Set-Cookie":  {"a=1", "Driftwell-Session.9.9=x"},
+			headerSession: {"x"}, headerReplayed: {"true"}, "driftwell-error": {"in-doubt"}, headerPrimary: {"mars"},
+		}
+		if req.Method != http.MethodHead {
+			a.Body = must(w.spool.Read(strings.NewReader(page), 1<<30))
+		}
+		return a, nil
+	})
+	send := listen(t, w)
+	for method, wantBody := range map[string]string{"GET": page, "HEAD": "", "POST": page} {
+		resp, body := send(method + " / HTTP/1.1\nHost: shop\n\n")
+		timing := strings.Join(resp.Header[headerTiming], " | ")
+		if !strings.HasPrefix(timing, "forwarding;dur=") || !strings.HasSuffix(timing, ", queue;dur=0, app;dur=1.5, commit;dur=0 | db;dur=1") {
+			t.Errorf("%s: Server-Timing is %q", method, timing)
+		}
+		resp.Header.Del(headerTiming)
+		want := http.Header{
+			"Content-Encoding": {"br"}, "Content-Length": {"1048582"}, "Vary": {"A", "B"},
+			"Set-Cookie":  {"a=1", "Driftwell-Session.2.9=" + w.token(2, 9) + "; Path=/; HttpOnly; SameSite=Lax"},
+			headerSession: {w.token(2, 9)}, headerServedBy: {"paris"}, headerPrimary: {"tokyo"},
+		}
+		if method == "POST" {
+			want.Set(headerReplayed, "true")
+		}
+		if resp.StatusCode != 418 || body != wantBody || !reflect.DeepEqual(resp.Header, want) {
+			t.Errorf("%s: got %d, %d bytes and %v", method, resp.StatusCode, len(body), resp.Header)
+		}
+	}
+}
+
+func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
+	w := newWorld(t)
+	w.svc.Spec.Limits.BodyBytes = 4
+	send := listen(t, w)
+	for _, test := range []struct {
+		head, body string
+		status     int
+		code       exchange.Code
+	}{
+		{"GET / HTTP/1.1\nHost: blog", "", 404, codeUnknownService},
+		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket", "", 501, codeUnsupported},
+		{"CONNECT shop:443 HTTP/1.1\nHost: shop:443", "", 501, codeUnsupported},
+		{"CONNECT elsewhere:443 HTTP/1.1\nHost: elsewhere:443", "", 501, codeUnsupported},
+		{"POST / HTTP/1.1\nHost: shop\nContent-Length: 5\nExpect: 100-continue", "", 413, codeBodyTooLarge},
+		{"POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked", "5\nhello\n0\n\n", 413, codeBodyTooLarge},
+		{"POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked", "zz\n", 400, codeBadRequest},
+		{"POST / HTTP/1.1\nHost: shop\nIdempotency-Key: a\nIdempotency-Key: b", "", 400, codeBadRequest},
+		{"POST / HTTP/1.1\nHost: shop\nIdempotency-Key: " + strings.Repeat("k", 256), "", 400, codeBadRequest},
+		{"GET / HTTP/1.1\nHost: shop\nCookie: Driftwell-Session.2.9=forged", "", 400, codeForgedToken},
+	} {
+		resp, _ := send(test.head + "\nDriftwell-Session: " + w.token(2, 5) + "\n\n" + test.body)
+		expect(t, resp, test.status, test.code)
+		if resp.Header.Get(headerSession) != w.token(2, 5) || w.path() != "" {
+			t.Errorf("%q lost its token or reached a member", test.head)
+		}
+	}
+	w.locked(func() { w.lookupErr = errors.New("the service is being deployed") })
+	expect(t, w.do(request("GET", "/", "")), 503, codeUnavailable)
+}
+
+func TestTokenCoversWhatWasSentAndShown(t *testing.T) {
+	w := newWorld(t)
+	for name, test := range map[string]struct {
+		sent    string
+		member  memberFunc
+		status  int
+		code    exchange.Code
+		want    string
+		minimum id.Version
+	}{
+		"none":                {"", primaryAt("a", 7), 200, "", w.token(2, 7), 0},
+		"older":               {w.token(2, 5), primaryAt("a", 7), 200, "", w.token(2, 7), 5},
+		"newer":               {w.token(2, 9), primaryAt("a", 7), 200, "", w.token(2, 9), 9},
+		"several":             {w.token(2, 9) + ", " + w.token(2, 3), primaryAt("a", 7), 200, "", w.token(2, 9), 9},
+		"earlier incarnation": {w.token(1, 99), primaryAt("a", 7), 200, "", w.token(2, 7), 0},
+		"later incarnation":   {w.token(3, 1), nil, 503, codeUnavailable, w.token(3, 1), 0},
+		"forged":              {w.token(2, 5) + "A", nil, 400, codeForgedToken, w.token(2, 0), 0},
+		"in doubt":            {w.token(2, 5), failing(&exchange.Final{Code: exchange.InDoubt, Version: 8}), 409, exchange.InDoubt, w.token(2, 8), 5},
+	} {
+		w.attempts = nil
+		w.set("a", test.member)
+		resp := w.do(request("POST", "/", "", headerSession, test.sent))
+		expect(t, resp, test.status, test.code)
+		if got := resp.Header.Get(headerSession); got != test.want || resp.Cookies()[0].Value != test.want {
+			t.Errorf("%s: got token %q and cookies %v, want %q", name, got, resp.Cookies(), test.want)
+		}
+		if test.member == nil && len(w.attempts) > 0 || test.member != nil && w.attempts[0].req.Need.MinVersion != test.minimum {
+			t.Errorf("%s: attempts were %+v", name, w.attempts)
+		}
+	}
+}
+
+func TestSlowAnswerCannotSetABrowserBack(t *testing.T) {
+	w := newWorld(t)
+	jar, site := must(cookiejar.New(nil)), must(url.Parse("http://shop/"))
+	send := func(version id.Version) *http.Response {
+		w.set("a", primaryAt("a", version))
+		r := request("GET", "/session", "")
+		for _, cookie := range jar.Cookies(site) {
+			r.AddCookie(cookie)
+		}
+		return w.do(r)
+	}
+	slow, quick := send(5), send(9)
+	jar.SetCookies(site, quick.Cookies())
+	jar.SetCookies(site, slow.Cookies())
+	jar.SetCookies(site, send(9).Cookies())
+	if need := w.attempts[2].req.Need; need.MinVersion != 9 || len(jar.Cookies(site)) != 1 {
+		t.Errorf("the next read needed %+v, and left the cookies %v", need, jar.Cookies(site))
+	}
+
+	jar.SetCookies(site, []*http.Cookie{{Name: "Driftwell-Session.7.7", Value: "of-another-cluster"}})
+	refused := send(9)
+	expect(t, refused, 400, codeForgedToken)
+	jar.SetCookies(site, refused.Cookies())
+	expect(t, send(9), 200, "")
+}
+
+func TestHealth(t *testing.T) {
+	w := newWorld(t)
+	check := func() *http.Response { return w.do(httptest.NewRequest("GET", "http://any"+HealthPath, nil)) }
+	expect(t, check(), 503, codeIsolated)
+	w.sites = map[id.Node]id.Site{"self": "paris"}
+	expect(t, check(), 200, "")
+	w.sites = map[id.Node]id.Site{"self": "paris", "a": "paris", "b": "tokyo", "c": "lima"}
+	w.down["b"] = true
+	expect(t, check(), 200, "")
+	w.down["c"] = true
+	expect(t, check(), 503, codeIsolated)
+	w.down["c"] = false
+	w.Drain()
+	expect(t, check(), 503, codeDraining)
+}
+
+func TestLoadIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(cfg *Config) { cfg.MaxRequests, cfg.MaxBufferedBytes = 2, 10 })
+		w.svc.Spec.Limits.BodyBytes = 10
+		release := make(chan struct{})
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			<-release
+			return primaryAt("a", 1)(ctx, req)
+		})
+		go w.do(request("POST", "/", "8 bytes."))
+		synctest.Wait()
+		expect(t, w.do(request("POST", "/", "8 bytes.")), 503, exchange.Overloaded)
+		go w.do(request("GET", "/", ""))
+		synctest.Wait()
+		expect(t, w.do(request("GET", "/", "")), 503, exchange.Overloaded)
+		close(release)
+		synctest.Wait()
+		expect(t, w.do(request("POST", "/", "8 bytes.")), 200, "")
+	})
+}
+
+func FuzzServeHTTP(f *testing.F) {
+	w := newWorld(f)
+	w.set("a", primaryAt("a", 7))
+	f.Add("POST /x HTTP/1.1\r\nHost: shop\r\nContent-Length: 2\r\nIdempotency-Key: k\r\nConnection: a, b\r\n\r\nhi")
+	f.Add("GET /session HTTP/1.1\r\nHost: shop\r\nCookie: a=1; Driftwell-Session.2.5=" + w.token(2, 5) + "\r\n\r\n")
+	f.Fuzz(func(t *testing.T, raw string) {
+		r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(raw)))
+		if err != nil || isHealthCheck(r) {
+			return
+		}
+		resp := w.do(r)
+		if reached, refused := w.path() != "", resp.Header.Get(headerError) != ""; reached == refused {
+			t.Errorf("status %d: reached a member: %v; refused: %v", resp.StatusCode, reached, refused)
+		}
+		if _, err := w.Lookup(r.Host); err == nil && resp.Header.Get(headerSession) == "" {
+			t.Errorf("status %d came without a token", resp.StatusCode)
+		}
+	})
+}
