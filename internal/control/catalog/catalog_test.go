@@ -238,3 +238,19 @@ func TestAnotherClustersNodeIsKeptOut(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestDrainingOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	c, stop := follow(t, cluster.Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	check(t, c.SetDraining(t.Context(), "a", true))
+	wantConflict(t, "draining an unknown node", c.SetDraining(t.Context(), "z", true))
+	stop()
+
+	c, _ = follow(t, cluster.Config(catalog.Node{Name: "a", Site: "london", Addr: "moved"}))
+	await(t, "the mirror is loaded", c.Loaded)
+	if a, _ := c.Node("a"); !a.Draining || a.Addr != "moved" {
+		t.Errorf("the node came back as %+v", a)
+	}
+}

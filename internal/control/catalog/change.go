@@ -94,14 +94,11 @@ func (c *Catalog) bury(ctx context.Context, service id.Service, from State) (Ser
 	})
 }
 
-// PublishMembers updates a service's hints.
+// PublishMembers updates a service's hints, and always advances its revision.
 func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error {
 	_, err := c.update(ctx, service.Name, func(s *Service) error {
 		if err := s.expect(service); err != nil {
 			return err
-		}
-		if s.Primary == primary && slices.Equal(s.Members, members) {
-			return errUnchanged
 		}
 		s.Primary, s.Members = primary, slices.Clone(members)
 		return nil
@@ -126,6 +123,7 @@ func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.No
 
 func (s *Service) refound(founder id.Node) {
 	s.ID.Incarnation++
+	s.Revision = 0
 	s.Founder, s.Primary, s.Members = founder, founder, []id.Node{founder}
 }
 

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -193,21 +192,20 @@ func (s *session) keepProbing() {
 func (c *Catalog) load(s *session) (int64, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
-	self, err := json.Marshal(c.config.Self)
+	err := updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
+		draining := n.Draining
+		*n = c.config.Self
+		n.Draining = draining
+		return nil
+	})
 	if err != nil {
 		return 0, err
 	}
-	key := recordsPrefix + nodeKind + string(c.config.Self.Name)
-	readAll := clientv3.OpGet(recordsPrefix, clientv3.WithPrefix())
-	reply, err := s.client.Txn(ctx).
-		If(clientv3.Compare(clientv3.Value(key), "=", string(self))).
-		Then(readAll).
-		Else(clientv3.OpPut(key, string(self)), readAll).
-		Commit()
+	reply, err := s.client.Get(ctx, recordsPrefix, clientv3.WithPrefix())
 	if err != nil {
 		return 0, err
 	}
-	for _, record := range reply.Responses[len(reply.Responses)-1].GetResponseRange().Kvs {
+	for _, record := range reply.Kvs {
 		c.take(record)
 	}
 	c.cache.touch(wholeKey)

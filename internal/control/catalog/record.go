@@ -39,7 +39,7 @@ const (
 // all who read the mirror, and must not be changed.
 type Service struct {
 	ID id.Service `json:"id"`
-	// Revision counts the changes made to the record under this name.
+	// Revision counts the changes to the record. Each incarnation begins at 1.
 	Revision    uint64    `json:"revision"`
 	State       State     `json:"state"`
 	Spec        spec.Spec `json:"spec,omitzero"`
@@ -64,7 +64,7 @@ func (s Service) newerThan(other Service) bool {
 	return s.Revision > other.Revision
 }
 
-// Node is the record of one node, written by the node itself.
+// Node is the record of one node, which registers itself.
 type Node struct {
 	Name id.Node `json:"name"`
 	Site id.Site `json:"site"`
@@ -73,6 +73,9 @@ type Node struct {
 	// Admin and Gateway are where operators and clients reach it.
 	Admin   string `json:"admin"`
 	Gateway string `json:"gateway"`
+	// Draining marks a node that is to hold nothing and to fail its health check.
+	// Only an operator changes it.
+	Draining bool `json:"draining"`
 }
 
 var (

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func newMoveCommand() *cobra.Command {
+	return newChangeCommand("move", "primary", mover.MovePrimary, "Move a service's primary to a site")
+}
+
+func newCopyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "copy",
+		Short: "Add or remove a full copy of a service",
+		RunE:  func(*cobra.Command, []string) error { return usagef("copy needs add or remove") },
+	}
+	cmd.AddCommand(
+		newChangeCommand("add", "site", mover.AddCopyAt, "Add a full copy at a site"),
+		newChangeCommand("remove", "site", mover.DropCopyAt, "Remove the full copy at a site"),
+	)
+	return cmd
+}
+
+// newChangeCommand returns a command that asks a group to do verb at the site
+// that its flag names.
+func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name + " NAME --" + flag + " SITE",
+		Short: short,
+		Long:  short + ", and wait until that is done.\nThe change goes on if this command is interrupted.",
+		Args:  exactArgs("NAME"),
+	}
+	site := cmd.Flags().String(flag, "", "the name of the `site`")
+	requireFlags(cmd, flag)
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		progress := newDisplay(cmd)
+		status, err := client.Change(cmd.Context(), args[0], mover.Request{Verb: verb, Site: id.Site(*site)}, progress.show)
+		progress.close()
+		if err != nil {
+			return err
+		}
+		return printStatus(cmd, status, *asJSON)
+	})
+	return cmd
+}
+
+func newDrainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move everything off a node, and fail its health check",
+		Long: "Fail a node's health check, and wait until every service has moved off it.\n" +
+			"It stays so across restarts, and if this command is interrupted, until --undo.",
+		Args: exactArgs("NODE"),
+	}
+	undo := cmd.Flags().Bool("undo", false, "let the node take requests and members again")
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		node := id.Node(args[0])
+		if *undo {
+			return client.Undrain(cmd.Context(), node)
+		}
+		progress := newDisplay(cmd)
+		err := client.Drain(cmd.Context(), node, progress.show)
+		progress.close()
+		if err == nil {
+			note(cmd, "%s holds nothing, and can be stopped.", node)
+		}
+		return err
+	})
+	return cmd
+}
+
+func newRecoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover NAME",
+		Short: "Restart a service that lost more than f members, accepting a possible loss",
+		Long: "Restart a service that lost more than f members, from the best copy that survives.\n" +
+			"Saved writes may be lost. If the missing nodes can come back with their disks, wait for them instead.",
+		Args: exactArgs("NAME"),
+	}
+	yes := cmd.Flags().BoolP("yes", "y", false, "accept the possible loss without being asked")
+	dryRun := cmd.Flags().Bool("dry-run", false, "only say what might be lost")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		name := args[0]
+		plan, err := client.PlanRecovery(cmd.Context(), name)
+		if err != nil {
+			return err
+		}
+		if *dryRun && *asJSON {
+			return printJSON(cmd, plan)
+		}
+		note(cmd, "%s would go on from version %d, which %s holds.", name, plan.Version, plan.From)
+		if len(plan.Lost) > 0 {
+			note(cmd, "These members are taken for lost, and their data will be erased if they return: %v", plan.Lost)
+		}
+		note(cmd, "%s", plan.Warning)
+		switch {
+		case *dryRun:
+			return nil
+		case *yes:
+		case isTerminal(cmd.InOrStdin()):
+			err = confirm(cmd, name)
+		default:
+			err = usageError{errors.New("nothing was changed: there is no terminal to ask on, so pass --yes to accept the possible loss")}
+		}
+		if err != nil {
+			return err
+		}
+		status, err := client.Recover(cmd.Context(), name, plan)
+		if err != nil {
+			return fmt.Errorf("recover %s: %w", name, err)
+		}
+		return printStatus(cmd, status, *asJSON)
+	})
+	return cmd
+}
+
+func newDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a service and all its data", Args: exactArgs("NAME")}
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
+	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		name := args[0]
+		if !*yes && isTerminal(cmd.InOrStdin()) {
+			note(cmd, "This erases every copy of %s. `driftwell export` keeps one.", name)
+			if err := confirm(cmd, name); err != nil {
+				return err
+			}
+		}
+		if err := client.Delete(cmd.Context(), name, *force); err != nil {
+			return err
+		}
+		note(cmd, "Deleted %s.", name)
+		return nil
+	})
+	return cmd
+}

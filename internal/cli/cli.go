@@ -1,0 +1,183 @@
+// Package cli is the driftwell command.
+//
+// Data goes to stdout, as JSON if --json is given, and all else to stderr. No
+// command prompts or draws progress bars without a terminal. Exit codes are
+// stable. Goroutines end with the command that started them.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// The exit codes.
+const (
+	exitOK          = 0
+	exitFailed      = 1
+	exitUsage       = 2
+	exitNotFound    = 3
+	exitUnavailable = 4
+	exitInterrupted = 130
+)
+
+const configEnv = "DRIFTWELL_CONFIG"
+
+// Main runs the command that the process's arguments name, and returns its exit
+// code. A first SIGINT or SIGTERM asks it to stop, and a later one kills it.
+func Main() int {
+	ctx, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer restore()
+	// One Ctrl-C can arrive twice, from the terminal and from a parent process.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, restore) })
+	return execute(ctx, newRootCommand())
+}
+
+func execute(ctx context.Context, root *cobra.Command) int {
+	started := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := cmd.ValidateRequiredFlags()
+		started = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitOK
+	}
+	if !started {
+		err = usageError{err}
+	}
+	if ctx.Err() != nil {
+		note(cmd, "driftwell: %s", strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1))
+		return exitInterrupted
+	}
+	return report(cmd, err)
+}
+
+// report explains a failure, and returns its exit code.
+func report(cmd *cobra.Command, err error) int {
+	if _, ok := errors.AsType[*spec.Mistakes](err); ok {
+		note(cmd, "%v", err)
+		return exitUsage
+	}
+	note(cmd, "driftwell: %v", err)
+	if _, ok := errors.AsType[usageError](err); ok {
+		note(cmd, "See `%s --help`.", cmd.CommandPath())
+		return exitUsage
+	}
+	refusal, ok := errors.AsType[*admin.Error](err)
+	if !ok {
+		return exitFailed
+	}
+	if len(refusal.Output) > 0 {
+		note(cmd, "The app's last output:")
+	}
+	for _, line := range refusal.Output {
+		note(cmd, "  | %s", printable(line))
+	}
+	switch refusal.Code {
+	case admin.Invalid:
+		return exitUsage
+	case admin.NotFound:
+		return exitNotFound
+	case admin.Unavailable, admin.Unauthorized:
+		return exitUnavailable
+	default:
+		return exitFailed
+	}
+}
+
+// usageError is a mistake in how a command was called.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "driftwell",
+		Short:         "Replicate an unmodified stateful container across edge sites",
+		Version:       buildInfo().Version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	group("Services:", newValidateCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
+		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newRecoverCommand(), newDeleteCommand())
+	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// exactArgs asks for one argument for each of the names.
+func exactArgs(names ...string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < len(names):
+			return fmt.Errorf("%s needs %s", cmd.Name(), strings.Join(names[len(args):], " and "))
+		case len(args) > len(names):
+			return fmt.Errorf("%s does not expect the argument %q", cmd.Name(), args[len(names)])
+		}
+		return nil
+	}
+}
+
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// requireHost checks that this machine can run containers on captured volumes.
+func requireHost(what string) error {
+	if os.Geteuid() != 0 {
+		return fmt.Errorf("%s needs root, to run containers and mount their state: run it with sudo", what)
+	}
+	fuse, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("%s needs /dev/fuse (%w): run `modprobe fuse`, or in a container pass the device in", what, errors.Unwrap(err))
+	}
+	return fuse.Close()
+}
+
+// withCluster makes a command's body out of one that needs the admin API.
+func withCluster(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		client, err := connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(cmd, client, args)
+	}
+}
+
+func connect(cmd *cobra.Command) (*admin.Client, error) {
+	path := cmp.Or(cmd.Flag("config").Value.String(), os.Getenv(configEnv))
+	if path == "" {
+		return nil, usagef("no cluster is named: pass --config or set %s to the config.yaml that `dev up` or `credentials` wrote", configEnv)
+	}
+	config, err := credentials.LoadClientConfig(path)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return admin.NewClient(config), nil
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/etcd"
+	"github.com/driftwell/driftwell/internal/node"
+)
+
+const (
+	defaultCredentialsDir = "/etc/driftwell"
+	credentialsUsage      = "this machine's `directory` from \"driftwell credentials\""
+)
+
+// nodeFlags are a node's configuration, and the flags from which the rest of it
+// is worked out.
+type nodeFlags struct {
+	node.Config
+	name, credentialsDir, catalogCredentialsDir string
+	logLevel                                    slog.Level
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:     "node",
+		Short:   "Run one node: a gateway, and its share of the services",
+		Example: "  driftwell node --site london --advertise 10.0.1.5 --catalog 10.0.1.5,10.0.2.5,10.0.3.5",
+		Args:    exactArgs(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := requireHost("a node"); err != nil {
+				return err
+			}
+			if err := f.complete(); err != nil {
+				return err
+			}
+			if err := container.Isolate(); err != nil {
+				return err
+			}
+			f.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
+			return node.Run(cmd.Context(), f.Config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.name, "name", "", "the node's `name`, as a check that the credentials are its own")
+	flags.StringVar((*string)(&f.Site), "site", "", "the `name` of the place whose nodes may all fail together")
+	flags.StringVar(&f.Dir, "dir", "/var/lib/driftwell/node", "the `directory` for all that the node stores")
+	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
+	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
+	flags.StringVar(&f.Peer, "peer", ":"+peerPort, "the `address` on which to listen for other nodes")
+	flags.StringVar(&f.Admin, "admin", ":"+adminPort, "the `address` on which to listen for operators")
+	flags.StringVar(&f.Advertise, "advertise", "", "the `address` at which other nodes reach this one (default: that of --peer)")
+	flags.StringVar(&f.SourceIP, "source-ip", "", "the `IP` address to dial other nodes and the catalog from")
+	flags.StringSliceVar(&f.Catalog, "catalog", nil, "the catalog's `addresses` or URLs, separated by commas")
+	flags.StringVar(&f.catalogCredentialsDir, "catalog-credentials", "", "for an outside etcd, a `directory` with ca.pem, cert.pem and key.pem")
+	flags.StringVar(&f.Domain, "domain", "localhost", "the cluster's `domain`: a service answers to NAME.domain")
+	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; all of it adds to a failover")
+	flags.DurationVar(&f.RequestDeadline, "request-deadline", 20*time.Second, "how long the gateway tries to get a request answered")
+	flags.DurationVar(&f.Drain, "drain", time.Second, "how long a stopping node fails its health check and still takes requests")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	requireFlags(cmd, "site", "catalog")
+	cmd.AddCommand(newDrainCommand())
+	return cmd
+}
+
+// complete checks the flags, and fills in what follows from them.
+func (f *nodeFlags) complete() (err error) {
+	if f.Site == "" || len(f.Catalog) == 0 {
+		return usagef("--site and --catalog cannot be empty")
+	}
+	if f.SourceIP != "" && net.ParseIP(f.SourceIP) == nil {
+		return usagef("--source-ip: %q is not an IP address", f.SourceIP)
+	}
+	_, port, err := net.SplitHostPort(f.Peer)
+	if err != nil {
+		return usagef("--peer: %v", err)
+	}
+	f.Advertise = withPort(cmp.Or(f.Advertise, f.Peer), port)
+	if host, _, _ := net.SplitHostPort(f.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
+		return usagef("other nodes cannot reach %q: give this machine's address with --advertise", f.Advertise)
+	}
+	for i, endpoint := range f.Catalog {
+		f.Catalog[i] = withPort(endpoint, catalogPort)
+	}
+	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
+		return err
+	}
+	return f.loadCredentials()
+}
+
+func (f *nodeFlags) loadCredentials() (err error) {
+	if f.Credentials, err = loadNodeCredentials(f.credentialsDir); err != nil {
+		return err
+	}
+	if holder := f.Credentials.Identity().Name; f.name != "" && f.name != holder {
+		return usagef("the credentials in %s are those of %s, not of %s", f.credentialsDir, holder, f.name)
+	}
+	f.CatalogTLS = f.Credentials.CatalogTLS()
+	if f.catalogCredentialsDir != "" {
+		f.CatalogTLS, err = credentials.OutsideTLS(f.catalogCredentialsDir)
+	}
+	return err
+}
+
+func loadNodeCredentials(dir string) (*credentials.Node, error) {
+	issued, err := credentials.LoadNode(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w; `driftwell credentials` issues them, and --credentials says where they are", err)
+	}
+	return issued, nil
+}
+
+func newCatalogCommand() *cobra.Command {
+	var config etcd.Config
+	cmd := &cobra.Command{
+		Use:   "catalog",
+		Short: "Run one member of the catalog, the etcd that lists services and nodes",
+		Long: "Run one member of the catalog. Run three, at different sites, with the same --cluster.\n" +
+			"Deploys need most of them. Requests and failovers need none.",
+		Example: "  driftwell catalog --cluster london=10.0.1.5,paris=10.0.2.5,tokyo=10.0.3.5",
+		Args:    exactArgs(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			issued, err := loadNodeCredentials(config.CredentialsDir)
+			if err != nil {
+				return err
+			}
+			config.Name = cmp.Or(config.Name, issued.Identity().Name)
+			for name, addr := range config.Cluster {
+				config.Cluster[name] = withPort(addr, catalogPeerPort)
+			}
+			note(cmd, "The catalog's member %s is starting on %s.", config.Name, config.Listen)
+			return etcd.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "name", "", "this member's `name` in --cluster (default: the name in the credentials)")
+	flags.StringVar(&config.Dir, "dir", "/var/lib/driftwell/catalog", "the `directory` for etcd's data")
+	flags.StringVar(&config.CredentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
+	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
+	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
+	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")
+	flags.StringVar(&config.SourceIP, "source-ip", "", "the `IP` address to dial other members from")
+	requireFlags(cmd, "cluster")
+	return cmd
+}

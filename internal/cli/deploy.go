@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/archive"
+)
+
+// streamBufferBytes batches the small reads and writes of a tar.
+const streamBufferBytes = 1 << 20
+
+// specFile is a valid spec, and where it came from.
+type specFile struct {
+	spec.Spec
+	path, text string
+}
+
+func readSpec(path string) (specFile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return specFile{}, usageError{err}
+	}
+	text, err := io.ReadAll(io.LimitReader(file, spec.MaxFileBytes+1))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return specFile{}, usageError{err}
+	}
+	declared, err := spec.Parse(path, text)
+	return specFile{declared, path, string(text)}, err
+}
+
+// imageRef resolves a relative path against the spec's directory, and leaves a
+// registry reference as it is.
+func (f specFile) imageRef() (string, error) {
+	path := f.Image
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(filepath.Dir(f.path), path)
+	}
+	_, err := os.Stat(path)
+	switch {
+	case err == nil:
+		return filepath.Abs(path)
+	case strings.HasPrefix(f.Image, ".") || filepath.IsAbs(f.Image) || strings.HasSuffix(f.Image, ".tar"):
+		return "", fmt.Errorf("the image cannot be read: %w", err)
+	default:
+		return f.Image, nil
+	}
+}
+
+func newValidateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "validate FILE", Short: "Report all mistakes in a spec, without a cluster", Args: exactArgs("FILE")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		_, err := readSpec(args[0])
+		found := []spec.Mistake{}
+		if mistakes, ok := errors.AsType[*spec.Mistakes](err); ok {
+			found = mistakes.List
+		} else if err != nil {
+			return err
+		}
+		if *asJSON {
+			return errors.Join(printJSON(cmd, map[string]any{"valid": err == nil, "mistakes": found}), err)
+		}
+		if err == nil {
+			note(cmd, "%s is valid.", args[0])
+		}
+		return err
+	}
+	return cmd
+}
+
+func newDeployCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deploy FILE",
+		Short: "Deploy a service, and wait until it answers with full redundancy",
+		Long: "Deploy the service that a spec declares, and wait until it answers with full redundancy.\n" +
+			"A deploy that fails or is interrupted leaves nothing behind. Repeating one changes nothing.",
+		Example: "  driftwell deploy driftwell.yaml --import ./data --primary london",
+		Args:    exactArgs("FILE"),
+	}
+	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
+	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := readSpec(args[0])
+		if err != nil {
+			return err
+		}
+		if info, err := os.Stat(*importDir); *importDir != "" && (err != nil || !info.IsDir()) {
+			return usagef("--import: %s is not a directory", *importDir)
+		}
+		client, err := connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		progress := newDisplay(cmd)
+		deployed, err := deploy(cmd.Context(), client, file, *importDir, id.Site(*primary), progress)
+		progress.close()
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return printJSON(cmd, deployed)
+		case deployed.Unchanged:
+			note(cmd, "%s is already deployed just so, with its primary at %s.", deployed.Name, deployed.Primary.Site)
+		default:
+			note(cmd, "%s is ready, with its primary at %s. Every gateway serves it as %s.",
+				deployed.Name, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
+		}
+		return nil
+	}
+	return cmd
+}
+
+func deploy(ctx context.Context, client *admin.Client, file specFile, importDir string, primary id.Site, progress *display) (admin.Deployed, error) {
+	request := admin.Deployment{Spec: file.text, Import: importDir != "", Primary: primary}
+	// The image's digest is known only once it has all been read, and is needed
+	// before any of it is sent, so it waits in a file that has no name.
+	packed, err := os.CreateTemp("", "driftwell-image-")
+	if err != nil {
+		return admin.Deployed{}, err
+	}
+	defer func() { _ = packed.Close() }() // it has been read back by then
+	if err := os.Remove(packed.Name()); err != nil {
+		return admin.Deployed{}, err
+	}
+	ref, err := file.imageRef()
+	if err != nil {
+		return admin.Deployed{}, err
+	}
+	if request.ImageDigest, err = image.Pack(ctx, ref, io.MultiWriter(packed, progress.meter("reading the image", 0))); err != nil {
+		return admin.Deployed{}, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
+	}
+	if request.ImageBytes, err = packed.Seek(0, io.SeekCurrent); err != nil {
+		return admin.Deployed{}, err
+	}
+
+	payload := io.TeeReader(io.NewSectionReader(packed, 0, request.ImageBytes), progress.meter("sending the image", request.ImageBytes))
+	if request.Import {
+		total, err := archive.DirBytes(importDir)
+		if err != nil {
+			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
+		}
+		tar, stop := packDir(ctx, importDir)
+		defer stop()
+		payload = io.MultiReader(payload, io.TeeReader(tar, progress.meter("sending the state", total)))
+	}
+	return client.Deploy(ctx, file.Name, request, payload, progress.show)
+}
+
+// packDir returns a tar of dir that is made as it is read.
+func packDir(ctx context.Context, dir string) (tar io.Reader, stop func()) {
+	reader, writer := io.Pipe()
+	var packing sync.WaitGroup
+	packing.Go(func() {
+		buffered := bufio.NewWriterSize(writer, streamBufferBytes)
+		if err := archive.PackDir(ctx, dir, buffered); err != nil {
+			writer.CloseWithError(fmt.Errorf("read %s: %w", dir, err))
+		} else {
+			writer.CloseWithError(buffered.Flush())
+		}
+	})
+	return reader, func() {
+		reader.CloseWithError(context.Canceled)
+		packing.Wait()
+	}
+}

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	timeLayout     = "2006-01-02 15:04:05.000"
+	followInterval = time.Second
+)
+
+func yesOrNo(condition bool) string {
+	if condition {
+		return "yes"
+	}
+	return "no"
+}
+
+func place(p replica.Place) string {
+	if p.Node == "" {
+		return "none"
+	}
+	return fmt.Sprintf("%s at %s", p.Node, p.Site)
+}
+
+func newListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the services", Args: exactArgs()}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		services, err := client.List(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, services)
+		}
+		var rows [][]string
+		for _, s := range services {
+			rows = append(rows, []string{s.Name, string(s.State), place(s.Primary), fmt.Sprintf("%.19s", s.Image), strings.Join(s.Hosts, ", ")})
+		}
+		return printTable(cmd, []string{"NAME", "STATE", "PRIMARY", "IMAGE", "HOSTS"}, rows)
+	})
+	return cmd
+}
+
+func newNodesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		nodes, err := client.Nodes(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, nodes)
+		}
+		var rows [][]string
+		for _, n := range nodes {
+			rows = append(rows, []string{string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr})
+		}
+		return printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "RTT", "GATEWAY", "PEER"}, rows)
+	})
+	return cmd
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status NAME", Short: "Show a service's primary and members", Args: exactArgs("NAME")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		status, err := client.Status(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printStatus(cmd, status, *asJSON)
+	})
+	return cmd
+}
+
+func printStatus(cmd *cobra.Command, status replica.Status, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd, status)
+	}
+	summary := [][]string{
+		{"Primary:", place(status.Primary)},
+		{"Version:", fmt.Sprint(status.Version)},
+		{"Redundant:", yesOrNo(status.Redundant)},
+		{"State:", spec.FormatSize(status.StateBytes)},
+		{"Written:", spec.FormatSize(int64(status.BytesWritten))},
+		{"Shipped:", spec.FormatSize(int64(status.BytesShipped))},
+	}
+	if status.Problem != "" {
+		summary = append(summary, []string{"Problem:", status.Problem})
+	}
+	if err := printTable(cmd, nil, append(summary, nil)); err != nil {
+		return err
+	}
+	var rows [][]string
+	for _, m := range status.Members {
+		rows = append(rows, []string{string(m.Node), string(m.Site), string(m.Role), yesOrNo(m.Voter), yesOrNo(m.Up), fmt.Sprint(m.Version), fmt.Sprint(m.Lag), remark(m)})
+	}
+	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
+}
+
+func remark(m replica.MemberStatus) string {
+	return strings.TrimSpace(m.Problem + amount(m.CopiedBytes, m.TotalBytes))
+}
+
+func newLogsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "logs NAME", Short: "Show what a service's containers printed lately", Args: exactArgs("NAME")}
+	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing; with --json, one object to a line")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		printed := make(map[id.Node]time.Time) // by node, since their clocks differ
+		for {
+			lines, err := client.Logs(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			if *asJSON && !*follow {
+				return printJSON(cmd, lines)
+			}
+			if err := printLogs(cmd, lines, printed, *asJSON); err != nil || !*follow {
+				return err
+			}
+			select {
+			case <-cmd.Context().Done():
+				return nil
+			case <-time.After(followInterval):
+			}
+		}
+	})
+	return cmd
+}
+
+// printLogs prints the lines that are later than printed, and advances it.
+func printLogs(cmd *cobra.Command, lines []replica.LogLine, printed map[id.Node]time.Time, asJSON bool) (err error) {
+	before := maps.Clone(printed)
+	for _, line := range lines {
+		if !line.Time.After(before[line.Node]) {
+			continue
+		}
+		printed[line.Node] = line.Time
+		if asJSON {
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
+		} else {
+			err = printLine(cmd, "%s %s | %s", line.Time.Local().Format(timeLayout), line.Node, printable(line.Text))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newEventsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "events [NAME]", Short: "Show what the cluster did on its own, and why", Args: cobra.MaximumNArgs(1)}
+	limit := cmd.Flags().IntP("limit", "n", 200, "show the latest `count` events")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		events, err := client.Events(cmd.Context(), cmp.Or(args...), *limit)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, events)
+		}
+		var rows [][]string
+		for _, e := range events {
+			rows = append(rows, []string{e.Time.Local().Format(timeLayout), string(e.Node), cmp.Or(e.Service, "-"), e.Kind, e.Message})
+		}
+		return printTable(cmd, []string{"TIME", "NODE", "SERVICE", "KIND", "MESSAGE"}, rows)
+	})
+	return cmd
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+)
+
+func addJSONFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("json", false, "print JSON")
+}
+
+func printJSON(cmd *cobra.Command, value any) error {
+	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// printTable aligns rows, under a header unless that is nil.
+func printTable(cmd *cobra.Command, header []string, rows [][]string) error {
+	if header != nil {
+		rows = append([][]string{header}, rows...)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		if _, err := fmt.Fprintln(table, printable(strings.Join(row, "\t"))); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}
+
+// printLine prints one line of data.
+func printLine(cmd *cobra.Command, format string, args ...any) error {
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
+// note tells the operator something that is not data.
+func note(cmd *cobra.Command, format string, args ...any) {
+	cmd.PrintErrf(format+"\n", args...)
+}
+
+// printable keeps what a tenant's app wrote from steering the operator's terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\t' {
+			return ' '
+		}
+		return r
+	}, text)
+}
+
+func isTerminal(stream any) bool {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return false
+	}
+	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
+	return err == nil
+}
+
+// confirm asks for a service's name to be typed. The caller has made sure that
+// there is a terminal.
+func confirm(cmd *cobra.Command, name string) error {
+	cmd.PrintErrf("Type %q to go on: ", name)
+	typed := make(chan string, 1)
+	go func() { // a read of the terminal cannot be interrupted, and ends with the process
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		typed <- strings.TrimSpace(line)
+	}()
+	select {
+	case <-cmd.Context().Done():
+		return cmd.Context().Err()
+	case line := <-typed:
+		if line != name {
+			return fmt.Errorf("that is not %q, so nothing was changed", name)
+		}
+		return nil
+	}
+}

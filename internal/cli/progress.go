@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// plainInterval is how often a long phase is mentioned again in plain lines.
+const plainInterval = 5 * time.Second
+
+// display shows progress on stderr: as bars on a terminal, and otherwise as
+// plain lines that suit a log. It is safe for concurrent use.
+type display struct {
+	cmd  *cobra.Command
+	bars *mpb.Progress // nil without a terminal
+
+	mu     sync.Mutex
+	phases map[string]*phase // nil once closed
+}
+
+type phase struct {
+	bar       *mpb.Bar
+	mentioned time.Time
+}
+
+func newDisplay(cmd *cobra.Command) *display {
+	d := &display{cmd: cmd, phases: make(map[string]*phase)}
+	if isTerminal(cmd.ErrOrStderr()) && os.Getenv("TERM") != "dumb" {
+		d.bars = mpb.New(mpb.WithOutput(cmd.ErrOrStderr()), mpb.WithWidth(32))
+	}
+	return d
+}
+
+func (d *display) show(p replica.Progress) {
+	title := p.Phase
+	if p.Node != "" {
+		title += " (" + string(p.Node) + ")"
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.phases == nil {
+		return
+	}
+	state := d.phases[title]
+	if state == nil {
+		state = new(phase)
+		d.phases[title] = state
+	}
+	if d.bars == nil {
+		if time.Since(state.mentioned) >= plainInterval {
+			state.mentioned = time.Now()
+			note(d.cmd, "%s%s", title, amount(p.Done, p.Total))
+		}
+		return
+	}
+	if state.bar == nil {
+		state.bar = d.addBar(title)
+	}
+	state.bar.SetTotal(p.Total, false)
+	state.bar.SetCurrent(p.Done)
+}
+
+// addBar adds a line that shows a bar for as long as its total is known.
+func (d *display) addBar(title string) *mpb.Bar {
+	onlyWithTotal := func(bar mpb.BarFiller) mpb.BarFiller {
+		return mpb.BarFillerFunc(func(w io.Writer, s decor.Statistics) error {
+			if s.Total <= 0 {
+				return nil
+			}
+			return bar.Fill(w, s)
+		})
+	}
+	return d.bars.AddBar(0, mpb.BarFillerMiddleware(onlyWithTotal),
+		mpb.PrependDecorators(decor.Name(title, decor.WCSyncSpaceR)),
+		mpb.AppendDecorators(decor.Any(func(s decor.Statistics) string { return amount(s.Current, s.Total) })))
+}
+
+func amount(done, total int64) string {
+	switch {
+	case total > 0:
+		return fmt.Sprintf(" %s of %s", spec.FormatSize(min(done, total)), spec.FormatSize(total))
+	case done > 0:
+		return " " + spec.FormatSize(done)
+	default:
+		return ""
+	}
+}
+
+// close leaves the bars as they stand, and gives the terminal back.
+func (d *display) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.bars != nil {
+		for _, state := range d.phases {
+			state.bar.Abort(false)
+		}
+		d.bars.Wait()
+	}
+	d.phases = nil
+}
+
+// meter returns a writer that shows the bytes written to it as a phase's progress.
+func (d *display) meter(phase string, total int64) io.Writer {
+	return &meter{d, replica.Progress{Phase: phase, Total: total}}
+}
+
+type meter struct {
+	display  *display
+	progress replica.Progress
+}
+
+func (m *meter) Write(p []byte) (int, error) {
+	m.progress.Done += int64(len(p))
+	m.display.show(m.progress)
+	return len(p), nil
+}
+
+// builtFiller offers a filler where mpb wants the means to build one.
+type builtFiller struct{ mpb.BarFiller }
+
+func (b builtFiller) Build() mpb.BarFiller { return b.BarFiller }

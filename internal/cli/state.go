@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/state/archive"
+)
+
+func newExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export NAME DIR",
+		Short: "Copy a service's state, at one version, into a new or empty directory",
+		Args:  exactArgs("NAME", "DIR"),
+		RunE: withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			name, dir := args[0], args[1]
+			entries, err := os.ReadDir(dir)
+			absent := errors.Is(err, fs.ErrNotExist)
+			if err != nil && !absent || len(entries) > 0 {
+				return usagef("%s must be a new or empty directory", dir)
+			}
+			progress := newDisplay(cmd)
+			err = client.Export(cmd.Context(), name, func(tar io.Reader) error {
+				if err := os.MkdirAll(dir, 0o755); err != nil {
+					return err
+				}
+				metered := io.TeeReader(tar, progress.meter("receiving the state", 0))
+				return archive.UnpackDir(cmd.Context(), bufio.NewReaderSize(metered, streamBufferBytes), dir)
+			})
+			progress.close()
+			switch {
+			case err == nil:
+				note(cmd, "Exported %s to %s.", name, dir)
+				return nil
+			case absent: // part of an export could be taken for a whole one
+				return errors.Join(err, os.RemoveAll(dir))
+			default:
+				return errors.Join(err, emptyDir(dir))
+			}
+		}),
+	}
+}
+
+func emptyDir(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+func newVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify NAME",
+		Short: "Compare all copies of a service at one version; exit 1 if they differ",
+		Args:  exactArgs("NAME"),
+	}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		found, err := client.Verify(cmd.Context(), args[0])
+		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.Failed {
+			failure.Code = admin.Unavailable // here, exit code 1 is a verdict
+		}
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd, found)
+		} else {
+			err = printCopies(cmd, found.Copies)
+		}
+		if err != nil {
+			return err
+		}
+		if !found.Identical {
+			return fmt.Errorf("the copies of %s are not identical at version %d; see `driftwell events %[1]s`", args[0], found.Version)
+		}
+		note(cmd, "The copies are identical at version %d.", found.Version)
+		return nil
+	})
+	return cmd
+}
+
+func printCopies(cmd *cobra.Command, copies []replica.CopyDigest) error {
+	var rows [][]string
+	for _, c := range copies {
+		rows = append(rows, []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)})
+	}
+	return printTable(cmd, []string{"NODE", "SITE", "DIGEST"}, rows)
+}

@@ -1,0 +1,109 @@
+package admintest
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+// Host is an admin.Host for one service, whose state is the tar that it was given.
+type Host struct {
+	mu    sync.Mutex
+	state State
+}
+
+// State is all that a [Host] knows. Tests set it to choose what the host does.
+type State struct {
+	// Creating, if set, ends each Create.
+	Creating func(context.Context) error
+	// Failure is returned by Retire, and by Export after it has written the tar.
+	Failure   error
+	Tar       []byte
+	Primary   id.Node
+	Members   []id.Node
+	Differ    bool
+	Recovered bool
+}
+
+// Edit reads or changes the host's state.
+func (h *Host) Edit(edit func(*State)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	edit(&h.state)
+}
+
+// State returns the host's state.
+func (h *Host) State() (state State) {
+	h.Edit(func(s *State) { state = *s })
+	return state
+}
+
+// Create keeps the tar.
+func (h *Host) Create(ctx context.Context, service catalog.Service, state io.Reader, progress func(replica.Progress)) (err error) {
+	var tar []byte
+	if state != nil {
+		if tar, err = io.ReadAll(state); err != nil {
+			return err
+		}
+	}
+	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
+	progress(replica.Progress{Phase: "starting the app", Node: service.Founder})
+	if creating := h.State().Creating; creating != nil {
+		return creating(ctx)
+	}
+	return nil
+}
+
+// Status lists the primary and the members.
+func (h *Host) Status(context.Context, string) (replica.Status, error) {
+	s := h.State()
+	status := replica.Status{Primary: replica.Place{Node: s.Primary, Site: id.Site(s.Primary)}}
+	for _, member := range s.Members {
+		status.Members = append(status.Members, replica.MemberStatus{Node: member})
+	}
+	return status, nil
+}
+
+// Export writes the tar.
+func (h *Host) Export(_ context.Context, _ string, tar io.Writer) error {
+	if _, err := tar.Write(h.State().Tar); err != nil {
+		return err
+	}
+	return h.State().Failure
+}
+
+// Verify finds what the state says.
+func (h *Host) Verify(context.Context, string) (replica.Verification, error) {
+	return replica.Verification{Identical: !h.State().Differ}, nil
+}
+
+// Logs returns a line that would clear a terminal.
+func (h *Host) Logs(context.Context, string) ([]replica.LogLine, error) {
+	return []replica.LogLine{{Time: time.Now(), Node: h.State().Primary, Text: "hello\x1b[2J"}}, nil
+}
+
+// Change takes every request for a move.
+func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(replica.Progress)) error {
+	h.Edit(func(s *State) { s.Primary = id.Node(request.Site) })
+	return nil
+}
+
+// Retire only fails or succeeds.
+func (h *Host) Retire(context.Context, string) error { return h.State().Failure }
+
+// PlanRecovery always has a plan.
+func (h *Host) PlanRecovery(context.Context, string) (replica.Recovery, error) {
+	return replica.Recovery{From: h.State().Primary, Warning: "Later writes may be lost."}, nil
+}
+
+// Recover notes that it was called.
+func (h *Host) Recover(context.Context, string, replica.Recovery) error {
+	h.Edit(func(s *State) { s.Recovered = true })
+	return nil
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+// The calls that admin servers make of each other.
+const (
+	methodLearn     = "admin.learn"
+	methodEvents    = "admin.events"
+	methodDeploying = "admin.deploying"
+)
+
+// peerTimeout bounds a call to a node that is alive but slow.
+const peerTimeout = 5 * time.Second
+
+type eventsQuery struct {
+	Service string `json:"service"`
+	Limit   int    `json:"limit"`
+}
+
+func (s *Server) handlePeers() {
+	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
+		return struct{}{}, s.Catalog.Learn(record)
+	})
+	peer.HandleJSON(s.Peers, methodEvents, func(_ context.Context, _ id.Node, q eventsQuery) ([]event.Event, error) {
+		return s.Events.Recent(q.Service, q.Limit), nil
+	})
+	peer.HandleJSON(s.Peers, methodDeploying, func(_ context.Context, _ id.Node, name string) (bool, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.deploying[name], nil
+	})
+}
+
+// askAll calls every live node, this one included, and returns the answers of
+// those that gave one.
+func askAll[T any](ctx context.Context, s *Server, method string, request any) []T {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var (
+		asking  sync.WaitGroup
+		mu      sync.Mutex
+		answers []T
+	)
+	for _, node := range s.Catalog.Nodes() {
+		asking.Go(func() {
+			answer, err := peer.CallJSON[T](ctx, s.Peers, node.Name, method, request)
+			if err != nil {
+				if !errors.Is(err, peer.ErrNotSent) {
+					s.Logger.Warn("a node did not answer", "peer", node.Name, "method", method, "error", err)
+				}
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers = append(answers, answer)
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// announce gives a changed record to every live node, whether or not that node
+// can reach the catalog. The others learn it from the catalog when they return.
+func (s *Server) announce(ctx context.Context, record catalog.Service) {
+	askAll[struct{}](context.WithoutCancel(ctx), s, methodLearn, record)
+}
+
+// inTouch reports whether this node hears most of the cluster, and so whether
+// another node's silence is likely to be that node's fault.
+func (s *Server) inTouch() bool {
+	nodes := s.Catalog.Nodes()
+	return s.Catalog.Loaded() && 2*len(s.alive(nodes)) > len(nodes)
+}
+
+func (s *Server) alive(nodes []catalog.Node) []catalog.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n catalog.Node) bool { return !s.Peers.Alive(n.Name) })
+}
+
+func (s *Server) fitness(*http.Request) (Fitness, error) {
+	return Fitness{InTouch: s.inTouch(), Catalog: s.Catalog.Connected()}, nil
+}
+
+func (s *Server) nodes(*http.Request) ([]NodeStatus, error) {
+	if !s.Catalog.Loaded() {
+		return nil, catalog.ErrNotLoaded
+	}
+	statuses := []NodeStatus{}
+	for _, node := range s.Catalog.Nodes() {
+		rtt := s.Peers.RTT(node.Name)
+		statuses = append(statuses, NodeStatus{Node: node, Up: s.Peers.Alive(node.Name), RTTMillis: float64(rtt.Microseconds()) / 1000})
+	}
+	return statuses, nil
+}
+
+func (s *Server) events(r *http.Request) ([]event.Event, error) {
+	limit, err := strconv.Atoi(r.FormValue("limit"))
+	if err != nil || limit < 1 {
+		return nil, errorf(Invalid, "the limit must be a positive number")
+	}
+	query := eventsQuery{Service: r.FormValue("service"), Limit: limit}
+	if query.Service != "" {
+		// A deleted service has events worth reading too.
+		if _, ever := s.Catalog.Service(query.Service); !ever {
+			return nil, s.unknown(query.Service)
+		}
+	}
+	return orEmpty(event.Merge(limit, askAll[[]event.Event](r.Context(), s, methodEvents, query)...)), nil
+}
+
+// orEmpty keeps an empty list from being written as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

@@ -1,0 +1,161 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// A plan waits this long for what may be about to change: a node that has just
+// started, or an interrupted deploy that is still clearing up.
+const (
+	settleTimeout = 5 * time.Second
+	settlePoll    = 100 * time.Millisecond
+)
+
+func (s *Server) plan(r *http.Request) (plan, error) {
+	request, _, err := readJSON[Deployment](r)
+	if err != nil {
+		return plan{}, err
+	}
+	declared, err := request.parseSpec()
+	if err != nil {
+		return plan{}, err
+	}
+	var existing catalog.Service
+	err = settle(r.Context(), errDeploying, func() (err error) {
+		existing, err = s.clearStale(r.Context(), declared.Name)
+		return err
+	})
+	if err != nil {
+		return plan{}, err
+	}
+	if existing.State == catalog.Ready {
+		summary := s.summarize(existing)
+		return plan{Existing: &summary}, request.checkUnchanged(declared, existing)
+	}
+
+	var founder catalog.Node
+	err = settle(r.Context(), errTooFewUp, func() (err error) {
+		founder, err = s.chooseFounder(declared, request.Primary)
+		return err
+	})
+	return plan{Founder: founder}, err
+}
+
+// settle calls try again, for a short while, as long as it fails with passing.
+func settle(ctx context.Context, passing error, try func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for {
+		err := try()
+		if !errors.Is(err, passing) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(settlePoll):
+		}
+	}
+}
+
+func (d Deployment) parseSpec() (spec.Spec, error) {
+	declared, err := spec.Parse("spec", []byte(d.Spec))
+	if err != nil {
+		return declared, errorf(Invalid, "%v", err)
+	}
+	return declared, nil
+}
+
+func (d Deployment) checkUnchanged(declared spec.Spec, existing catalog.Service) error {
+	const advice = "; to replace it, export its state, delete it, and deploy with --import"
+	switch name := declared.Name; {
+	case existing.ImageDigest != d.ImageDigest:
+		return errorf(Conflict, "%s is already deployed with another image, and cannot be updated in place"+advice, name)
+	case !existing.Spec.Equal(declared):
+		return errorf(Conflict, "%s is already deployed with another spec, and cannot be updated in place"+advice, name)
+	case d.Import:
+		return errorf(Conflict, "%s is already deployed, and --import never replaces a service's state; delete it first", name)
+	}
+	return nil
+}
+
+var errTooFewUp = errorf(Unavailable, "too few nodes are up")
+
+// chooseFounder returns the live node with the fewest primaries at the wanted
+// site. Without one, it prefers the spec's sites in their order, or this node's.
+func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node, error) {
+	nodes := s.Catalog.Nodes()
+	if wanted != "" {
+		if err := checkSite(declared, nodes, wanted); err != nil {
+			return catalog.Node{}, err
+		}
+	}
+	nodes = usable(declared, nodes)
+	if sites := sitesOf(nodes); len(sites) < declared.Voters() {
+		return catalog.Node{}, errorf(Invalid, "f: %d needs %d sites, but the cluster has only %d that %s may use (%s); add sites, or lower f",
+			declared.F, declared.Voters(), len(sites), declared.Name, join(sites))
+	}
+	nodes = s.alive(nodes)
+	up := sitesOf(nodes)
+	if len(up) < declared.Voters() {
+		return catalog.Node{}, fmt.Errorf("%w: f: %d needs %d sites, and only these answer: %s", errTooFewUp, declared.F, declared.Voters(), join(up))
+	}
+	if wanted == "" {
+		self, _ := s.Catalog.Node(s.self)
+		preferred := append(slices.Clone(declared.Sites), self.Site, up[0])
+		wanted = preferred[slices.IndexFunc(preferred, func(site id.Site) bool { return slices.Contains(up, site) })]
+	}
+	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return n.Site != wanted })
+	if len(nodes) == 0 {
+		return catalog.Node{}, fmt.Errorf("%w: all at %s are down or draining", errTooFewUp, wanted)
+	}
+	primaries := make(map[id.Node]int)
+	for _, service := range s.Catalog.Services() {
+		primaries[service.Primary]++
+	}
+	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(primaries[a.Name], primaries[b.Name]) }), nil
+}
+
+// usable returns the nodes that may be given a member of the service.
+func usable(declared spec.Spec, nodes []catalog.Node) []catalog.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n catalog.Node) bool { return n.Draining || !declared.AllowsSite(n.Site) })
+}
+
+// checkSite returns an error unless the service may be at site.
+func checkSite(declared spec.Spec, nodes []catalog.Node, site id.Site) error {
+	if sites := sitesOf(nodes); !slices.Contains(sites, site) {
+		return errorf(Invalid, "the cluster has no site named %q; its sites are %s", site, join(sites))
+	}
+	if !declared.AllowsSite(site) {
+		return errorf(Invalid, "the spec of %s confines it to %s", declared.Name, join(declared.Sites))
+	}
+	return nil
+}
+
+func sitesOf(nodes []catalog.Node) []id.Site {
+	sites := make([]id.Site, len(nodes))
+	for i, node := range nodes {
+		sites[i] = node.Site
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+func join(sites []id.Site) string {
+	names := make([]string, len(sites))
+	for i, site := range sites {
+		names[i] = string(site)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
+}

@@ -1,0 +1,196 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+// Host runs services. It is a *[replica.Host].
+type Host interface {
+	Create(ctx context.Context, service catalog.Service, state io.Reader, progress func(replica.Progress)) error
+	Status(ctx context.Context, name string) (replica.Status, error)
+	Export(ctx context.Context, name string, tar io.Writer) error
+	Verify(ctx context.Context, name string) (replica.Verification, error)
+	Logs(ctx context.Context, name string) ([]replica.LogLine, error)
+	Change(ctx context.Context, name string, request mover.Request, progress func(replica.Progress)) error
+	Retire(ctx context.Context, name string) error
+	PlanRecovery(ctx context.Context, name string) (replica.Recovery, error)
+	Recover(ctx context.Context, name string, plan replica.Recovery) error
+}
+
+// Images is a node's store of images.
+type Images interface {
+	Put(digest string, packed io.Reader) error
+	Prune(keep func(digest string) bool) error
+}
+
+// Config holds the parts of a node that the API works with.
+type Config struct {
+	Credentials *credentials.Node
+	Catalog     *catalog.Catalog
+	Peers       *peer.Mesh
+	Host        Host
+	Images      Images
+	Events      *event.Log
+	Metrics     http.Handler
+	// Domain is the cluster's: a service answers to NAME.Domain.
+	Domain string
+	Logger *slog.Logger
+}
+
+// Server is one node's admin API.
+type Server struct {
+	Config
+	self id.Node
+	mux  *http.ServeMux
+
+	mu        sync.Mutex
+	deploying map[string]bool // by name: the deploys that this node is running
+}
+
+// NewServer returns a server, which at once answers its peers.
+func NewServer(config Config) *Server {
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool)}
+	s.handlePeers()
+	for pattern, handler := range map[string]http.Handler{
+		"GET /v1/fitness":                    answer(s.fitness),
+		"GET /v1/nodes":                      answer(s.nodes),
+		"POST /v1/nodes/{name}/drain":        stream(s.drain),
+		"DELETE /v1/nodes/{name}/drain":      answer(s.undrain),
+		"GET /v1/events":                     answer(s.events),
+		"POST /v1/plans":                     answer(s.plan),
+		"POST /v1/deploys":                   stream(s.deploy),
+		"DELETE /v1/deploys/{name}":          answer(s.clearDeploy),
+		"GET /v1/services":                   answer(s.list),
+		"GET /v1/services/{name}":            answer(onReady(s, s.Host.Status)),
+		"DELETE /v1/services/{name}":         answer(s.delete),
+		"GET /v1/services/{name}/logs":       answer(s.logs),
+		"GET /v1/services/{name}/state":      http.HandlerFunc(s.export),
+		"GET /v1/services/{name}/comparison": answer(onReady(s, s.Host.Verify)),
+		"POST /v1/services/{name}/changes":   stream(s.change),
+		"GET /v1/services/{name}/recovery":   answer(onReady(s, s.Host.PlanRecovery)),
+		"POST /v1/services/{name}/recovery":  answer(s.recover),
+		"GET /metrics":                       config.Metrics,
+		"/debug/pprof/":                      http.HandlerFunc(pprof.Index),
+		"/debug/pprof/profile":               http.HandlerFunc(pprof.Profile),
+		"/debug/pprof/symbol":                http.HandlerFunc(pprof.Symbol),
+		"/debug/pprof/trace":                 http.HandlerFunc(pprof.Trace),
+	} {
+		s.mux.Handle(pattern, handler)
+	}
+	return s
+}
+
+// HTTPServer returns a server to be started with ServeTLS and no file names.
+func (s *Server) HTTPServer() *http.Server {
+	return &http.Server{
+		Handler:           http.HandlerFunc(s.authenticate),
+		TLSConfig:         s.Credentials.AdminTLS(),
+		HTTP2:             keepAlive(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		// Clients that race several nodes break off handshakes all the time.
+		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (s *Server) authenticate(w http.ResponseWriter, r *http.Request) {
+	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !s.Credentials.Admits(token) {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		writeError(w, errorf(Unauthorized, "the admin token is not this cluster's"))
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// answer serves a function's result as JSON.
+func answer[T any](work func(*http.Request) (T, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if result, err := work(r); err != nil {
+			writeError(w, err)
+		} else {
+			writeJSON(w, http.StatusOK, result)
+		}
+	})
+}
+
+// stream serves a function's progress, and then its result. Progress is dropped
+// rather than let a slow client hold up the work.
+func stream[T any](work func(*http.Request, func(replica.Progress)) (T, error)) http.Handler {
+	const backlog = 256
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		_ = control.EnableFullDuplex() // only HTTP/1 needs telling
+		w.Header().Set("Content-Type", "application/jsonl")
+		send := func(u update[T]) {
+			// A client that has gone cancels the work through the request's context.
+			_ = json.NewEncoder(w).Encode(u)
+			_ = control.Flush()
+		}
+		progress, finished := make(chan replica.Progress, backlog), make(chan struct{})
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			for {
+				select {
+				case p := <-progress:
+					send(update[T]{Progress: &p})
+				case <-finished:
+					if len(progress) == 0 {
+						return
+					}
+				}
+			}
+		})
+		result, err := work(r, func(p replica.Progress) {
+			select {
+			case progress <- p:
+			default:
+			}
+		})
+		close(finished)
+		sending.Wait()
+		if err != nil {
+			send(update[T]{Error: describe(err)})
+		} else {
+			send(update[T]{Result: &result})
+		}
+	})
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	described := describe(err)
+	writeJSON(w, statusOf[described.Code], described)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+}
+
+// readJSON reads the value that a body begins with, and returns what follows.
+func readJSON[T any](r *http.Request) (value T, rest io.Reader, err error) {
+	const maxBytes = 2 << 20
+	decoder := json.NewDecoder(io.LimitReader(r.Body, maxBytes))
+	if err := decoder.Decode(&value); err != nil {
+		return value, nil, errorf(Invalid, "the request is not the JSON that was expected: %v", err)
+	}
+	return value, io.MultiReader(decoder.Buffered(), r.Body), nil
+}

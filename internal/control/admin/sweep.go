@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	sweepInterval = 2 * time.Second
+	// founderPatience is how long a founder may be silent before its deploy is
+	// undone, if nobody wants the name sooner.
+	founderPatience = 15 * time.Second
+)
+
+// Run clears up after deploys and deletes until ctx ends: it abandons deploys
+// that nobody is running, and removes the images that no service uses.
+func (s *Server) Run(ctx context.Context) {
+	var heard map[id.Service]time.Time
+	for tick := time.Tick(sweepInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if !s.Catalog.Loaded() {
+			continue
+		}
+		heard = s.sweepDeploys(ctx, heard)
+		if err := s.pruneImages(); err != nil {
+			s.Logger.Warn("unused images cannot be removed", "error", err)
+		}
+	}
+}
+
+// sweepDeploys takes and returns when each running deploy's founder was last
+// heard from.
+func (s *Server) sweepDeploys(ctx context.Context, before map[id.Service]time.Time) map[id.Service]time.Time {
+	heard := make(map[id.Service]time.Time)
+	for _, service := range s.Catalog.Services() {
+		if service.State != catalog.Creating {
+			continue
+		}
+		last, known := before[service.ID]
+		if !known || s.Peers.Alive(service.Founder) || !s.inTouch() {
+			last = time.Now()
+		}
+		heard[service.ID] = last
+		if s.Catalog.Connected() && (service.Founder == s.self || time.Since(last) > founderPatience) {
+			if _, err := s.clearStale(ctx, service.ID.Name); err != nil && !errors.Is(err, errDeploying) {
+				s.Logger.Warn("a stale deploy cannot be cleared up yet", "service", service.ID, "error", err)
+			}
+		}
+	}
+	return heard
+}
+
+// pruneImages asks the mirror again before it lets an image go, in case it is
+// being deployed just now: a deploy's record always comes before its image.
+func (s *Server) pruneImages() error {
+	used := s.usedImages()
+	return s.Images.Prune(func(digest string) bool { return used[digest] || s.usedImages()[digest] })
+}
+
+func (s *Server) usedImages() map[string]bool {
+	used := make(map[string]bool)
+	for _, service := range s.Catalog.Services() {
+		used[service.ImageDigest] = true
+	}
+	return used
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// SetDraining marks or unmarks a node. The mark outlasts the node's restarts.
+func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) error {
+	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+		return updateNode(ctx, kv, name, func(n *Node) error {
+			if n.Name == "" {
+				return conflictf("no node named %q has joined the cluster", name)
+			}
+			n.Draining = draining
+			return nil
+		})
+	})
+}
+
+// updateNode applies edit to a node's record, or to a zero one if etcd has none
+// that can be read. It writes only if that changes anything.
+func updateNode(ctx context.Context, kv clientv3.KV, name id.Node, edit func(*Node) error) error {
+	key := recordsPrefix + nodeKind + string(name)
+	for {
+		reply, err := kv.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		var before Node
+		var modified int64
+		for _, stored := range reply.Kvs {
+			modified = stored.ModRevision
+			if json.Unmarshal(stored.Value, &before) != nil {
+				before = Node{}
+			}
+		}
+		after := before
+		if err := edit(&after); err != nil || after == before {
+			return err
+		}
+		value, err := json.Marshal(after)
+		if err != nil {
+			return err
+		}
+		swap, err := kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modified)).Then(clientv3.OpPut(key, string(value))).Commit()
+		if err != nil || swap.Succeeded {
+			return err
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/driftwell/driftwell/internal/gateway"
+)
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("driftwell_"+name, help, labels, nil)
+}
+
+var (
+	memberRole    = describe("member_role", "1 for the role of this node's member.", "service", "role")
+	memberVersion = describe("member_version", "The committed version at this node.", "service")
+	memberLag     = describe("member_lag_entries", "Committed entries that a member of this primary lacks.", "service", "member")
+	writtenBytes  = describe("written_bytes_total", "Bytes that the app wrote at this node.", "service")
+	shippedBytes  = describe("shipped_bytes_total", "Bytes that those writes became in the log.", "service")
+	stateBytes    = describe("state_bytes", "The size of this node's copy.", "service")
+	diskBytes     = describe("disk_bytes", "The disk that this node's copy takes.", "service")
+	logBytes      = describe("log_bytes", "The log that this node keeps.", "service")
+	indexBytes    = describe("index_bytes", "The memory that the delta index takes.", "service")
+	ledgerBytes   = describe("ledger_bytes", "The size of request IDs and saved answers, at a primary.", "service")
+	cuts          = describe("cuts_total", "Cuts that this primary took.", "service")
+	unquietCuts   = describe("unquiet_cuts_total", "Cuts that were taken while a write was running.", "service")
+
+	peerUp       = describe("peer_up", "1 if a peer answers heartbeats.", "peer")
+	peerRTT      = describe("peer_rtt_seconds", "The last round trip to a peer.", "peer")
+	peerDowns    = describe("peer_downs_total", "Times that a peer stopped answering.", "peer")
+	peerSent     = describe("peer_sent_bytes_total", "Bytes sent on connections dialled to a peer.", "peer")
+	peerReceived = describe("peer_received_bytes_total", "Bytes received on connections dialled to a peer.", "peer")
+	peerDropped  = describe("peer_dropped_messages_total", "Messages for a peer that never left this node.", "peer")
+
+	spoolBytes = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
+	catalogUp  = describe("catalog_up", "1 if the catalog answers.")
+)
+
+// metrics counts requests as they finish, and reads all else when it is scraped.
+type metrics struct {
+	node     *node
+	handler  http.Handler
+	requests *prometheus.CounterVec
+	// waits has no label for the service: a fleet's worth would swamp a scrape.
+	waits *prometheus.HistogramVec
+}
+
+func newMetrics(n *node) *metrics {
+	m := &metrics{
+		node: n,
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "driftwell_requests_total",
+			Help: "Requests that this gateway answered. error is Driftwell's own code, if any.",
+		}, []string{"service", "kind", "status", "error"}),
+		waits: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "driftwell_request_seconds",
+			Help:    "How long requests took at this gateway, retries included.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
+		}, []string{"kind"}),
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.requests, m.waits, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
+	return m
+}
+
+func (m *metrics) observe(o gateway.Observation) {
+	kind := "read"
+	if o.Write {
+		kind = "write"
+	}
+	m.requests.WithLabelValues(o.Service, kind, strconv.Itoa(o.Status), string(o.Code)).Inc()
+	m.waits.WithLabelValues(kind).Observe(o.Duration.Seconds())
+}
+
+// Describe lists nothing, which tells Prometheus that the set changes.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	sample := func(kind prometheus.ValueType) func(*prometheus.Desc, float64, ...string) {
+		return func(desc *prometheus.Desc, value float64, labels ...string) {
+			metric, err := prometheus.NewConstMetric(desc, kind, value, labels...)
+			if err != nil {
+				metric = prometheus.NewInvalidMetric(desc, err)
+			}
+			out <- metric
+		}
+	}
+	gauge, counter := sample(prometheus.GaugeValue), sample(prometheus.CounterValue)
+
+	for _, member := range m.node.host.Stats() {
+		service := member.Service.Name
+		gauge(memberRole, 1, service, cmp.Or(string(member.Role), "none"))
+		gauge(memberVersion, float64(member.Version), service)
+		gauge(stateBytes, float64(member.StateBytes), service)
+		gauge(diskBytes, float64(member.DiskBytes), service)
+		gauge(logBytes, float64(member.LogBytes), service)
+		gauge(indexBytes, float64(member.IndexBytes), service)
+		gauge(ledgerBytes, float64(member.LedgerBytes), service)
+		counter(cuts, float64(member.Cuts), service)
+		counter(unquietCuts, float64(member.UnquietCuts), service)
+		counter(writtenBytes, float64(member.BytesWritten), service)
+		counter(shippedBytes, float64(member.BytesShipped), service)
+		for other, lag := range member.Lag {
+			gauge(memberLag, float64(lag), service, string(other))
+		}
+	}
+	for _, peer := range m.node.peers.Stats() {
+		name := string(peer.Node)
+		gauge(peerUp, oneIf(peer.Alive), name)
+		gauge(peerRTT, peer.RTT.Seconds(), name)
+		counter(peerDowns, float64(peer.Downs), name)
+		counter(peerSent, float64(peer.SentBytes), name)
+		counter(peerReceived, float64(peer.ReceivedBytes), name)
+		counter(peerDropped, float64(peer.DroppedMessages), name)
+	}
+	spool := m.node.spool.Stats()
+	gauge(spoolBytes, float64(spool.MemoryBytes), "memory")
+	gauge(spoolBytes, float64(spool.DiskBytes), "disk")
+	gauge(catalogUp, oneIf(m.node.catalog.Connected()))
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,257 @@
+// Package node wires Driftwell's parts into one process, and holds no logic of
+// its own beyond the order in which they start and stop.
+//
+// A node needs nothing but its credentials to start: not the catalog, not its
+// peers, and not what it left on its disk. Every goroutine has ended when [Run]
+// returns.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+// finishTimeout is how long a stopping node waits for requests in flight.
+const finishTimeout = 10 * time.Second
+
+// Config describes one node. Addresses are host:port.
+type Config struct {
+	Site id.Site
+	// Dir holds all that the node stores. No two nodes can share one.
+	Dir string
+	// Credentials also give the node its name.
+	Credentials *credentials.Node
+	// Gateway, Peer and Admin are the addresses to listen on.
+	Gateway, Peer, Admin string
+	// Advertise is where other nodes reach Peer.
+	Advertise string
+	// SourceIP is the address to dial peers and the catalog from, or empty for any.
+	SourceIP string
+	// Catalog lists etcd's endpoints.
+	Catalog    []string
+	CatalogTLS *tls.Config
+	// Domain must be the same at all nodes. A service answers to NAME.Domain.
+	Domain string
+	// PeerTimeout is how long a peer may be silent before it counts as down.
+	PeerTimeout time.Duration
+	// RequestDeadline is how long the gateway tries to get a request answered.
+	RequestDeadline time.Duration
+	// Drain is how long a stopping node fails its health check, and still takes
+	// requests, so that a load balancer can turn away from it.
+	Drain  time.Duration
+	Logger *slog.Logger
+}
+
+type node struct {
+	Config
+	name id.Node
+	// closers are in the order of opening.
+	closers []func() error
+
+	gatewayListener, adminListener net.Listener
+
+	events  *event.Log
+	catalog *catalog.Catalog
+	peers   *peer.Mesh
+	spool   *exchange.Spool
+	images  *image.Store
+	host    *replica.Host
+	gateway *gateway.Gateway
+	admin   *admin.Server
+}
+
+// Run is a node, until ctx ends and it has stopped cleanly, or until it fails.
+// The process must have called [container.Isolate].
+func Run(ctx context.Context, config Config) (err error) {
+	n := &node{Config: config, name: id.Node(config.Credentials.Identity().Name)}
+	n.Logger = n.Logger.With("node", n.name)
+	defer func() {
+		for _, closer := range slices.Backward(n.closers) {
+			if failure := closer(); !errors.Is(failure, net.ErrClosed) {
+				err = errors.Join(err, failure)
+			}
+		}
+	}()
+	for _, step := range []func() error{n.claim, n.join, n.openHost} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	n.openFrontDoors()
+	return n.serve(ctx)
+}
+
+// claim takes what another process might hold, before anything is touched.
+func (n *node) claim() error {
+	lock, err := lockDir(n.Dir)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
+	if n.gatewayListener, err = net.Listen("tcp", n.Gateway); err != nil {
+		return fmt.Errorf("open the gateway: %w", err)
+	}
+	n.closers = append(n.closers, n.gatewayListener.Close)
+	if n.adminListener, err = net.Listen("tcp", n.Admin); err != nil {
+		return fmt.Errorf("open the admin API: %w", err)
+	}
+	n.closers = append(n.closers, n.adminListener.Close)
+	return nil
+}
+
+// join opens the node's ways to the rest of the cluster.
+func (n *node) join() (err error) {
+	n.events = event.Open(n.Dir, n.name, n.Logger)
+	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
+	n.catalog = catalog.Open(catalog.Config{
+		Self: catalog.Node{
+			Name: n.name, Site: n.Site, Addr: n.Advertise,
+			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
+		},
+		Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
+		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger,
+	})
+	n.peers, err = peer.New(peer.Config{
+		Credentials: n.Credentials.Credentials, Listen: n.Peer, SourceIP: n.SourceIP,
+		DownAfter: n.PeerTimeout, Logger: n.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the peer port: %w", err)
+	}
+	n.closers = append(n.closers, n.peers.Close)
+	return nil
+}
+
+// reachable returns a listener's address, with the advertised host in place of
+// a wildcard.
+func (n *node) reachable(listener net.Listener) string {
+	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(n.Advertise)
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (n *node) openHost() error {
+	runtime, err := container.NewRuntime(filepath.Join(n.Dir, "containers"), n.Logger)
+	if err != nil {
+		return fmt.Errorf("prepare to run containers: %w", err)
+	}
+	n.closers = append(n.closers, runtime.Close)
+	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{}); err != nil {
+		return fmt.Errorf("open the image store: %w", err)
+	}
+	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool")}); err != nil {
+		return fmt.Errorf("open the spool: %w", err)
+	}
+	n.host, err = replica.NewHost(replica.Config{
+		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
+		Spool: n.spool, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the node's services: %w", err)
+	}
+	exchange.Register(n.peers, n.spool, n.host)
+	return nil
+}
+
+func (n *node) openFrontDoors() {
+	metrics := newMetrics(n)
+	n.gateway = gateway.New(gateway.Config{
+		Self: n.name, Directory: directory{n.catalog.Mirror, n.name}, Peers: n.peers, Local: n.host, Spool: n.spool,
+		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
+			return exchange.Forward(ctx, n.peers, n.spool, to, request)
+		},
+		Deadline: n.RequestDeadline, Logger: n.Logger, Observe: metrics.observe,
+	})
+	n.admin = admin.NewServer(admin.Config{
+		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images,
+		Events: n.events, Metrics: metrics.handler, Domain: n.Domain, Logger: n.Logger,
+	})
+}
+
+// serve stops the parts from the outside in: requests in flight still need the
+// members, and members that stop cleanly still need their peers.
+func (n *node) serve(stop context.Context) error {
+	parts, failed := errgroup.WithContext(context.Background())
+	cluster, leave := context.WithCancel(context.Background())
+	defer leave()
+	members, stopMembers := context.WithCancel(cluster)
+	defer stopMembers()
+	front, back := n.gateway.Server(), n.admin.HTTPServer()
+	clients := explainRefusals(front, n.gatewayListener)
+
+	parts.Go(func() error { n.catalog.Run(cluster); return nil })
+	parts.Go(func() error { n.followNodes(cluster); return nil })
+	parts.Go(func() error { n.admin.Run(members); return nil })
+	parts.Go(func() error { defer leave(); return n.host.Run(members) })
+	parts.Go(func() error { return untilClosed(front.Serve(clients)) })
+	parts.Go(func() error { return untilClosed(back.ServeTLS(n.adminListener, "", "")) })
+	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.gatewayListener.Addr()))
+
+	select {
+	case <-stop.Done():
+		n.events.Record("", "node-stopping", "it was asked to stop")
+		n.gateway.Drain()
+		time.Sleep(n.Drain)
+	case <-failed.Done():
+		n.events.Record("", "node-stopping", context.Cause(failed).Error())
+	}
+	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
+	defer cancel()
+	if err := front.Shutdown(finishing); err != nil {
+		n.Logger.Warn("some requests did not finish in time", "error", err)
+	}
+	closed := errors.Join(front.Close(), back.Close())
+	stopMembers()
+	return errors.Join(parts.Wait(), closed)
+}
+
+func untilClosed(err error) error {
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// followNodes keeps the mesh in touch with every node in the catalog.
+func (n *node) followNodes(ctx context.Context) {
+	var known []catalog.Node
+	for ctx.Err() == nil {
+		changed := n.catalog.Changed()
+		if nodes := n.catalog.Nodes(); !slices.Equal(nodes, known) {
+			known = nodes
+			addrs := make(map[id.Node]string, len(nodes))
+			for _, node := range nodes {
+				addrs[node.Name] = node.Addr
+			}
+			n.peers.SetPeers(addrs)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
