@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -159,6 +161,8 @@ func (g *Group) run(now time.Duration, input func()) {
 		// Raft panics when it finds a broken invariant or cannot read the log.
 		switch cause := recover().(type) {
 		case nil:
+		case runtime.Error:
+			g.fail(fmt.Errorf("%w\n%s", cause, debug.Stack()))
 		case error:
 			g.fail(fmt.Errorf("raft: %w", cause))
 		default:

@@ -35,6 +35,9 @@ type follower struct {
 	match       id.Index
 	replicating bool // Raft is streaming to it rather than probing
 
+	// since is the roster that a member must know for its progress to count. One
+	// that is behind may yet learn that it was a witness, and drop its copy.
+	since    id.Index
 	heard    bool
 	progress progress
 	pings    retry
@@ -71,8 +74,11 @@ func (g *Group) beginLeadership() {
 func (g *Group) enrol(old *Roster) {
 	l := g.lead
 	for _, m := range old.Members {
-		if g.roster.member(m.ID) == nil {
+		if now := g.roster.member(m.ID); now == nil {
 			delete(l.followers, m.ID)
+		} else if now.Kind != m.Kind {
+			l.followers[m.ID].forget()
+			l.followers[m.ID].since = g.roster.At.Index
 		}
 		if g.roster.On(m.Node) == nil && len(l.dismissed) < maxMembers {
 			l.dismissed = append(l.dismissed, dismissal{node: m.Node})
@@ -80,7 +86,7 @@ func (g *Group) enrol(old *Roster) {
 	}
 	for i := range g.roster.Members {
 		if m := &g.roster.Members[i]; l.followers[m.ID] == nil {
-			l.followers[m.ID] = &follower{granted: longAgo}
+			l.followers[m.ID] = &follower{granted: longAgo, since: g.roster.At.Index}
 			// A new member must learn its ID before Raft's first append arrives.
 			g.tendPings(m, l.followers[m.ID])
 		}
@@ -176,6 +182,26 @@ func (g *Group) sendAppend(to *Member, a *appendEntries) {
 	g.send(to.contact(), a)
 }
 
+// onAck counts an acknowledgement, except where a change of voters would let an
+// entry commit that a recovery could not find. Raft needs only that quorums
+// overlap. To survive the loss of f disks, every committed entry must be with f+1
+// members that remain voters, and that know it.
+func (g *Group) onAck(a *ack) {
+	from, index := g.sender.id, a.index
+	voter := g.roster.isVoter(from)
+	if voter && !a.voter {
+		return
+	}
+	for _, next := range g.pending {
+		joins := !voter && next.isVoter(from)
+		leavesBareQuorum := voter && !next.isVoter(from) && next.voters() <= 2*next.F
+		if joins || leavesBareQuorum {
+			index = min(index, next.At.Index-1)
+		}
+	}
+	g.stepFrom(pb.MsgAppResp, Position{Index: index}, &pb.Message{})
+}
+
 func (g *Group) tendNotice(m *Member, f *follower) {
 	commit := min(g.commit, f.sent)
 	if commit <= f.told || !g.live(m) {
@@ -229,7 +255,9 @@ func (g *Group) onProgress(p *progress) {
 		return
 	}
 	f := g.lead.followers[g.sender.id]
-	f.heard, f.progress, f.returnedAs = true, *p, 0
+	if f.returnedAs = 0; p.roster >= f.since {
+		f.heard, f.progress = true, *p
+	}
 	f.pings = retry{at: g.now + retryInterval}
 	// Whatever was sent before the ping has arrived or is lost, so Raft may
 	// look for a gap.

@@ -121,10 +121,16 @@ func (b *appendEntries) code(c codec) {
 }
 
 // ack says that the sender's log durably matches the leader's up to index.
-type ack struct{ index id.Index }
+type ack struct {
+	index id.Index
+	voter bool // it durably knows that it is one
+}
 
-func (*ack) tag() uint8     { return tagAck }
-func (b *ack) code(c codec) { number(c, &b.index) }
+func (*ack) tag() uint8 { return tagAck }
+func (b *ack) code(c codec) {
+	number(c, &b.index)
+	c.flags(&b.voter)
+}
 
 // reject refuses the entries that follow index, and hints where the logs meet.
 type reject struct {

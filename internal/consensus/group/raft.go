@@ -220,7 +220,7 @@ func (g *Group) holdResponse(m *pb.Message) {
 	case m.GetReject():
 		response.body = &reject{index, Position{id.Index(m.GetRejectHint()), id.Term(m.GetLogTerm())}}
 	default:
-		response.body, h.acks = &ack{index}, Position{index, response.term}
+		response.body, h.acks = &ack{index, g.roster.isVoter(g.self)}, Position{index, response.term}
 	}
 	if h.local == nil {
 		h.packet = Packet{to.node, encode(&response)}

@@ -105,7 +105,7 @@ func (g *Group) dispatch(m *message) {
 	case *appendEntries:
 		g.stepFrom(pb.MsgApp, b.prev, &pb.Message{Commit: new(uint64(b.commit)), Entries: toRaftEntries(b.entries)})
 	case *ack:
-		g.stepFrom(pb.MsgAppResp, Position{Index: b.index}, &pb.Message{})
+		g.onAck(b)
 	case *reject:
 		g.stepFrom(pb.MsgAppResp, Position{b.index, b.hint.Term}, &pb.Message{Reject: new(true), RejectHint: new(uint64(b.hint.Index))})
 	case *commitNotice:
@@ -144,7 +144,11 @@ func (g *Group) adopt(r *Roster) {
 		g.loseLeader()
 	}
 	m := r.On(g.config.Self)
-	g.removed = g.removed && m == nil
+	if g.removed && m != nil {
+		g.removed = false
+		g.election.since = g.now
+		g.beginSurvey()
+	}
 	g.save()
 	if m != nil && m.Kind == Witness {
 		g.dropCopy()

@@ -90,7 +90,7 @@ func (g *Group) onHello(h *hello) {
 
 func (g *Group) report() *report {
 	return &report{
-		boot: g.config.Boot, term: g.term, last: g.last(), roster: g.roster, pending: g.pending,
+		boot: g.config.Boot, term: g.term, last: g.last(), roster: g.roster, pending: slices.Clone(g.pending),
 		lost: g.lost, votes: g.self != 0 && !g.barred(), leads: g.lead != nil,
 	}
 }
@@ -143,8 +143,10 @@ func (g *Group) knownRosters() []*Roster {
 	all := append([]*Roster{g.roster}, g.pending...)
 	if g.surveying() {
 		for _, reports := range []map[id.Node]*report{g.survey.previous, g.survey.reports} {
-			for _, r := range reports {
-				all = append(all, r.pending...)
+			for node, r := range reports {
+				if m := g.roster.On(node); m != nil && m.Voter {
+					all = append(all, r.pending...)
+				}
 			}
 		}
 	}
@@ -259,7 +261,8 @@ func (g *Group) recover() {
 		for _, m := range r.Members {
 			if report := g.survey.reports[m.Node]; m.Voter {
 				term = max(term, report.term)
-				if bar.before(report.last) {
+				// A voter to be has been in no quorum, or it would know (see onAck).
+				if r == g.roster && bar.before(report.last) {
 					bar = report.last
 				}
 			}

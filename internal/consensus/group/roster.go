@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -75,6 +76,18 @@ type Roster struct {
 	Floor   Position // where a new log begins, and how far any may be truncated
 	NextID  id.Member
 	Members []Member // at most one for each node
+}
+
+// String lists the members, with a star on each voter.
+func (r *Roster) String() string {
+	text := fmt.Sprintf("at %d, floor %d:", r.At.Index, r.Floor.Index)
+	for _, m := range r.Members {
+		text += fmt.Sprintf(" %s=%d/%s", m.Node, m.ID, m.Kind)
+		if m.Voter {
+			text += "*"
+		}
+	}
+	return text
 }
 
 func (r *Roster) clone() *Roster {

@@ -83,6 +83,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return g.survey.problem, lasting
 	case g.leader.id == 0:
 		return "a leader is being elected", false
+	case g.lead != nil && len(g.pending) > 0 && !g.pending[0].hasQuorum(g.live):
+		return "a change of voters is waiting for " + g.missingVoters(), false
 	case g.lead != nil && !g.copy.present:
 		if _, sites := g.keptThrough(0); sites == 0 {
 			return "no member that can be reached has a full copy", true
@@ -111,7 +113,7 @@ func (g *Group) Status() Status {
 	if g.roster == nil {
 		return s
 	}
-	s.F = g.roster.F
+	s.F, s.Members = g.roster.F, make([]MemberStatus, 0, len(g.roster.Members))
 	for _, m := range g.roster.Members {
 		member := MemberStatus{Member: m, Up: g.live(&m)}
 		if g.lead != nil && g.err == nil {

@@ -175,10 +175,10 @@ func (e Entry) Position() Position { return Position{e.Index, e.Term} }
 const maxReadBytes = 1 << 20
 
 // ReadEntries returns the first of the entries from..through, or none if the log
-// has since moved past them. It may be called while the Group is in use.
+// no longer holds them. It may be called while the Group is in use.
 func ReadEntries(log *wal.Log, from, through id.Index) ([]Entry, error) {
 	stored, err := log.Entries(from, through+1, maxReadBytes)
-	if errors.Is(err, wal.ErrCompacted) {
+	if errors.Is(err, wal.ErrCompacted) || errors.Is(err, wal.ErrUnavailable) {
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("read entry %d: %w", from, err)

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const chainFile = "chain"
+
+// Chain is the least [Machine] that can tell a broken promise. Its state is a
+// hash of all entries, and like a cut each entry names the state that it extends.
+type Chain struct {
+	fs   disk.FS
+	rng  *rand.Rand
+	sum  uint64
+	mark []byte
+	head uint64 // the sum after the leader's proposals
+}
+
+// OpenChain is an [Opener].
+func OpenChain(files disk.FS, rng *rand.Rand) (Machine, []byte, error) {
+	c := &Chain{fs: files, rng: rng}
+	file, err := files.Open(chainFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<10))
+	r := wire.NewReader(data)
+	c.sum, c.mark = r.Fixed64(), r.Bytes()
+	return c, c.mark, errors.Join(err, r.Finish(), file.Close())
+}
+
+// Create implements [Machine].
+func (c *Chain) Create(mark []byte) error {
+	c.sum, c.mark = 0, mark
+	_, err := c.Checkpoint()
+	return err
+}
+
+// CopyFrom implements [Machine].
+func (c *Chain) CopyFrom(source Machine) ([]byte, error) {
+	c.sum, c.mark = source.(*Chain).sum, source.(*Chain).mark
+	return c.Checkpoint()
+}
+
+// Erase implements [Machine].
+func (c *Chain) Erase() error {
+	return errors.Join(c.fs.RemoveAll(chainFile), c.fs.SyncDir("."))
+}
+
+// Apply implements [Machine].
+func (c *Chain) Apply(e group.Entry) error {
+	if c.mark = e.Mark; e.Data == nil {
+		return nil
+	}
+	if wire.NewReader(e.Data).Fixed64() != c.sum {
+		return fmt.Errorf("I6: entry %d extends another state", e.Index)
+	}
+	c.sum = xxh3.Hash(e.Data)
+	return nil
+}
+
+// Lead implements [Machine].
+func (c *Chain) Lead(id.Term) error {
+	c.head = c.sum
+	return nil
+}
+
+// Work implements [Machine].
+func (c *Chain) Work(propose func([]byte) error) error {
+	for range 1 + c.rng.IntN(2) {
+		var w wire.Writer
+		w.Fixed64(c.head)
+		w.Raw(slices.Repeat([]byte{byte(c.rng.Uint32())}, c.rng.IntN(400)))
+		if propose(w) == nil {
+			c.head = xxh3.Hash(w)
+		}
+	}
+	return nil
+}
+
+// Follow implements [Machine].
+func (c *Chain) Follow() error { return nil }
+
+// Checkpoint implements [Machine].
+func (c *Chain) Checkpoint() ([]byte, error) {
+	var w wire.Writer
+	w.Fixed64(c.sum)
+	w.Bytes(c.mark)
+	const temporary = chainFile + ".new"
+	file, err := c.fs.Create(temporary)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.WriteAt(w, 0)
+	if err := errors.Join(err, file.Truncate(int64(len(w))), file.Sync(), file.Close()); err != nil {
+		return nil, err
+	}
+	return c.mark, errors.Join(c.fs.Rename(temporary, chainFile), c.fs.SyncDir("."))
+}
+
+// Digest implements [Machine].
+func (c *Chain) Digest() uint64 { return c.sum }

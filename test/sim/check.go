@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// checker sees all nodes at once, and remembers what they may forget.
+type checker struct {
+	w       *world
+	terms   []id.Term // of each committed entry, by index
+	digests map[id.Index]uint64
+	leaders map[id.Term]*node
+	elected id.Term // the highest that has had a leader
+	roster  *group.Roster
+	records map[*node]*record
+	reads   []read
+}
+
+// record is what the checker knows of one node.
+type record struct {
+	checkpoint     id.Index          // the highest of its copy, even if a fault has undone it
+	members        map[id.Member]int // the last run to hold each ID
+	stoppedCleanly map[int]bool      // by run
+	excused        int               // the last run that had a right to an old ID
+	lease          group.Lease
+}
+
+// read is a linearizable read that waits to be confirmed.
+type read struct {
+	node    *node
+	run     int
+	term    id.Term
+	began   time.Duration // by the node's clock
+	elected id.Term
+}
+
+func newChecker(w *world) checker {
+	return checker{
+		w: w, terms: []id.Term{0, group.Origin.Term}, digests: map[id.Index]uint64{},
+		leaders: map[id.Term]*node{}, records: map[*node]*record{},
+	}
+}
+
+func (c *checker) record(n *node) *record {
+	if c.records[n] == nil {
+		c.records[n] = &record{members: map[id.Member]int{}, stoppedCleanly: map[int]bool{}}
+	}
+	return c.records[n]
+}
+
+func (c *checker) commit() id.Index { return id.Index(len(c.terms) - 1) }
+
+// observe runs after each step of a node.
+func (c *checker) observe(n *node) {
+	s := n.group.Status()
+	c.record(n).lease = n.group.Lease()
+	c.checkIdentity(n, s)
+	c.checkRoster(n, s)
+	if s.HasCopy && s.Kind == group.Full && s.Roster.At == c.roster.At && n.mark != nil {
+		c.checkpointed(n) // it may have kept its copy through a removal that it missed
+	}
+	if s.Self != 0 {
+		c.checkCommits(n, s)
+		c.checkLeader(n, s)
+		c.checkTruncation(n)
+	}
+	c.checkLeases(n)
+	c.noteRepair(n, s)
+}
+
+// checkCommits holds that a committed entry is never replaced.
+func (c *checker) checkCommits(n *node, s group.Status) {
+	for index := min(s.Commit, c.commit()); index <= s.Commit; index++ {
+		term, err := n.log().Term(index)
+		switch {
+		case err != nil:
+			c.w.failf("%s has committed entry %d, and lacks it: %w", n.name, index, err)
+			return
+		case index > c.commit():
+			c.terms = append(c.terms, term)
+		case term != c.terms[index]:
+			c.w.failf("%s has committed entry %d in term %d, not %d", n.name, index, term, c.terms[index])
+		}
+	}
+}
+
+// checkLeader holds that a term has one leader, whose log is complete.
+func (c *checker) checkLeader(n *node, s group.Status) {
+	if s.Leader != n.name || c.leaders[s.Term] == n {
+		return
+	}
+	if other := c.leaders[s.Term]; other != nil {
+		c.w.failf("%s and %s both lead in term %d", other.name, n.name, s.Term)
+	}
+	c.leaders[s.Term] = n
+	if s.Term < c.elected {
+		return // its votes were slow to arrive
+	}
+	c.elected = s.Term
+	if term, err := n.log().Term(c.commit()); err != nil || term != c.terms[c.commit()] {
+		c.w.failf("%s leads in term %d without committed entry %d", n.name, s.Term, c.commit())
+	}
+}
+
+// leads holds I6.
+func (c *checker) leads(n *node, term id.Term) {
+	if c.leaders[term] != n || n.leading != 0 || n.applied > c.commit() || c.terms[n.applied] != term {
+		c.w.failf("I6: %s is told to lead in term %d with a state at entry %d", n.name, term, n.applied)
+	}
+}
+
+func (c *checker) applied(n *node, e group.Entry) {
+	digest := n.machine.Digest()
+	want, known := c.digests[e.Index]
+	switch {
+	case e.Index != n.applied+1 || e.Index > c.commit() || c.terms[e.Index] != e.Term:
+		c.w.failf("%s applies entry %d of term %d after entry %d", n.name, e.Index, e.Term, n.applied)
+	case n.leading != 0 && e.Term != n.leading:
+		c.w.failf("I6: %s applies an entry of term %d while it leads in %d", n.name, e.Term, n.leading)
+	case known && digest != want:
+		c.w.failf("the state of %s differs at entry %d", n.name, e.Index)
+	}
+	c.digests[e.Index] = digest
+	c.w.Counts["applied"]++
+}
+
+func (c *checker) checkpointed(n *node) {
+	at, err := group.ParseMark(n.mark)
+	if err != nil {
+		c.w.failf("the checkpoint of %s: %w", n.name, err)
+	}
+	c.record(n).checkpoint = max(c.record(n).checkpoint, at.Index)
+}
+
+// checkTruncation holds I7: copies at f+1 sites have reached the start of the log.
+func (c *checker) checkTruncation(n *node) {
+	base := n.log().First() - 1
+	if base <= group.Origin.Index {
+		return
+	}
+	var sites []id.Site
+	for _, m := range c.roster.Members {
+		if m.Kind == group.Full && c.record(c.w.byName[m.Node]).checkpoint >= base && !slices.Contains(sites, m.Site) {
+			sites = append(sites, m.Site)
+		}
+	}
+	if len(sites) <= c.w.f {
+		c.w.failf("I7: the log of %s begins after entry %d, which only the copies at %v have reached", n.name, base, sites)
+	}
+	c.w.Counts["truncated"]++
+}
+
+// checkIdentity holds I8: no run takes over an ID, but by proof or by recovery.
+func (c *checker) checkIdentity(n *node, s group.Status) {
+	if s.Self == 0 {
+		if s.Admitted || s.Leader != "" {
+			c.w.failf("I8: %s takes part without an ID", n.name)
+		}
+		return
+	}
+	r, run := c.record(n), n.run+1
+	if earlier := r.members[s.Self]; earlier != 0 && earlier != run && r.excused != run {
+		c.w.failf("I8: %s has taken back the ID %d", n.name, s.Self)
+	}
+	r.members[s.Self], n.disk.lastMember = run, run
+}
+
+func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true }
+
+func (c *checker) event(n *node, kind string) {
+	r := c.record(n)
+	if kind == "resumed" {
+		last := r.members[n.group.Standing().Self]
+		if last != n.disk.lastMember || !r.stoppedCleanly[last] {
+			c.w.failf("I8: %s has proved a clean stop after a crash, or with an old disk", n.name)
+		}
+	}
+	if kind == "resumed" || kind == "recovered" {
+		r.excused = n.run + 1
+	}
+}
+
+// checkRoster holds I10 and I11, at each roster's first sight.
+func (c *checker) checkRoster(n *node, s group.Status) {
+	old, next := c.roster, s.Roster
+	if next == nil || old != nil && next.At.Index <= old.At.Index {
+		return
+	}
+	c.w.note("roster", "%v", next)
+	if c.roster = next; old == nil {
+		return
+	}
+	votes := func(r *group.Roster, m group.Member) bool {
+		same := r.On(m.Node)
+		return same != nil && same.ID == m.ID && same.Voter
+	}
+	changes := 0
+	for _, m := range old.Members {
+		if m.Voter && !votes(next, m) {
+			changes++
+		}
+		if now := next.On(m.Node); m.Kind == group.Full && (now == nil || now.Kind != group.Full) {
+			c.record(c.w.byName[m.Node]).checkpoint = 0
+		}
+	}
+	var sites []id.Site
+	for _, m := range next.Members {
+		if m.Voter && !slices.Contains(sites, m.Site) {
+			sites = append(sites, m.Site)
+		}
+		if !m.Voter || votes(old, m) {
+			continue
+		}
+		changes++
+		if r := c.record(c.w.byName[m.Node]); r.members[m.ID] == 0 || m.Kind == group.Full && r.checkpoint == 0 {
+			c.w.failf("I10: %s is promoted before it has joined and copied", m.Node)
+		}
+	}
+	voters, _ := census(next)
+	if changes > 1 || voters > len(sites) && (voters != 2*c.w.f+2 || len(sites) != voters-1) {
+		c.w.failf("I11: %s knows of a change from %+v to %+v", n.name, old, next)
+	}
+}
+
+func (c *checker) beginRead(n *node) {
+	c.reads = append(c.reads, read{n, n.run, n.leading, n.now(), c.elected})
+}
+
+// checkLeases holds I9, for paused nodes too.
+func (c *checker) checkLeases(n *node) {
+	for _, holder := range c.w.nodes {
+		lease := c.record(holder).lease
+		if holder.group != nil && lease.Term != 0 && holder.now() < lease.Until && lease.Term < c.elected {
+			c.w.failf("I9: %s holds a lease in term %d after the election of term %d", holder.name, lease.Term, c.elected)
+		}
+	}
+	lease := c.record(n).lease
+	c.reads = slices.DeleteFunc(c.reads, func(r read) bool {
+		if r.node != n || r.run != n.run || lease.Term != r.term {
+			return r.node == n
+		}
+		confirmed := lease.Confirms(r.term, r.began, n.now())
+		if confirmed && r.elected > r.term {
+			c.w.failf("I9: %s confirms a read in term %d that began after the election of term %d", n.name, r.term, r.elected)
+		} else if confirmed {
+			c.w.Counts["confirmed"]++
+		}
+		return confirmed
+	})
+}
+
+// noteRepair frees the budget for another fault, once the group is as safe as it
+// was before the node lost data.
+func (c *checker) noteRepair(n *node, s group.Status) {
+	if !n.harmed {
+		return
+	}
+	_, unsynced := n.group.Unsynced()
+	m := c.roster.On(n.name)
+	at, _ := group.ParseMark(n.mark) // zero if there is no state
+	rejoined := m != nil && m.ID == s.Self && s.Admitted && !m.Returning && s.Commit == c.commit() &&
+		(m.Kind == group.Witness || s.HasCopy && at.Index >= c.roster.Floor.Index)
+	if !unsynced && (rejoined || m == nil && s.Removed) {
+		n.harmed = false
+		c.w.note("repaired", "%s", n.name)
+	}
+}

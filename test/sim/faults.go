@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+)
+
+const maxOldDisks = 4
+
+// scheduleFaults draws a mixture for this run. Leaving some kinds out lets the
+// others reach states that they would otherwise be knocked out of.
+func (w *world) scheduleFaults() {
+	var faults []func(*node)
+	for _, fault := range []func(*node){
+		w.crash, w.crash, w.crashAll, w.stopCleanly, w.stopAllCleanly, w.restartGroup, w.failDisk, w.slowDisk,
+		w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages,
+	} {
+		if !w.oneIn(3) {
+			faults = append(faults, fault)
+		}
+	}
+	faults = append(faults, w.copyDisk)
+	w.every([]time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[w.rng.IntN(3)], func() {
+		victim := w.leader()
+		if victim == nil || !w.oneIn(3) {
+			victim = w.anyNode()
+		}
+		if w.storm {
+			faults[w.rng.IntN(len(faults))](victim)
+		}
+	})
+}
+
+func (w *world) heal() {
+	w.note("heal", "")
+	w.storm, w.network.lossPercent = false, 0
+	for _, n := range w.nodes {
+		n.failing, n.slowUntil = false, 0
+		n.disk.SetFault(nil)
+		if n.up && n.wal.Err() != nil {
+			n.powerOff()
+		}
+		n.resume()
+		n.boot()
+		for _, other := range w.nodes {
+			w.network.setCut(n, other, false)
+		}
+	}
+}
+
+// outage is sometimes too short to be noticed, and sometimes long.
+func (w *world) outage() time.Duration {
+	return w.upTo([]time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[w.rng.IntN(3)])
+}
+
+func (w *world) crash(n *node) {
+	if n.up {
+		w.note("crash", "%s", n.name)
+		n.powerOff()
+		w.whileDown(n)
+	}
+}
+
+func (w *world) crashAll(*node) {
+	for _, n := range w.nodes {
+		w.after(w.upTo(50*time.Millisecond), func() {
+			if w.storm {
+				w.crash(n)
+			}
+		})
+	}
+}
+
+func (w *world) stopCleanly(n *node) {
+	if n.group == nil || n.paused || n.whenLeft != nil {
+		return
+	}
+	w.note("stop", "%s", n.name)
+	w.checker.leaving(n)
+	n.whenLeft = func() {
+		n.powerOff()
+		w.whileDown(n)
+	}
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
+}
+
+func (w *world) stopAllCleanly(*node) {
+	for _, n := range w.nodes {
+		w.stopCleanly(n)
+	}
+}
+
+// restartGroup replaces a Group in a process that lives on, so that its peers see
+// no change of liveness and its unsynced writes are still there.
+func (w *world) restartGroup(n *node) {
+	if n.group == nil || n.paused || n.failing || n.whenLeft != nil {
+		return
+	}
+	w.note("restart", "%s", n.name)
+	w.network.send(n, n.group.Absences())
+	n.drop()
+	var err error
+	if n.machine, n.mark, err = w.Open(n.disk, rand.New(rand.NewPCG(w.rng.Uint64(), 0))); n.check(err) {
+		n.start()
+	}
+}
+
+// whileDown may tamper with a stopped node's disk, and starts the node again.
+func (w *world) whileDown(n *node) {
+	if w.oneIn(2) {
+		w.copyDisk(n)
+	}
+	if w.storm && w.oneIn(2) && w.mayHarm(n) {
+		w.harm(n)
+	}
+	w.after(w.outage(), n.boot)
+}
+
+func (w *world) copyDisk(n *node) {
+	n.old = append(n.old, medium{n.disk.Clone(), n.disk.lastMember})
+	if len(n.old) > maxOldDisks {
+		drop := w.rng.IntN(len(n.old))
+		n.old = append(n.old[:drop], n.old[drop+1:]...)
+	}
+}
+
+func (w *world) mayHarm(n *node) bool {
+	harmed := 0
+	for _, other := range w.nodes {
+		if other.harmed || other == n {
+			harmed++
+		}
+	}
+	return harmed <= w.f
+}
+
+func (w *world) harm(n *node) {
+	n.harmed = true
+	switch choice := w.rng.IntN(5); {
+	case choice < 3 && len(n.old) > 0:
+		old := n.old[w.rng.IntN(len(n.old))]
+		w.note("old disk", "%s", n.name)
+		n.disk = medium{old.Clone(), old.lastMember}
+	case choice == 3:
+		w.note("rot", "%s", n.name)
+		w.rot(n)
+	default:
+		w.note("empty disk", "%s", n.name)
+		n.disk = medium{Disk: crashdisk.New(w.rng.Uint64())}
+	}
+}
+
+// rot flips a bit near the start of each of the log's files, where it is most
+// likely to be in use.
+func (w *world) rot(n *node) {
+	for _, path := range n.disk.Files() {
+		if strings.Contains(path, walDir+"/") && w.oneIn(2) {
+			// An offset past the end of a short file flips nothing.
+			_ = n.disk.FlipBit(path, w.rng.Int64N(8<<10), w.rng.UintN(8))
+		}
+	}
+}
+
+func (w *world) failDisk(n *node) {
+	if n.up {
+		w.note("bad disk", "%s", n.name)
+		n.failing = true
+		n.disk.SetFault(crashdisk.FailAfter(w.rng.IntN(30), syscall.EIO))
+	}
+}
+
+func (w *world) slowDisk(n *node) {
+	w.note("slow disk", "%s", n.name)
+	n.slowUntil = w.now + w.outage()
+}
+
+func (w *world) pause(n *node) {
+	if n.up && !n.paused {
+		w.note("pause", "%s", n.name)
+		n.paused = true
+		w.network.changed(n)
+		w.after(w.outage(), n.resume)
+	}
+}
+
+func (n *node) resume() {
+	if !n.paused {
+		return
+	}
+	backlog := n.backlog
+	n.paused, n.backlog = false, nil
+	n.w.network.changed(n)
+	for _, do := range backlog {
+		n.input(do)
+	}
+}
+
+func (w *world) cut(from, to *node, d time.Duration) {
+	if from != to {
+		w.network.setCut(from, to, true)
+		w.after(d, func() { w.network.setCut(from, to, false) })
+	}
+}
+
+// isolate cuts a node off in one direction or both.
+func (w *world) isolate(n *node) {
+	d, directions := w.outage(), 1+w.rng.IntN(3)
+	w.note("isolate", "%s for %v, directions %02b", n.name, d, directions)
+	for _, other := range w.nodes {
+		if directions&1 != 0 {
+			w.cut(n, other, d)
+		}
+		if directions&2 != 0 {
+			w.cut(other, n, d)
+		}
+	}
+}
+
+func (w *world) cutLinks(n *node) {
+	d := w.outage()
+	for range 1 + w.rng.IntN(len(w.nodes)) {
+		other := w.anyNode()
+		w.note("cut", "%s to %s for %v", n.name, other.name, d)
+		w.cut(n, other, d)
+		if w.oneIn(2) {
+			n = w.anyNode()
+		}
+	}
+}
+
+// stallLink holds up the group's messages while heartbeats still pass.
+func (w *world) stallLink(n *node) {
+	other, d := w.anyNode(), w.outage()
+	w.note("stall", "%s to %s for %v", n.name, other.name, d)
+	l := w.network.link(n, other)
+	l.clearAt = max(l.clearAt, w.now+d)
+}
+
+func (w *world) loseMessages(*node) {
+	w.network.lossPercent = w.rng.IntN(30)
+	w.note("loss", "%d%%", w.network.lossPercent)
+	w.after(w.outage(), func() { w.network.lossPercent = 0 })
+}

@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	walDir  = "wal"
+	logName = "service@1"
+	// maxDrift keeps any two clocks within the 4% that leases allow for.
+	maxDrift = 0.019
+)
+
+// medium is a disk, and the last run that held an ID while it was in place.
+type medium struct {
+	*crashdisk.Disk
+	lastMember int
+}
+
+// node does for its Group what a driver and a replica do in production.
+type node struct {
+	w     *world
+	index int
+	name  id.Node
+	site  id.Site
+	rate  float64 // of its clock
+	disk  medium
+	old   []medium // copies that it may come back with
+	// harmed is set from when its disk loses data until the group has made that
+	// good. At most f nodes are harmed at once.
+	harmed     bool
+	failing    bool // its disk returns errors
+	slowUntil  time.Duration
+	process    int // counts boots
+	up, paused bool
+	backlog    []func() // what arrived during a pause
+
+	wal     *wal.WAL
+	machine Machine
+	mark    []byte // of the machine's checkpoint; nil if it has no state
+
+	run           int // counts Groups
+	group         *group.Group
+	timerAt       time.Duration
+	syncing, busy bool
+	leading       id.Term // of the last Lead task, until Follow
+	applied       id.Index
+	whenLeft      func()
+}
+
+func newNode(w *world, index int, site id.Site) *node {
+	return &node{
+		w: w, index: index, name: id.Node(fmt.Sprintf("n%d", index)), site: site,
+		rate: 1 + maxDrift*float64(w.rng.IntN(3)-1), disk: medium{Disk: crashdisk.New(w.rng.Uint64())},
+	}
+}
+
+func (n *node) now() time.Duration { return time.Duration(float64(n.w.now) * n.rate) }
+
+func (n *node) log() *wal.Log { return n.wal.Log(logName) }
+
+// check ends the process if its disk has failed, and the run on any other error.
+func (n *node) check(err error) bool {
+	if err != nil && n.failing {
+		n.w.note("disk error", "%s: %v", n.name, err)
+		n.powerOff()
+		n.w.after(n.w.upTo(2*time.Second), n.boot)
+	} else if err != nil {
+		n.w.failf("%s: %w", n.name, err)
+	}
+	return err == nil
+}
+
+func (n *node) boot() {
+	if n.up {
+		return
+	}
+	w := n.w
+	n.up = true
+	n.process++
+	for _, peer := range w.nodes {
+		w.network.link(n, peer).alive = false
+	}
+	w.network.changed(n)
+	var err error
+	if n.wal, err = wal.Open(n.disk, walDir, wal.Options{SegmentBytes: 64 << 10, Salt: w.rng.Uint32() | 1}); !n.check(err) {
+		return
+	}
+	if n.machine, n.mark, err = w.Open(n.disk, rand.New(rand.NewPCG(w.rng.Uint64(), 0))); !n.check(err) {
+		return
+	}
+	if slices.Contains(w.hints, n.name) || n.log().State() != nil || n.harmed {
+		n.start()
+	}
+}
+
+// powerOff loses the process and all that it had not synced.
+func (n *node) powerOff() {
+	if n.up {
+		n.up, n.paused, n.failing, n.backlog, n.wal, n.machine = false, false, false, nil, nil, nil
+		n.drop()
+		n.disk.Crash()
+		n.w.network.changed(n)
+	}
+}
+
+func (n *node) drop() {
+	n.run++
+	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
+}
+
+func (n *node) config() group.Config {
+	w := n.w
+	return group.Config{
+		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
+		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
+		OnEvent: func(kind, message string) {
+			w.note(kind, "%s", message)
+			w.checker.event(n, kind)
+		},
+	}
+}
+
+func (n *node) found() {
+	n.mark = group.Origin.Mark()
+	if n.check(n.machine.Create(n.mark)) {
+		n.w.checker.checkpointed(n)
+		n.attach(group.Found(n.config(), n.site, n.w.f, n.now()))
+	}
+}
+
+func (n *node) start() { n.attach(group.Start(n.config(), n.now())) }
+
+func (n *node) attach(g *group.Group, err error) {
+	if n.check(err) {
+		at, _ := group.ParseMark(n.mark) // zero if there is no state
+		n.group, n.timerAt, n.applied = g, group.Never, at.Index
+		n.step(func(*group.Group) {})
+	}
+}
+
+// input runs an action in the node's process, once that is not paused.
+func (n *node) input(do func()) {
+	if n.paused {
+		n.backlog = append(n.backlog, do)
+	} else if n.up {
+		do()
+	}
+}
+
+// later schedules an action for the present Group only.
+func (n *node) later(delay time.Duration, do func()) {
+	run := n.run
+	n.w.after(delay, func() {
+		n.input(func() {
+			if n.run == run {
+				do()
+			}
+		})
+	})
+}
+
+func (n *node) receive(from *node, data []byte) {
+	if n.group == nil && group.Opens(data) {
+		n.start()
+	}
+	n.step(func(g *group.Group) {
+		if err := g.Receive(n.now(), from.name, data); err != nil {
+			n.w.failf("%s cannot read a message from %s: %w", n.name, from.name, err)
+		}
+	})
+}
+
+// step gives the Group an input, checks the invariants, and does what it asks.
+func (n *node) step(input func(*group.Group)) {
+	g := n.group
+	if g == nil {
+		return
+	}
+	if input(g); n.group != g || !n.check(g.Err()) {
+		return
+	}
+	n.w.checker.observe(n)
+	n.w.network.send(n, g.Outbox())
+	if left := n.whenLeft; left != nil && g.Left() {
+		left()
+		return
+	}
+	if at := g.Deadline(); at < n.timerAt {
+		n.timerAt = at
+		n.later(time.Duration(float64(at-n.now())/n.rate)+time.Microsecond/2, func() {
+			if n.timerAt == at {
+				n.timerAt = group.Never
+				n.step(func(g *group.Group) { g.Tick(n.now()) })
+			}
+		})
+	}
+	n.scheduleSync()
+	n.scheduleTask()
+}
+
+func (n *node) diskDelay() time.Duration {
+	if n.w.now < n.slowUntil {
+		return n.w.upTo(time.Second)
+	}
+	return n.w.upTo(4 * time.Millisecond)
+}
+
+func (n *node) scheduleSync() {
+	point, due := n.group.Unsynced()
+	if !due || n.syncing {
+		return
+	}
+	n.syncing = true
+	n.later(n.diskDelay(), func() {
+		if n.syncing = false; n.check(n.wal.Sync()) {
+			n.step(func(g *group.Group) { g.Synced(n.now(), point) })
+		}
+	})
+}
+
+// tidy does a replica's chores: checkpoints, and erasing what is not wanted.
+func (n *node) tidy() {
+	if n.group == nil || n.paused || n.busy || !n.check(n.wal.Reclaim()) {
+		return
+	}
+	s := n.group.Standing()
+	if n.mark != nil && (s.Removed || s.Kind == group.Witness) {
+		if n.mark = nil; !n.check(n.machine.Erase()) {
+			return
+		}
+	}
+	if s.Removed && n.whenLeft == nil {
+		n.drop()
+	} else if s.HasCopy && n.checkpoint() {
+		n.step(func(g *group.Group) { g.Checkpointed(n.now(), n.mark) })
+	}
+}
+
+func (n *node) checkpoint() bool {
+	mark, err := n.machine.Checkpoint()
+	if n.check(err) {
+		n.mark = mark
+		n.w.checker.checkpointed(n)
+	}
+	return err == nil
+}

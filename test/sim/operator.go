@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+)
+
+// leader returns the leader of the highest term, or nil.
+func (w *world) leader() *node {
+	var best *node
+	for _, n := range w.nodes {
+		if n.group != nil && n.group.Standing().Leader == n.name &&
+			(best == nil || n.group.Standing().Term > best.group.Standing().Term) {
+			best = n
+		}
+	}
+	return best
+}
+
+func (w *world) anyNode() *node { return w.nodes[w.rng.IntN(len(w.nodes))] }
+
+// operate plays a placement planner. During the storm it asks for anything at
+// all, and relies on the group to refuse what is unsafe.
+func (w *world) operate() {
+	leader := w.leader()
+	if leader == nil || leader.paused {
+		return
+	}
+	roster := leader.group.Standing().Roster
+	if !w.storm || w.oneIn(20) {
+		w.hints = nil
+		for _, m := range roster.Members {
+			w.hints = append(w.hints, m.Node)
+		}
+	}
+	n := w.anyNode()
+	c := group.Change{Node: n.name, Site: n.site, Kind: []group.Kind{group.Full, group.Witness}[w.rng.IntN(2)]}
+	switch {
+	case w.storm && w.oneIn(25):
+		leader.step(func(g *group.Group) {
+			_, err := g.Handover(leader.now(), n.name)
+			w.expectRefusal(err)
+		})
+		return
+	case w.storm && w.oneIn(3):
+		c.Op = []group.Op{group.Add, group.Promote, group.Promote, group.Demote, group.Remove}[w.rng.IntN(5)]
+	case !w.repair(roster, &c):
+		return
+	}
+	leader.step(func(g *group.Group) {
+		before := g.Status().Last
+		_, err := g.Change(leader.now(), c)
+		if w.expectRefusal(err); g.Status().Last != before {
+			w.note("change", "%s proposes %+v", leader.name, c)
+		}
+	})
+}
+
+func (w *world) expectRefusal(err error) {
+	if err != nil && !errors.Is(err, group.ErrRefused) {
+		w.failf("the leader answered a request with: %w", err)
+	}
+}
+
+// census counts a roster's voters, and the sites that have a full one.
+func census(r *group.Roster) (voters, fullSites int) {
+	var sites []string
+	for _, m := range r.Members {
+		if m.Voter {
+			voters++
+		}
+		if m.Voter && m.Kind == group.Full && !slices.Contains(sites, string(m.Site)) {
+			sites = append(sites, string(m.Site))
+		}
+	}
+	return voters, len(sites)
+}
+
+// repair completes c if its node can bring the roster nearer to 2f+1 voters, f+1
+// of them full.
+func (w *world) repair(r *group.Roster, c *group.Change) bool {
+	voters, fullSites := census(r)
+	switch m := r.On(c.Node); {
+	case m == nil:
+		c.Op = group.Add
+		return voters < 2*w.f+1
+	case !m.Voter && voters < 2*w.f+1:
+		c.Op = group.Promote
+	case m.Voter && voters > 2*w.f+1:
+		c.Op = group.Demote
+	case m.Voter && fullSites <= w.f:
+		c.Op, c.Kind = group.Add, group.Full
+	case m.Returning && voters >= 2*w.f+1 && !w.storm:
+		c.Op = group.Demote
+	default:
+		return false
+	}
+	return true
+}
+
+// staffed reports whether the group has its full redundancy, with no member
+// waiting to be let back in.
+func (w *world) staffed() bool {
+	leader := w.leader()
+	if leader == nil || leader.leading == 0 {
+		return false
+	}
+	status := leader.group.Status()
+	voters, fullSites := census(status.Roster)
+	return voters == 2*w.f+1 && fullSites > w.f && !slices.ContainsFunc(status.Members, func(m group.MemberStatus) bool {
+		return m.Returning || !m.Up || !m.CaughtUp || m.Kind == group.Full && !m.HasCopy
+	})
+}
+
+// converged reports whether all members agree, and all other nodes know that
+// they are not members.
+func (w *world) converged() bool {
+	if !w.staffed() {
+		return false
+	}
+	want := w.leader().group.Status()
+	return want.Commit == want.Last && !slices.ContainsFunc(w.nodes, func(n *node) bool {
+		m := want.Roster.On(n.name)
+		if n.group == nil || m == nil {
+			return m != nil || n.group != nil && !n.group.Standing().Removed
+		}
+		s := n.group.Status()
+		return s.Self != m.ID || !s.Admitted || s.Leader != want.Leader || s.Problem != "" ||
+			s.Commit != want.Commit || m.Kind == group.Full && s.Applied != want.Commit
+	})
+}
+
+func (w *world) asleep() bool {
+	return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.group != nil && n.group.Deadline() != group.Never })
+}

@@ -1,0 +1,242 @@
+// Package sim runs one service's real group and log on simulated nodes, with a
+// simulated network, clocks and disks. A run is a function of its seed alone.
+//
+// A run founds a group, then lets faults, clients and an operator loose on it. It
+// checks I6 to I11 after every step. At the end it heals everything, and demands
+// that the group converges and then falls silent.
+//
+// The replicated state is a [Machine], so that a real volume can take the place
+// of the small [Chain]. Everything runs on the caller's goroutine.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Machine is the state on one node during one run of its process. Any error that
+// the simulation did not cause by failing the disk fails the run.
+type Machine interface {
+	// Create makes the founder's state, durable with the given mark.
+	Create(mark []byte) error
+	// CopyFrom durably replaces the state with that of another node's Machine,
+	// and returns its mark.
+	CopyFrom(source Machine) (mark []byte, err error)
+	// Erase drops the state.
+	Erase() error
+
+	Apply(group.Entry) error
+	Lead(id.Term) error
+	// Work does what clients would ask of a leader. An error from propose means
+	// that the entry was refused, and is no failure.
+	Work(propose func(data []byte) error) error
+	Follow() error
+
+	// Checkpoint makes the state durable, and returns its mark.
+	Checkpoint() (mark []byte, err error)
+	// Digest sums up the state. Copies that have applied the same entry must agree.
+	Digest() uint64
+}
+
+// Opener starts a Machine on a disk, and returns the mark of the state that it
+// finds there, or nil. All that it does at random must come from rng.
+type Opener func(fs disk.FS, rng *rand.Rand) (m Machine, mark []byte, err error)
+
+// Config describes a run. The seed chooses all else.
+type Config struct {
+	Seed uint64
+	Open Opener
+	// Trace, if set, is told each fault and event.
+	Trace io.Writer
+}
+
+// Result counts what happened in a run, so that a test can tell that it did.
+type Result struct {
+	// Counts holds faults, the group's events and the checks made, by name.
+	Counts map[string]int
+	// Fingerprint sums up every message, to show that a seed replays.
+	Fingerprint uint64
+}
+
+const (
+	stormDuration = 40 * time.Second
+	// patience bounds how long a group without faults may take to settle.
+	patience = time.Minute
+)
+
+type world struct {
+	Config
+	Result
+	rng     *rand.Rand
+	f       int
+	retain  int64
+	nodes   []*node
+	byName  map[id.Node]*node
+	network network
+	checker checker
+	hints   []id.Node // what the catalog would say of the members
+
+	now     time.Duration
+	agenda  agenda
+	serial  uint64
+	storm   bool // faults and needless changes are happening
+	clients bool
+	err     error
+}
+
+// Run simulates one seed, and returns the first broken promise as an error.
+func Run(config Config) (Result, error) {
+	rng := rand.New(rand.NewPCG(config.Seed, 0))
+	w := newWorld(config, rng, []int{0, 1, 1, 1, 2, 2}[rng.IntN(6)])
+	w.form()
+
+	w.storm = true
+	w.scheduleFaults()
+	w.runFor(stormDuration)
+
+	w.heal()
+	w.settle()
+	if w.err != nil {
+		w.describe()
+		return w.Result, fmt.Errorf("seed %d, f = %d, at %v: %w", w.Seed, w.f, w.now, w.err)
+	}
+	return w.Result, nil
+}
+
+func newWorld(config Config, rng *rand.Rand, f int) *world {
+	w := &world{Config: config, rng: rng, f: f, byName: map[id.Node]*node{}, clients: true}
+	w.Counts = map[string]int{}
+	w.retain = []int64{0, 8 << 10, 1 << 20}[rng.IntN(3)]
+	w.checker = newChecker(w)
+	sites := 2*f + 2
+	for i := range sites + 1 {
+		n := newNode(w, i, id.Site(fmt.Sprintf("site%d", i%sites)))
+		w.nodes, w.byName[n.name] = append(w.nodes, n), n
+	}
+	w.network = newNetwork(w)
+	return w
+}
+
+// form founds the group and waits for its full redundancy.
+func (w *world) form() {
+	for _, n := range w.nodes {
+		n.boot()
+	}
+	w.nodes[0].found()
+	w.every(150*time.Millisecond, w.operate)
+	w.every(40*time.Millisecond, w.serveClients)
+	w.runUntil("form", w.staffed)
+}
+
+// settle demands that the group takes writes again, converges and falls silent.
+func (w *world) settle() {
+	committed := w.checker.commit()
+	w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.staffed() })
+	w.clients = false
+	w.runUntil("converge", w.converged)
+	w.runUntil("fall silent", func() bool {
+		sent := w.network.sent
+		w.runFor(5 * time.Second)
+		return w.network.sent == sent && w.converged() && w.asleep()
+	})
+}
+
+func (w *world) failf(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf(format, args...)
+	}
+}
+
+// note counts and traces something that happened.
+func (w *world) note(kind, format string, args ...any) {
+	w.Counts[kind]++
+	if w.Trace != nil {
+		_, _ = fmt.Fprintf(w.Trace, "%9.3f %-10s %s\n", w.now.Seconds(), kind, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) describe() {
+	for _, n := range w.nodes {
+		if n.group != nil {
+			s := n.group.Status()
+			w.note("state", "%s: member %d, term %d, leader %q, applied %d, commit %d, last %d, problem %q, roster %v",
+				n.name, s.Self, s.Term, s.Leader, s.Applied, s.Commit, s.Last, s.Problem, s.Roster)
+		}
+	}
+}
+
+// upTo returns a random duration below limit.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	return time.Duration(w.rng.Int64N(int64(limit)))
+}
+
+func (w *world) oneIn(n int) bool { return w.rng.IntN(n) == 0 }
+
+func (w *world) after(delay time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.agenda, appointment{w.now + max(delay, 0), w.serial, do})
+}
+
+// every repeats an action at random intervals with the given mean.
+func (w *world) every(mean time.Duration, do func()) {
+	w.after(w.upTo(2*mean), func() {
+		do()
+		w.every(mean, do)
+	})
+}
+
+// maxStepsAtOnce catches a group that keeps asking to be woken at once.
+const maxStepsAtOnce = 100_000
+
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	for steps := 0; w.err == nil && len(w.agenda) > 0 && w.agenda[0].at <= end; steps++ {
+		next := heap.Pop(&w.agenda).(appointment)
+		if next.at > w.now+time.Microsecond {
+			steps = 0
+		} else if steps > maxStepsAtOnce {
+			w.failf("time has stopped")
+		}
+		w.now = next.at
+		next.do()
+	}
+	if w.err == nil {
+		w.now = end
+	}
+}
+
+func (w *world) runUntil(goal string, reached func() bool) {
+	for deadline := w.now + patience; w.err == nil && !reached(); w.runFor(20 * time.Millisecond) {
+		if w.now > deadline {
+			w.failf("the group did not %s", goal)
+		}
+	}
+}
+
+type appointment struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+// agenda is a heap, ordered by time and then by arrival.
+type agenda []appointment
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+func (a *agenda) Push(x any) { *a = append(*a, x.(appointment)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
