@@ -1,0 +1,56 @@
+// Package deps_test holds the product's packages to the layers in docs/architecture.md.
+package deps_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/driftwell/driftwell/"
+
+// rules name packages by prefix, and what they must not come to depend on.
+var rules = []struct {
+	packages, why string
+	forbidden     []string
+}{
+	{"internal/state/", "state knows nothing of Raft or HTTP", []string{"internal/consensus", "internal/replica", "internal/exchange", "go.etcd.io/", "net/http"}},
+	{"internal/consensus/", "consensus knows nothing of files or containers", []string{"internal/state", "internal/container", "internal/replica"}},
+	{"internal/consensus/group", "the group does no I/O and reads no clock, so that it can be simulated", []string{"internal/peer", "internal/bootclock", "internal/consensus/driver"}},
+	{"internal/state/delta", "the codec is pure", []string{"internal/state/volume", "internal/disk"}},
+	{"internal/control/mover", "the mover is pure", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
+	{"internal/gateway", "no request waits for the catalog, and members are only ever asked", []string{"internal/control", "internal/replica", "go.etcd.io/"}},
+	{"internal/", "the product knows no storage format, and no test", []string{"github.com/mattn/go-sqlite3", "test/", "examples/"}},
+	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "test/"}},
+	{"examples/", "a customer's app knows nothing of Driftwell", []string{"internal/", "test/"}},
+	{"test/load", "the load generator sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
+	{"test/check", "the checker sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
+}
+
+func TestImportsRunDownward(t *testing.T) {
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The standard library has an "internal" of its own.
+	listing := strings.NewReplacer(module, "", " internal/", " std/internal/").Replace(string(out))
+	for _, rule := range rules {
+		matched := false
+		for line := range strings.Lines(listing) {
+			fields := strings.Fields(line)
+			if !strings.HasPrefix(fields[0], rule.packages) {
+				continue
+			}
+			matched = true
+			for _, prefix := range rule.forbidden {
+				if i := slices.IndexFunc(fields[1:], func(dep string) bool { return strings.HasPrefix(dep, prefix) }); i >= 0 {
+					t.Errorf("%s depends on %s, but %s", fields[0], fields[1+i], rule.why)
+				}
+			}
+		}
+		if !matched {
+			t.Errorf("no package begins with %s", rule.packages)
+		}
+	}
+}
