@@ -184,7 +184,7 @@ func (m *machine) start(ctx context.Context, extra Extra) error {
 func (m *machine) command(extra Extra) *exec.Cmd {
 	// The shell holds the program back until it has been put in its control group.
 	gate := []string{"-c", `read -r _ && exec "$@"`, "sh", m.binary}
-	own := []string{"--name", m.name, "--dir", m.dir, "--source-ip", m.sourceIP.String(), "--credentials", m.credentials()}
+	own := []string{"--name", m.name, "--dir", m.dir, "--credentials", m.credentials()}
 	cmd := exec.Command("/bin/sh", slices.Concat(gate, m.args, own, m.extra.Flags, extra.Flags)...)
 	cmd.Env = slices.Concat(os.Environ(), m.extra.Env, extra.Env)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}

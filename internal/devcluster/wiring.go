@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,8 +42,9 @@ func (s *supervisor) wire() (err error) {
 		s.catalog = append(s.catalog, m)
 	}
 	config := relay.Config{
-		Delay: func(a, b string) time.Duration { return topology.RTT(a, b) / 2 },
-		Mbit:  cmp.Or(topology.LinkMbit, defaultLinkMbit),
+		Delay:    func(a, b string) time.Duration { return topology.RTT(a, b) / 2 },
+		Mbit:     cmp.Or(topology.LinkMbit, defaultLinkMbit),
+		Identify: s.identifyMember,
 	}
 	for _, m := range s.machines {
 		config.Hosts = append(config.Hosts, relay.Host{Name: m.name, Site: m.site, IP: m.sourceIP})
@@ -97,6 +99,47 @@ func (s *supervisor) wireCatalog() (string, error) {
 	return strings.Join(endpoints, ","), nil
 }
 
+// identifyMember names the member of the catalog that made a connection.
+// It is needed because etcd will not dial from a chosen loopback address.
+func (s *supervisor) identifyMember(source, target netip.AddrPort) string {
+	for _, m := range s.catalog {
+		if r := m.running(); r != nil && hasSocket(r.process.Pid, source, target) {
+			return m.name
+		}
+	}
+	return ""
+}
+
+func hasSocket(pid int, source, target netip.AddrPort) bool {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(process) }()
+	descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // none if it has ended
+	for _, entry := range descriptors {
+		number, _ := strconv.Atoi(entry.Name())
+		fd, err := unix.PidfdGetfd(process, number, 0)
+		if err != nil {
+			continue
+		}
+		own, _ := unix.Getsockname(fd) // nil unless it is a socket
+		peer, _ := unix.Getpeername(fd)
+		_ = unix.Close(fd)
+		if addrPort(own) == source && addrPort(peer) == target {
+			return true
+		}
+	}
+	return false
+}
+
+func addrPort(address unix.Sockaddr) netip.AddrPort {
+	if v4, ok := address.(*unix.SockaddrInet4); ok {
+		return netip.AddrPortFrom(netip.AddrFrom4(v4.Addr), uint16(v4.Port))
+	}
+	return netip.AddrPort{}
+}
+
 func (s *supervisor) wireNodes(catalog string) error {
 	for _, m := range s.nodes {
 		peer, advertised, peerErr := s.relayedAddress(m)
@@ -108,7 +151,7 @@ func (s *supervisor) wireNodes(catalog string) error {
 		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
 		m.args = []string{
 			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,
-			"--catalog", catalog, "--domain", "localhost",
+			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost",
 		}
 	}
 	return nil
@@ -137,7 +180,7 @@ func reserveAddress() (string, error) {
 	if err = errors.Join(err, nameErr); err != nil {
 		return "", fmt.Errorf("reserve a port: %w", errors.Join(err, unix.Close(fd)))
 	}
-	return fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port), nil
+	return addrPort(address).String(), nil
 }
 
 func (s *supervisor) issueCredentials() error {

@@ -61,7 +61,11 @@ func (n *Network) Listen(name, target string) (string, error) {
 
 func (n *Network) serve(client *net.TCPConn, to *host, target string) {
 	defer func() { _ = client.Close() }()
-	from := n.byIP[client.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()]
+	source := client.RemoteAddr().(*net.TCPAddr).AddrPort()
+	from := n.byIP[source.Addr()]
+	if from == nil && n.identify != nil {
+		from = n.hosts[n.identify(source, client.LocalAddr().(*net.TCPAddr).AddrPort())]
+	}
 	if from == nil {
 		return
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Delay func(from, to string) time.Duration
 	// Mbit limits each direction between each pair of sites. Zero means no limit.
 	Mbit float64
+	// Identify, if set, names the host that dialed from an address that is no host's IP.
+	Identify func(source, target netip.AddrPort) string
 }
 
 // Impairment is what is added to a path. The zero value adds nothing.
@@ -98,6 +100,8 @@ type Network struct {
 	byIP  map[netip.Addr]*host
 	links []*link // between different sites
 
+	identify func(source, target netip.AddrPort) string
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -111,7 +115,7 @@ func New(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{clock: clock, hosts: map[string]*host{}, byIP: map[netip.Addr]*host{}}
+	n := &Network{clock: clock, hosts: map[string]*host{}, byIP: map[netip.Addr]*host{}, identify: config.Identify}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for _, h := range config.Hosts {
 		n.hosts[h.Name] = &host{Host: h, paths: map[string]*path{}, conns: map[*conn]struct{}{}}

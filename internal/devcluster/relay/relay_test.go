@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -284,4 +285,23 @@ func BenchmarkLongFatLink(t *testing.B) {
 	}
 	check(t, client.Close())
 	sending.Wait()
+}
+
+// BenchmarkPacedWrites reports the CPU used to relay 6,000 small writes a second,
+// with that of the two ends.
+func BenchmarkPacedWrites(t *testing.B) {
+	w := newWorld(t, 50*time.Millisecond, 1000)
+	client, server := w.connect(0)
+	go func() { _, _ = io.Copy(io.Discard, server) }()
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		check(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before := used()
+	for next := time.Now(); t.Loop(); next = next.Add(time.Second / 6000) {
+		check(t, w.clock.sleepUntil(t.Context(), next))
+		send(t, client, string(make([]byte, 300)))
+	}
+	t.ReportMetric(float64(used()-before)/float64(t.Elapsed()), "cores")
 }
