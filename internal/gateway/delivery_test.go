@@ -73,6 +73,7 @@ func TestOutcomes(t *testing.T) {
 				w := newWorld(t)
 				w.set("a", test.member)
 				p := expect(t, w.do(request(test.method, "/", "body", headerKey, test.key)), test.status, test.code)
+				synctest.Wait() // for scouts that were abandoned
 				var keys []string
 				for _, a := range w.attempts {
 					if a.req.Key != "" && a.req.Key == a.req.Header.Get(headerKey) {

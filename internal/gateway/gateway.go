@@ -60,6 +60,8 @@ type Directory interface {
 	Lookup(host string) (Service, error)
 	// Sites returns the site of every node, or nothing if they are not yet known.
 	Sites() map[id.Node]id.Site
+	// Draining reports whether an operator has taken this node out of use.
+	Draining() bool
 }
 
 // Peers says which nodes can be reached, and how far away they are. A node is

@@ -8,8 +8,8 @@ import (
 // HealthPath is where a site's load balancer asks whether to use this node.
 const HealthPath = "/.driftwell/health"
 
-// Drain fails the health check from now on. Requests are still served, since a
-// load balancer takes a moment to notice.
+// Drain fails the health check for good, as the node stops. Requests are still
+// served, since a load balancer takes a moment to notice.
 func (g *Gateway) Drain() { g.draining.Store(true) }
 
 func isHealthCheck(r *http.Request) bool {
@@ -18,8 +18,8 @@ func isHealthCheck(r *http.Request) bool {
 
 func (g *Gateway) serveHealth(w http.ResponseWriter) {
 	switch {
-	case g.draining.Load():
-		refusal(codeDraining, "This node is shutting down.").write(w)
+	case g.draining.Load() || g.cfg.Directory.Draining():
+		refusal(codeDraining, "This node is draining.").write(w)
 	case !g.inTouch():
 		refusal(codeIsolated, "This node is not in touch with any other site.").write(w)
 	default:

@@ -216,6 +216,10 @@ func TestHealth(t *testing.T) {
 	w.down["c"] = true
 	expect(t, check(), 503, codeIsolated)
 	w.down["c"] = false
+	w.draining = true
+	expect(t, check(), 503, codeDraining)
+	w.draining = false
+	expect(t, check(), 200, "")
 	w.Drain()
 	expect(t, check(), 503, codeDraining)
 }

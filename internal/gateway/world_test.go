@@ -44,6 +44,7 @@ type world struct {
 	mu        sync.Mutex
 	svc       Service
 	lookupErr error
+	draining  bool
 	sites     map[id.Node]id.Site
 	rtt       map[id.Node]time.Duration
 	down      map[id.Node]bool
@@ -111,6 +112,8 @@ func (w *world) Lookup(host string) (svc Service, err error) {
 }
 
 func (w *world) Sites() map[id.Node]id.Site { return w.sites }
+
+func (w *world) Draining() bool { return w.draining }
 
 func (w *world) Alive(node id.Node) (alive bool) {
 	w.locked(func() { alive = !w.down[node] })

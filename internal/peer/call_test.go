@@ -253,3 +253,43 @@ func TestPromisesHoldUnderLoadAndFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsAreIndependent(t *testing.T) {
+	c := peertest.New(t, "a", "b")
+	a, b := c.Mesh("a"), c.Mesh("b")
+	entered, left := make(chan struct{}), make(chan struct{})
+	b.Handle("hang", func(ctx context.Context, _ id.Node, _ []byte) ([]byte, error) {
+		close(entered)
+		<-ctx.Done()
+		close(left)
+		return nil, nil
+	})
+	b.Handle("huge", func(context.Context, id.Node, []byte) ([]byte, error) {
+		return make([]byte, 2*peer.MaxMessageBytes), nil
+	})
+	b.Handle("echo", echo)
+	ctx, cancel := context.WithCancel(t.Context())
+	hung := make(chan error)
+	go func() {
+		_, err := a.Call(ctx, "b", "hang", nil)
+		hung <- err
+	}()
+	<-entered
+	if _, err := a.Call(t.Context(), "b", "huge", nil); err == nil || errors.Is(err, peer.ErrNotSent) {
+		t.Errorf("a reply past the bound gave %v", err)
+	}
+	var wg sync.WaitGroup
+	for n := range 200 {
+		wg.Go(func() {
+			if got, err := a.Call(t.Context(), "b", "echo", noise(n)); err != nil || !bytes.Equal(got, noise(n)) {
+				t.Errorf("call %d got %d bytes: %v", n, len(got), err)
+			}
+		})
+	}
+	wg.Wait()
+	cancel()
+	if err := <-hung; !errors.Is(err, context.Canceled) || errors.Is(err, peer.ErrNotSent) {
+		t.Errorf("a call that was cancelled while it ran gave %v", err)
+	}
+	<-left
+}

@@ -46,7 +46,7 @@ func (s *session) exchangeHeartbeats(l *link, end context.CancelCauseFunc) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() {
-		stream, err := l.client.NewStream(s.ctx, manyEachWay, heartbeatPath)
+		stream, err := l.open(s.ctx, heartbeatPath)
 		if err == nil {
 			wg.Go(func() { p.ping(stream) })
 			err = p.hear(stream)

@@ -94,22 +94,19 @@ func (d *dialer) attempt(ctx context.Context) handshake {
 type link struct {
 	client        *grpc.ClientConn
 	handshakeTook time.Duration
-	// spent is set once no new stream can be opened.
-	spent atomic.Bool
+	// ctx ends when the connection does, and close ends both.
+	ctx   context.Context
+	close context.CancelFunc
 }
 
 func newLink(ctx context.Context, h handshake) (*link, error) {
-	l := &link{handshakeTook: h.took}
 	ctx, cancel := context.WithCancel(ctx)
-	conn := &watchedConn{Conn: h.conn, onClose: func() {
-		l.spent.Store(true)
-		cancel()
-	}}
+	conn := &watchedConn{Conn: h.conn, onClose: cancel}
 	var taken atomic.Bool
 	client, err := grpc.NewClient("passthrough:///peer",
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 			if taken.Swap(true) {
-				l.spent.Store(true)
+				cancel()
 				return nil, errors.New("the connection has ended")
 			}
 			return conn, nil
@@ -128,20 +125,20 @@ func newLink(ctx context.Context, h handshake) (*link, error) {
 		_ = h.conn.NetConn().Close()
 		return nil, err
 	}
-	l.client = client
 	client.Connect()
 	context.AfterFunc(ctx, func() {
 		// The socket goes first: a polite goodbye would wait for a dead peer.
 		_ = h.conn.NetConn().Close()
 		_ = client.Close()
 	})
-	return l, nil
+	return &link{client: client, handshakeTook: h.took, ctx: ctx, close: cancel}, nil
 }
 
-var (
-	oneEachWay  = &grpc.StreamDesc{}
-	manyEachWay = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-)
+var bothWays = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+
+func (l *link) open(ctx context.Context, path string) (grpc.ClientStream, error) {
+	return l.client.NewStream(ctx, bothWays, path)
+}
 
 // rawCodec passes byte slices through gRPC as they are.
 type rawCodec struct{}

@@ -41,7 +41,7 @@ func (s *session) sendMessages() error {
 	if err != nil {
 		return err
 	}
-	stream, err := l.client.NewStream(s.ctx, manyEachWay, messagesPath)
+	stream, err := l.open(s.ctx, messagesPath)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime/debug"
@@ -18,12 +19,8 @@ import (
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
-const (
-	// maxStreams bounds the calls in flight on one connection; more wait their turn.
-	maxStreams = 1 << 16
-	// streamWorkers are goroutines whose grown stacks are reused between calls.
-	streamWorkers = 64
-)
+// maxStreams bounds the streams on one connection; more wait their turn.
+const maxStreams = 1 << 12
 
 type handler func(from id.Node, stream grpc.ServerStream) error
 
@@ -36,19 +33,21 @@ type server struct {
 	log       *slog.Logger
 	onMessage atomic.Pointer[func(from id.Node, topic string, msg []byte)]
 
-	mu       sync.RWMutex
-	handlers map[string]handler
-	senders  map[id.Node]*sender
+	mu           sync.RWMutex
+	handlers     map[string]handler     // by gRPC path
+	callHandlers map[string]callHandler // by method
+	senders      map[id.Node]*sender
 }
 
 func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
-	s := &server{listener: listener, boot: boot, log: log, senders: map[id.Node]*sender{}}
+	s := &server{listener: listener, boot: boot, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	s.inbound = &inbound{
 		TransportCredentials: credentials.NewTLS(creds.ServerTLS(pki.Node)),
 		conns:                map[net.Conn]id.Node{},
 	}
 	s.handlers = map[string]handler{
 		heartbeatPath: func(_ id.Node, stream grpc.ServerStream) error { return s.answerHeartbeats(stream) },
+		callsPath:     s.answerCalls,
 		messagesPath:  func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
 	}
 	s.grpc = grpc.NewServer(
@@ -58,7 +57,6 @@ func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *
 		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.MaxRecvMsgSize(maxFrameBytes),
 		grpc.MaxConcurrentStreams(maxStreams),
-		grpc.NumStreamWorkers(streamWorkers),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 	)
@@ -103,14 +101,17 @@ func (s *server) dispatch(_ any, stream grpc.ServerStream) (err error) {
 	if !ok {
 		return status.Error(codes.Unauthenticated, "the caller is unknown")
 	}
-	// One tenant's bug must not take the node and the others down.
-	defer func() {
-		if v := recover(); v != nil {
-			s.log.Error("a peer handler panicked", "method", path, "panic", v, "stack", string(debug.Stack()))
-			err = status.Errorf(codes.Internal, "the handler of %s panicked", path)
-		}
-	}()
+	defer s.survivePanic(path, &err)
 	return h(nodeOf(p.AuthInfo), stream)
+}
+
+// survivePanic, when deferred, keeps one tenant's bug from taking down the node
+// and all the others.
+func (s *server) survivePanic(method string, err *error) {
+	if v := recover(); v != nil {
+		s.log.Error("a peer handler panicked", "method", method, "panic", v, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("the handler of %s panicked", method)
+	}
 }
 
 func nodeOf(auth credentials.AuthInfo) id.Node {

@@ -28,26 +28,27 @@ type lane struct {
 
 // dialing is a link that may not be ready yet.
 type dialing struct {
-	done chan struct{} // closed once link or err is set
-	link *link
-	err  error
+	done   chan struct{} // closed once the rest is set
+	link   *link
+	caller *caller
+	err    error
 }
 
 func (d *dialing) failed() bool {
 	select {
 	case <-d.done:
-		return d.err != nil || d.link.spent.Load()
+		return d.err != nil || d.link.ctx.Err() != nil
 	default:
 		return false
 	}
 }
 
-func (d *dialing) wait(ctx context.Context) (*link, error) {
+func (d *dialing) wait(ctx context.Context) error {
 	select {
 	case <-d.done:
-		return d.link, d.err
+		return d.err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -63,7 +64,9 @@ func (s *session) connect(l *lane) *dialing {
 		l.dialing = d
 		go func() {
 			defer close(d.done)
-			d.link, d.err = s.dial()
+			if d.link, d.err = s.dial(); d.err == nil {
+				d.caller, d.err = startCaller(s, d.link)
+			}
 		}()
 	}
 	return l.dialing

@@ -3,10 +3,13 @@ package peer
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -15,6 +18,12 @@ import (
 const (
 	streamPrefix = "/stream/"
 	chunkBytes   = 256 << 10
+)
+
+// gRPC never makes these codes itself, so they can only be the server's word.
+const (
+	codeNoHandler     = codes.NotFound
+	codeHandlerFailed = codes.Aborted
 )
 
 // HandleStream sets the function that serves streams of a method. The stream
@@ -52,10 +61,13 @@ func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, 
 	lane, release := s.bulkLane()
 	release = sync.OnceFunc(release)
 	context.AfterFunc(ctx, release)
-	client, err := s.open(ctx, lane, manyEachWay, streamPrefix+method)
+	var client grpc.ClientStream
+	if err = lane.wait(ctx); err == nil {
+		client, err = lane.link.open(ctx, streamPrefix+method)
+	}
 	if err != nil {
 		cancel()
-		return nil, err
+		return nil, notSent(to, err)
 	}
 	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client}}
 	// Releasing at once lets the caller's next stream have this warm connection.
@@ -66,7 +78,7 @@ func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, 
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.pipe.Read(p)
 	if err != nil && err != io.EOF {
-		err = s.session.explain(s.ctx, err)
+		err = s.explain(err)
 	}
 	return n, err
 }
@@ -83,7 +95,24 @@ func (s *Stream) Write(p []byte) (int, error) {
 	case io.EOF:
 		return n, io.ErrClosedPipe
 	default:
-		return n, s.session.explain(s.ctx, err)
+		return n, s.explain(err)
+	}
+}
+
+// explain turns gRPC's error into one of this package's.
+func (s *Stream) explain(err error) error {
+	node := s.session.remote.node
+	switch st := status.Convert(err); {
+	case st.Code() == codeHandlerFailed:
+		return &RemoteError{Node: node, Message: st.Message()}
+	case st.Code() == codeNoHandler:
+		return notSent(node, errors.New(st.Message()))
+	case s.ctx.Err() != nil:
+		return fmt.Errorf("stream to node %s: %w", node, s.ctx.Err())
+	case st.Code() == codes.DeadlineExceeded: // the peer's copy of the deadline came first
+		return fmt.Errorf("stream to node %s: %w", node, context.DeadlineExceeded)
+	default:
+		return s.session.broken(err)
 	}
 }
 

@@ -87,3 +87,16 @@ func FuzzDecodeBatch(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeCallFrame(f *testing.F) {
+	f.Add(callFrame{kind: kindRequest, number: 300, method: "echo", data: []byte("x")}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, err := decodeCallFrame(data)
+		if err != nil {
+			return
+		}
+		if again, err := decodeCallFrame(frame.encode()); err != nil || fmt.Sprint(again) != fmt.Sprint(frame) {
+			t.Errorf("%v came back as %v: %v", frame, again, err)
+		}
+	})
+}

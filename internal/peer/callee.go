@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// maxCalls bounds the calls being handled for one connection. More are not sent.
+const maxCalls = 1 << 16
+
+// callee is the answering end of one link's calls. Each has a goroutine of its own.
+type callee struct {
+	server *server
+	from   id.Node
+
+	sending sync.Mutex
+	stream  grpc.ServerStream // nil once gRPC has taken it back
+
+	mu      sync.Mutex
+	running map[uint64]context.CancelFunc
+}
+
+func (s *server) answerCalls(from id.Node, stream grpc.ServerStream) error {
+	c := &callee{server: s, from: from, stream: stream, running: map[uint64]context.CancelFunc{}}
+	defer func() {
+		c.sending.Lock()
+		defer c.sending.Unlock()
+		c.stream = nil
+	}()
+	for {
+		f, err := receiveCallFrame(stream)
+		switch {
+		case err != nil:
+			return err
+		case f.kind == kindRequest:
+			c.start(stream.Context(), f)
+		case f.kind == kindCancel:
+			c.cancel(f.number)
+		}
+	}
+}
+
+func (c *callee) start(ctx context.Context, f callFrame) {
+	c.server.mu.RLock()
+	handle := c.server.callHandlers[f.method]
+	c.server.mu.RUnlock()
+	if handle == nil {
+		c.send(f.number, kindUnhandled, []byte("nothing there handles "+f.method))
+		return
+	}
+	ctx, ok := c.admit(ctx, f.number)
+	if !ok {
+		c.send(f.number, kindUnhandled, []byte("too many calls are in progress"))
+		return
+	}
+	go func() {
+		defer c.finish(f.number)
+		if reply, err := c.run(ctx, handle, f); err != nil {
+			c.send(f.number, kindFailed, []byte(err.Error()))
+		} else {
+			c.send(f.number, kindReply, reply)
+		}
+	}()
+}
+
+func (c *callee) run(ctx context.Context, handle callHandler, f callFrame) (reply []byte, err error) {
+	defer c.server.survivePanic(f.method, &err)
+	// The caller would drop the link, and all other calls with it.
+	if reply, err = handle(ctx, c.from, f.data); err == nil && len(reply) > MaxMessageBytes {
+		err = fmt.Errorf("a reply of %d bytes is too large", len(reply))
+	}
+	return reply, err
+}
+
+func (c *callee) admit(ctx context.Context, number uint64) (context.Context, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.running) == maxCalls {
+		return nil, false
+	}
+	ctx, c.running[number] = context.WithCancel(ctx)
+	return ctx, true
+}
+
+func (c *callee) cancel(number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.running[number]; cancel != nil {
+		cancel()
+	}
+}
+
+func (c *callee) finish(number uint64) {
+	c.cancel(number)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.running, number)
+}
+
+func (c *callee) send(number uint64, kind callKind, data []byte) {
+	frame := callFrame{kind: kind, number: number, data: data}.encode()
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	if c.stream != nil {
+		_ = c.stream.SendMsg(frame) // a failure ends the stream, at both ends
+	}
+}
