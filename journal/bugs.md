@@ -10,3 +10,9 @@ Dropping entries takes a record, and there was no room for one, even after reope
 When the record of a `Reset` had rotted, the log was rightly marked as damaged, but what it offered for recovery joined
 entries from before the reset to entries from after it. Found by `TestDamageIsReportedOrHarmless`
 (`-rapid.seed=14981414589664467934`, case 417). Regression test: `TestRotInAResetDoesNotSpliceHistories`.
+
+## mover: a new witness was removed before it could answer, hundreds of times a second
+
+A member counts as down until its first answer, so the step after adding a witness was to remove it as not needed. A
+deploy with one node paused never finished, and added and removed the same witness 14,000 times in a minute. Found by
+deploying and draining on four real nodes. Regression test: `TestANewWitnessIsGivenTimeToAnswer`.

@@ -24,9 +24,10 @@ import (
 // How long a node must be down before the group stops waiting for it. The
 // dearer the remedy, the longer the wait.
 const (
-	ReplaceVoterAfter = 10 * time.Second
-	ReplaceCopyAfter  = time.Minute
-	ForgetCopyAfter   = time.Hour
+	ReplaceLearnerAfter = 3 * time.Second
+	ReplaceVoterAfter   = 10 * time.Second
+	ReplaceCopyAfter    = time.Minute
+	ForgetCopyAfter     = time.Hour
 )
 
 // Plan is a change that an operator asked for. It is kept in the group's log
@@ -145,7 +146,10 @@ func (g Group) wantedVoters() []Node {
 			}
 		}
 	}
-	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Voter && n.Down < ReplaceVoterAfter) }
+	// A member that has just been added counts as down until its first answer.
+	fit := func(n Node) bool {
+		return !n.Draining && (n.Down == 0 || n.Member && n.Down < ReplaceLearnerAfter || n.Voter && n.Down < ReplaceVoterAfter)
+	}
 	take(1, func(n Node) bool { return n.Name == g.Primary })
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
