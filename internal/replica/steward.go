@@ -21,6 +21,8 @@ const (
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after stepRetry, and so is the catalog.
 	stepRetry = time.Second
+	// joinGrace is how long a new or restarted member on a live node has to show itself.
+	joinGrace = 5 * time.Second
 	// roomTTL is how long another node's word on its free disk is believed.
 	roomTTL = 5 * time.Second
 )
@@ -133,7 +135,7 @@ func (s *steward) survey() mover.Group {
 	for _, m := range members {
 		g.Nodes = append(g.Nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
-			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.CaughtUp && !m.Returning,
+			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
 		})
 	}
 	for _, n := range h.Catalog.Nodes() {
@@ -165,7 +167,11 @@ func (s *steward) downFor(node id.Node, up bool) time.Duration {
 	if _, known := s.downSince[node]; !known {
 		s.downSince[node] = time.Now()
 	}
-	return max(time.Since(s.downSince[node]), 1)
+	down := max(time.Since(s.downSince[node]), 1)
+	if down < joinGrace && s.host.Peers.Alive(node) {
+		return 0
+	}
+	return down
 }
 
 func (s *steward) askDisks(ctx context.Context, matters func(mover.Node) bool) {

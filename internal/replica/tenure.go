@@ -82,7 +82,7 @@ func (t *tenure) Propose(data []byte) error { return t.stay.group().Propose(t.te
 func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Confirm(ctx, t.term) }
 
 func (t *tenure) keepPrimary(ctx context.Context) {
-	t.member.record("elected", fmt.Sprintf("became the primary in term %d, at version %d", t.term, t.store.volume.Stats().Version))
+	t.member.record("primary-started", fmt.Sprintf("starting the app at version %d", t.store.version()))
 	for !t.machine.retired.Load() {
 		err := t.runPrimary(ctx)
 		// A handover also ends the primary, a moment before it ends the tenure.
