@@ -90,7 +90,9 @@ func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volum
 			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
 		}
 	}()
-	in.mount.HoldLocks(locks.Report{Held: held})
+	if err := in.mount.HoldLocks(held); err != nil {
+		return err
+	}
 	if in.app, err = r.cfg.Launcher.Start(dir); err != nil {
 		return err
 	}

@@ -168,7 +168,7 @@ func TestRule5RestartedPrimary(t *testing.T) {
 	check(t, g.primary.Kill())
 	g.startPrimary() // it takes the write lock under which a first user rebuilds the WAL's index
 	g.wantRead(count, g.write("/sql", insert), "2")
-	g.wantEvent(EventRestarted, "took a write lock")
+	g.wantEvent(EventRestarted, "taken a write lock")
 }
 
 func TestRule5LostReports(t *testing.T) {

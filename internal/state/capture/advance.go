@@ -10,6 +10,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -26,29 +27,49 @@ var (
 	ErrOutdated = errors.New("the reader's app must start again")
 )
 
-// HoldLocks holds, in the name of the primary's app, the locks in its report.
+// HoldLocks holds, in the name of the primary's app, the read locks of its report.
 // The reader's app then never takes itself for a file's first or last user, who
 // would recover or checkpoint it.
-func (m *Mount) HoldLocks(primary locks.Report) { m.fs.locks.SetProxies(primary.Held) }
+func (m *Mount) HoldLocks(held []locks.Lock) error {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	return m.holdLocks(held)
+}
+
+func (m *Mount) holdLocks(held []locks.Lock) error {
+	if err := m.fs.err(); err != nil || !m.fs.opts.Locks {
+		return err
+	}
+	m.locks.proxies = held
+	m.fs.flocks.SetProxies(held)
+	ranges := slices.DeleteFunc(slices.Clone(held), func(l locks.Lock) bool { return l.Flock })
+	if err := m.link.Hold(ranges); err != nil {
+		m.fs.fail(fmt.Errorf("hold the primary's locks: %w", err))
+	}
+	return m.fs.err()
+}
 
 // Advance moves a following mount to the version of another view of its volume,
 // undoing whatever the app changed, and brings the kernel's caches into line.
 // The report's Held is that version's, and its Taken covers all versions since
-// the mount's. The app must be serving no request; it can take no lock meanwhile.
+// the mount's. The app must be serving no request. So that no background job of
+// its sees half of the move, it can open no file and take no lock meanwhile.
 //
 // After any error but [ErrLockHeld], the app's answers must not be used.
 func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
-	m.fs.lockGate.Lock()
-	defer m.fs.lockGate.Unlock()
-	if err := m.checkLocks(primary); err != nil {
-		return err
+	m.fs.entryGate.Lock()
+	defer m.fs.entryGate.Unlock()
+	// The pass fences the app's files off with locks. It also brings the pages that
+	// the app stored to into the view, or they would not be among those that
+	// differ, and would stay in the cache.
+	err := m.flush()
+	if err == nil {
+		err = m.checkLocks(primary)
 	}
-	// A page that the app stored to must reach the view, or it would not be
-	// among those that differ, and would stay in the cache.
-	if err := m.flush(); err != nil {
-		return err
+	if err != nil {
+		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
 	changes, err := m.advanceView(to)
 	if err == nil {
@@ -58,17 +79,16 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))
 		return m.fs.err()
 	}
-	m.HoldLocks(primary)
-	return m.checkOpenFiles(changes)
+	return cmp.Or(m.checkOpenFiles(changes), m.holdLocks(primary.Held))
 }
 
 func (m *Mount) checkLocks(primary locks.Report) error {
-	held := m.fs.locks.Held()
+	held := m.locks.report.Held
 	if i := slices.IndexFunc(held, func(l locks.Lock) bool { return !primary.Covers(l) }); i >= 0 {
 		return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	if i := slices.IndexFunc(held, primary.Taken.Overlaps); i >= 0 {
-		return fmt.Errorf("%w: the primary took a write lock on %s where the reader holds a lock",
+		return fmt.Errorf("%w: the primary may have taken a write lock on %s where the reader holds a lock",
 			ErrOutdated, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	return nil
@@ -109,7 +129,7 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 // refreshKernel tells the kernel what differs. It holds no gate, because each
 // notification may wait for a request of the app's to be answered.
 func (m *Mount) refreshKernel(changes []volume.Change) error {
-	var resized []uint64
+	var resized []flusher.File
 	cached := changes[:0:0]
 	for _, c := range changes {
 		if _, known := m.fs.nodes.get(c.Inode); !known {
@@ -126,7 +146,7 @@ func (m *Mount) refreshKernel(changes []volume.Change) error {
 			return err
 		}
 		if c.After.IsRegular() && c.After.Size != c.Before.Size {
-			resized = append(resized, uint64(c.Inode))
+			resized = append(resized, flusher.File{Node: uint64(c.Inode)})
 		}
 	}
 	// The kernel asks for no new size before a page fault, nor before a read

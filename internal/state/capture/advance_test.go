@@ -19,7 +19,7 @@ type follower struct {
 func follow(t *testing.T, p *primary) *follower {
 	report := parseReport(t, p.commit())
 	m := mountView(t, p.volume.View(), Options{Follow: true, Locks: true})
-	m.HoldLocks(report)
+	check(t, m.HoldLocks(report.Held))
 	return &follower{Mount: m, app: startApp(t, "puppet", m.Dir()), advance: func() error {
 		report := parseReport(t, p.commit())
 		view := p.volume.View()

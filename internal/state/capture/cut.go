@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 const (
@@ -68,7 +71,6 @@ func (m *Mount) trySeal(ctx context.Context, passes int, seal func() error) (sea
 		}
 		m.passes.Add(1)
 		changes := m.fs.changes.Load()
-		m.noteLocks()
 		if err := m.flush(); err != nil {
 			return false, err
 		}
@@ -97,19 +99,25 @@ func (m *Mount) sealIfUnchanged(changes uint64, seal func() error) (sealed bool,
 	return true, seal()
 }
 
-// flush makes one pass over the writable files. The caller holds flushMu.
+// flush makes one pass over the open files. The caller holds flushMu.
 func (m *Mount) flush() error {
 	if err := m.fs.err(); err != nil {
 		return err
 	}
+	m.noteTakenLocks()
+	flocks := m.fs.flocks.Held()
+	var held []locks.Lock
 	var err error
-	if files, changed := m.fs.nodes.takeWritable(); changed {
+	if files, changed := m.fs.nodes.takeTracked(); changed {
 		m.tracking = len(files) > 0
-		err = m.link.Track(files)
+		held, err = m.link.Track(files)
 	} else if m.tracking {
-		err = m.link.Flush()
+		held, err = m.link.Pass()
 	}
-	if err != nil {
+	m.locks.report.Held = locks.Merge(append(held, flocks...))
+	if m.fs.opts.Follow && errors.Is(err, syscall.EAGAIN) {
+		return ErrLockHeld
+	} else if err != nil {
 		m.fs.fail(err)
 	}
 	return m.fs.err() // the first failure, which knows more than the flusher does
@@ -139,8 +147,11 @@ func (m *Mount) probe() {
 		m.flushMu.Lock()
 		if m.cuts.Load() == cuts {
 			_ = m.flush() // a failure raises Activity, and the next cut reports it
+			if m.LocksDue() {
+				m.fs.activity.raise()
+			}
 		}
-		idle := !m.tracking && m.fs.nodes.countWritable() == 0
+		idle := !m.tracking && m.fs.nodes.countTracked() == 0
 		m.flushMu.Unlock()
 
 		gap = min(2*gap, maxProbeGap)

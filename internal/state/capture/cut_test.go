@@ -148,7 +148,7 @@ func TestCutCoversMappedThenClosedFiles(t *testing.T) {
 		}
 	}
 	p.kill()
-	eventually(t, "no file is writable", func() bool { return p.Stats().WritableFiles == 0 })
+	eventually(t, "no file is writable", func() bool { return p.Stats().OpenFiles == 0 })
 }
 
 func TestActivity(t *testing.T) {

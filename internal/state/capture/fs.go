@@ -40,10 +40,10 @@ type fileSystem struct {
 	activity signal
 	failure  atomic.Pointer[error]
 
-	locks     locks.Table
-	lockGate  sync.RWMutex // shared by each grant of a lock; Advance excludes them
-	writeHeld atomic.Bool  // the last report showed a write lock held
-	tampering tampering
+	flusherThread atomic.Uint32
+	flocks        locks.Table
+	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
+	tampering     tampering
 
 	bytesWritten atomic.Uint64
 }
@@ -53,12 +53,16 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		view:          view,
 		opts:          opts,
-		nodes:         newNodeTable(),
+		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
 	}
 }
 
 func (fs *fileSystem) String() string { return "driftwell" }
+
+func (fs *fileSystem) fromFlusher(in *fuse.InHeader) bool {
+	return in.Pid != 0 && in.Pid == fs.flusherThread.Load()
+}
 
 func (fs *fileSystem) err() error {
 	if err := fs.failure.Load(); err != nil {
@@ -107,7 +111,7 @@ func (fs *fileSystem) enter(attr volume.Attr, name string, out *fuse.EntryOut) e
 	if err := fs.view.Hold(attr.Inode); err != nil {
 		return err
 	}
-	if first := fs.nodes.remember(attr.Inode, name); !first {
+	if first := fs.nodes.remember(attr, name); !first {
 		fs.view.Release(attr.Inode)
 	}
 	out.NodeId = uint64(attr.Inode)

@@ -10,6 +10,12 @@ import (
 )
 
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.fromFlusher(&in.InHeader) { // it gets no handle, as it is not the app
+		out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+		return fuse.OK
+	}
+	fs.entryGate.RLock()
+	defer fs.entryGate.RUnlock()
 	*out = fs.open(volume.Inode(in.NodeId), in.Flags)
 	return fuse.OK
 }
@@ -26,10 +32,7 @@ func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if fs.opts.Locks {
-		fs.locks.ReleaseHandle(in.NodeId, in.Fh)
-		fs.noteUnlock()
-	}
+	fs.flocks.Release(in.NodeId, in.Fh)
 	fs.nodes.release(in.Fh)
 }
 

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,6 +11,9 @@ import (
 )
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == "." || name == ".." {
+		return fs.lookUpByHandle(in, name, out)
+	}
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
 	if err == nil {
 		return fs.status(fs.enter(attr, name, out))
@@ -19,6 +23,19 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	}
 	out.SetEntryTimeout(cacheTime) // with no node ID, the kernel caches the absence
 	return fuse.OK
+}
+
+// lookUpByHandle lets the flusher lock a file that the app has yet to open.
+// Nobody else may reach an inode by its number: it could be the ledger's.
+func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name != "." || !fs.fromFlusher(in) {
+		return fuse.ENOENT
+	}
+	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
+	if err == nil {
+		err = fs.enter(attr, fmt.Sprint("inode ", in.NodeId), out)
+	}
+	return fs.status(err)
 }
 
 func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {

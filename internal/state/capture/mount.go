@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
-	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -39,17 +38,26 @@ type Options struct {
 	// Follow makes a reader's mount. It writes through the page cache, since with
 	// the writeback cache the kernel would not hear of new sizes and times.
 	Follow bool
-	// Locks serves fcntl and flock locks here and not in the kernel, at the cost
-	// of a round trip for each. Live readers need it at both ends.
+	// Locks keeps track of the app's file locks. Live readers need it at both ends.
 	Locks  bool
 	Logger *slog.Logger
+}
+
+func (o Options) flusherMode() flusher.Mode {
+	switch {
+	case !o.Locks:
+		return flusher.IgnoreLocks
+	case o.Follow:
+		return flusher.FenceLocks
+	}
+	return flusher.ListLocks
 }
 
 // Stats counts a mount's work.
 type Stats struct {
 	Cuts, Passes, Freezes uint64
 	BytesWritten          uint64 // as the kernel delivered them: whole pages, mostly
-	WritableFiles         int
+	OpenFiles             int    // that a pass must visit
 }
 
 // Mount is a view mounted at a directory. It is safe for concurrent use.
@@ -63,9 +71,9 @@ type Mount struct {
 	served, probed, closing chan struct{}
 	close                   func() error
 
-	flushMu  sync.Mutex   // held for a whole cut, probe or advance
-	tracking bool         // the flusher has files open
-	report   locks.Report // for the cut being taken
+	flushMu  sync.Mutex // held for a whole cut, probe or advance
+	tracking bool       // the flusher has files open
+	locks    lockState
 
 	cuts, passes, freezes atomic.Uint64
 }
@@ -88,8 +96,12 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	var err error
-	if m.link, err = flusher.Attach(dir); err != nil {
+	if m.link, err = flusher.Attach(dir, opts.flusherMode()); err != nil {
 		return nil, errors.Join(err, abort(dir), m.device.Close())
+	}
+	m.fs.flusherThread.Store(m.link.Thread())
+	if opts.Locks && !opts.Follow {
+		m.watchLocks()
 	}
 	go m.probe()
 	return m, nil
@@ -139,13 +151,15 @@ func (fs *fileSystem) mountOptions() *fuse.MountOptions {
 		DisableXAttrs:            true,
 		DisableReadDirPlus:       true,
 		DisableSplice:            true,
-		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,
 		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
 			return fs.status(fmt.Errorf("panic while serving a request: %v", cause))
 		},
 	}
-	if !fs.opts.Follow {
+	if fs.opts.Follow {
+		opts.ExtraCapabilities = fuse.CAP_EXPORT_SUPPORT
+	} else {
 		opts.ExtraCapabilities = fuse.CAP_WRITEBACK_CACHE
 	}
 	return opts
@@ -169,11 +183,11 @@ func (m *Mount) Err() error { return m.fs.err() }
 // Stats returns the mount's counters.
 func (m *Mount) Stats() Stats {
 	return Stats{
-		Cuts:          m.cuts.Load(),
-		Passes:        m.passes.Load(),
-		Freezes:       m.freezes.Load(),
-		BytesWritten:  m.fs.bytesWritten.Load(),
-		WritableFiles: m.fs.nodes.countWritable(),
+		Cuts:         m.cuts.Load(),
+		Passes:       m.passes.Load(),
+		Freezes:      m.freezes.Load(),
+		BytesWritten: m.fs.bytesWritten.Load(),
+		OpenFiles:    m.fs.nodes.countTracked(),
 	}
 }
 
@@ -193,7 +207,7 @@ func (m *Mount) shutDown() error {
 	<-m.probed
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
-	return errors.Join(err, m.link.Close(), m.device.Close())
+	return errors.Join(err, m.link.Close(), m.device.Close(), m.locks.watch.Close())
 }
 
 // connected reports whether the kernel still talks to the server. After an

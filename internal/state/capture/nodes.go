@@ -3,6 +3,7 @@ package capture
 import (
 	"sync"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -11,7 +12,8 @@ import (
 type node struct {
 	name    string // the latest, for messages
 	lookups uint64
-	handles int
+	isFile  bool
+	handles int // the app's, not the flusher's
 	writers int
 	orphan  bool
 }
@@ -26,33 +28,35 @@ type handle struct {
 
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
 type nodeTable struct {
-	opened signal // raised when a file becomes writable
+	trackAll bool   // files that are open only for reading matter too, for their locks
+	opened   signal // raised when a file is first tracked
 
 	mu         sync.Mutex
 	nodes      map[volume.Inode]*node
 	handles    map[uint64]*handle
 	lastHandle uint64
-	writable   map[volume.Inode]struct{} // the named files that can have dirty pages
-	changed    bool                      // writable has, since takeWritable
+	tracked    map[volume.Inode]bool // the files for the flusher; true if they can have dirty pages
+	changed    bool                  // tracked has, since takeTracked
 }
 
-func newNodeTable() *nodeTable {
+func newNodeTable(trackAll bool) *nodeTable {
 	return &nodeTable{
+		trackAll: trackAll,
 		opened:   newSignal(),
 		nodes:    map[volume.Inode]*node{volume.RootInode: {name: "."}},
 		handles:  make(map[uint64]*handle),
-		writable: make(map[volume.Inode]struct{}),
+		tracked:  make(map[volume.Inode]bool),
 	}
 }
 
 // remember counts one lookup, and reports whether it is the first.
-func (t *nodeTable) remember(inode volume.Inode, name string) (first bool) {
+func (t *nodeTable) remember(attr volume.Attr, name string) (first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n, known := t.nodes[inode]
+	n, known := t.nodes[attr.Inode]
 	if !known {
-		n = new(node)
-		t.nodes[inode] = n
+		n = &node{isFile: attr.IsRegular()}
+		t.nodes[attr.Inode] = n
 	}
 	n.name = name
 	n.lookups++
@@ -104,13 +108,14 @@ func (t *nodeTable) update(inode volume.Inode, change func(*node)) {
 		n = new(node) // a release that its forget overtook
 	}
 	change(n)
-	_, was := t.writable[inode]
-	switch is := n.writers > 0 && !n.orphan; {
-	case is && !was:
-		t.writable[inode], t.changed = struct{}{}, true
+	wasWritable, was := t.tracked[inode]
+	writable := n.writers > 0
+	switch is := n.isFile && !n.orphan && (writable || t.trackAll && n.handles > 0); {
+	case is && (!was || writable != wasWritable):
+		t.tracked[inode], t.changed = writable, true
 		t.opened.raise()
 	case was && !is:
-		delete(t.writable, inode)
+		delete(t.tracked, inode)
 		t.changed = true
 	}
 }
@@ -161,23 +166,23 @@ func (t *nodeTable) withHandle(id uint64, use func(*handle)) {
 	}
 }
 
-// takeWritable lists the writable files, if they have changed since the last call.
-func (t *nodeTable) takeWritable() (files []uint64, changed bool) {
+// takeTracked lists the files for the flusher, if they have changed since the last call.
+func (t *nodeTable) takeTracked() (files []flusher.File, changed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.changed {
 		return nil, false
 	}
 	t.changed = false
-	files = make([]uint64, 0, len(t.writable))
-	for inode := range t.writable {
-		files = append(files, uint64(inode))
+	files = make([]flusher.File, 0, len(t.tracked))
+	for inode, writable := range t.tracked {
+		files = append(files, flusher.File{Node: uint64(inode), Writable: writable})
 	}
 	return files, true
 }
 
-func (t *nodeTable) countWritable() int {
+func (t *nodeTable) countTracked() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.writable)
+	return len(t.tracked)
 }

@@ -23,6 +23,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 const (
@@ -41,50 +43,87 @@ var shared struct {
 	control *os.File
 }
 
-// Link is the flusher's hold on one mount. It is safe for concurrent use, but
-// runs one call at a time. Calls end when the mount answers or is aborted.
+// Mode says what a pass does about the fcntl locks on the files, before it flushes them.
+type Mode byte
+
+const (
+	// IgnoreLocks does nothing.
+	IgnoreLocks Mode = iota
+	// ListLocks lists the locks that others hold.
+	ListLocks
+	// FenceLocks also write-locks all the rest of each file, until [Link.Hold].
+	// The pass fails with EAGAIN if somebody takes a lock in between.
+	FenceLocks
+)
+
+// File is an open file of the mount, by its node ID.
+type File struct {
+	Node     uint64
+	Writable bool
+}
+
+// Link is the flusher's hold on one mount. Its calls must not overlap, and end
+// when the mount answers or is aborted.
 type Link struct {
-	mu   sync.Mutex
-	conn *os.File // blocking, because waking through the poller takes longer than a flush
+	conn   conn
+	mode   Mode
+	thread uint32
 }
 
 // Attach makes the flusher open the mount at dir, which must be being served.
-func Attach(dir string) (*Link, error) {
+func Attach(dir string, mode Mode) (*Link, error) {
 	ours, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(handOver(dir, theirs), theirs.Close())
-	if err == nil {
-		err = readResult(ours)
+	l := &Link{conn: newConn(ours), mode: mode}
+	var hello reply
+	if err = errors.Join(handOver(dir, theirs), theirs.Close()); err == nil {
+		hello, err = l.conn.readReply()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("attach the flusher to %s: %w", dir, err), ours.Close())
 	}
-	return &Link{conn: ours}, nil
+	l.thread = hello.thread
+	return l, nil
 }
 
-// Track replaces the set of files that the flusher keeps open, by node ID, and
-// then does what [Link.Flush] does.
-func (l *Link) Track(nodes []uint64) error { return l.call(request{opTrack, nodes}) }
+// Thread returns the ID of the thread that makes this link's calls on the mount.
+func (l *Link) Thread() uint32 { return l.thread }
 
-// Flush returns once the server has answered for every page and time of the
-// tracked files that was dirty or being written when Flush was called.
-func (l *Link) Flush() error { return l.call(request{op: opFlush}) }
+// Track replaces the set of files that the flusher keeps open, and makes a pass.
+func (l *Link) Track(files []File) ([]locks.Lock, error) {
+	return l.call(request{op: opTrack, files: files})
+}
 
-// Stat makes the kernel fetch the attributes of those nodes that it caches.
-func (l *Link) Stat(nodes []uint64) error { return l.call(request{opStat, nodes}) }
+// Pass returns once the server has answered for every page and time of the
+// tracked, writable files that was dirty or being written when Pass was called.
+// It lists at least the locks that were held from then until the flush began.
+func (l *Link) Pass() ([]locks.Lock, error) { return l.call(request{op: opPass}) }
+
+// Hold makes the flusher's own locks just these read locks, which must be sorted
+// and merged. Those that it has already never lapse.
+func (l *Link) Hold(held []locks.Lock) error {
+	_, err := l.call(request{op: opHold, locks: held})
+	return err
+}
+
+// Stat makes the kernel fetch the attributes of files.
+func (l *Link) Stat(files []File) error {
+	_, err := l.call(request{op: opStat, files: files})
+	return err
+}
 
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
-func (l *Link) Close() error { return l.conn.Close() }
+func (l *Link) Close() error { return l.conn.file.Close() }
 
-func (l *Link) call(r request) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err := writeRequest(l.conn, r); err != nil {
-		return fmt.Errorf("reach the flusher: %w", err)
+func (l *Link) call(r request) ([]locks.Lock, error) {
+	r.mode = l.mode
+	if err := l.conn.writeRequest(r); err != nil {
+		return nil, fmt.Errorf("reach the flusher: %w", err)
 	}
-	return readResult(l.conn)
+	answer, err := l.conn.readReply()
+	return answer.locks, err
 }
 
 // handOver sends one end of a new link to the flusher, starting one if need be.

@@ -1,63 +1,109 @@
 package flusher
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"syscall"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// A link carries requests one way and, for each, an errno the other. Both ends
-// are the same binary on the same machine.
-type request struct {
-	op    op
-	nodes []uint64
-}
-
-type op uint32
+type op byte
 
 const (
-	opFlush op = iota
+	opPass op = iota
 	opTrack
+	opHold
 	opStat
 )
 
-func writeRequest(w io.Writer, r request) error {
-	b := make([]byte, 0, 8+8*len(r.nodes))
-	b = binary.NativeEndian.AppendUint32(b, uint32(r.op))
-	b = binary.NativeEndian.AppendUint32(b, uint32(len(r.nodes)))
-	for _, node := range r.nodes {
-		b = binary.NativeEndian.AppendUint64(b, node)
-	}
-	_, err := w.Write(b)
+type request struct {
+	op    op
+	mode  Mode
+	files []File
+	locks []locks.Lock
+}
+
+type reply struct {
+	thread uint32
+	locks  []locks.Lock
+}
+
+// conn carries messages, each after its length, between two copies of one
+// binary. It blocks, because waking through the poller takes one more thread.
+type conn struct {
+	file *os.File
+	in   *bufio.Reader
+}
+
+func newConn(file *os.File) conn { return conn{file, bufio.NewReader(file)} }
+
+func (c conn) write(message wire.Writer) error {
+	var frame wire.Writer
+	frame.Bytes(message)
+	_, err := c.file.Write(frame)
 	return err
 }
 
-func readRequest(r io.Reader) (request, error) {
-	var header [2]uint32
-	if err := binary.Read(r, binary.NativeEndian, header[:]); err != nil {
+func (c conn) read() (*wire.Reader, error) {
+	length, err := binary.ReadUvarint(c.in)
+	if err != nil {
+		return nil, err
+	}
+	message := make([]byte, length)
+	_, err = io.ReadFull(c.in, message)
+	return wire.NewReader(message), err
+}
+
+func (c conn) writeRequest(r request) error {
+	w := wire.Writer{byte(r.op), byte(r.mode)}
+	w.Uint(uint64(len(r.files)))
+	for _, f := range r.files {
+		w.Uint(f.Node)
+		w.Bool(f.Writable)
+	}
+	locks.WriteList(&w, r.locks)
+	return c.write(w)
+}
+
+func (c conn) readRequest() (request, error) {
+	in, err := c.read()
+	if err != nil {
 		return request{}, err
 	}
-	nodes := make([]uint64, header[1])
-	return request{op(header[0]), nodes}, binary.Read(r, binary.NativeEndian, nodes)
+	r := request{op: op(in.Byte()), mode: Mode(in.Byte())}
+	for range in.Count() {
+		r.files = append(r.files, File{in.Uint(), in.Bool()})
+	}
+	r.locks = locks.ReadList(in)
+	return r, in.Finish()
 }
 
-func writeResult(w io.Writer, result error) error {
+func (c conn) writeReply(r reply, failure error) error {
 	var errno syscall.Errno
-	if result != nil && !errors.As(result, &errno) {
+	if failure != nil && !errors.As(failure, &errno) {
 		errno = syscall.EIO
 	}
-	return binary.Write(w, binary.NativeEndian, uint32(errno))
+	var w wire.Writer
+	w.Uint(uint64(errno))
+	w.Uint(uint64(r.thread))
+	locks.WriteList(&w, r.locks)
+	return c.write(w)
 }
 
-func readResult(r io.Reader) error {
-	var errno uint32
-	if err := binary.Read(r, binary.NativeEndian, &errno); err != nil {
-		return fmt.Errorf("hear from the flusher: %w", err)
+func (c conn) readReply() (reply, error) {
+	in, err := c.read()
+	if err != nil {
+		return reply{}, fmt.Errorf("hear from the flusher: %w", err)
 	}
-	if errno != 0 {
-		return fmt.Errorf("flusher: %w", syscall.Errno(errno))
+	if errno := syscall.Errno(in.Uint()); errno != 0 {
+		return reply{}, fmt.Errorf("flusher: %w", errno)
 	}
-	return nil
+	r := reply{uint32(in.Uint()), locks.ReadList(in)}
+	return r, in.Finish()
 }

@@ -1,47 +1,28 @@
 package locks
 
 import (
-	"errors"
 	"slices"
-	"syscall"
 	"testing"
 )
 
-// The table's rules are compared with the kernel's in package capture.
+// Table and Watch are compared with the kernel in package capture.
 
-func TestHistoryNeverUnderstates(t *testing.T) {
-	var table Table
-	for i := range uint64(2 * maxHistory) {
-		if _, err := table.Acquire(Holding{Lock: Lock{Inode: 3, Start: 2 * i, End: 2 * i, Write: true}}); err != nil {
-			t.Fatal(err)
-		}
-		report, err := ParseReport(table.Report().Encode())
-		if err != nil || !report.Taken.Overlaps(Lock{Inode: 3, Start: 2 * i, End: 2 * i}) || report.Taken.Overlaps(Lock{Inode: 4}) {
-			t.Fatalf("report %d: %+v, %v", i, report.Taken, err)
-		}
-	}
+func TestHistoryIsBoundedAndNeverUnderstates(t *testing.T) {
 	var sum History
-	for _, l := range table.Held() {
-		sum.Merge(History{ranges: []Lock{l}})
-	}
-	for _, l := range table.Held() {
-		if !sum.Overlaps(l) || len(sum.ranges) > maxHistory {
-			t.Fatalf("a history of %d ranges lacks %+v", len(sum.ranges), l)
+	for i := range uint64(2 * maxHistory) {
+		sum.Merge(History{ranges: []Lock{{Inode: 3, Start: 2 * i, End: 2 * i, Write: true}}})
+		report, err := ParseReport(Report{Taken: sum}.Encode())
+		if err != nil || len(sum.ranges) > maxHistory {
+			t.Fatalf("%d ranges: %v", len(sum.ranges), err)
 		}
-	}
-}
-
-func TestTableIsBounded(t *testing.T) {
-	var table Table
-	var err error
-	for inode := uint64(0); err == nil && inode <= maxLocks; inode++ {
-		_, err = table.Acquire(Holding{Lock: Lock{Inode: inode}})
-	}
-	if !errors.Is(err, syscall.ENOLCK) {
-		t.Fatalf("got %v, want ENOLCK", err)
-	}
-	if _, err := ParseReport(table.Report().Encode()); err != nil {
-		t.Fatal(err)
+		for earlier := range i + 1 {
+			if !report.Taken.Overlaps(Lock{Inode: 3, Start: 2 * earlier, End: 2 * earlier}) {
+				t.Fatalf("lock %d of %d is lost", earlier, i)
+			}
+		}
+		if i < maxHistory && report.Taken.Overlaps(Lock{Inode: 3, Start: 1, End: 1}) {
+			t.Fatal("a short history is not exact")
+		}
 	}
 }
 

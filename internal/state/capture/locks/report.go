@@ -1,3 +1,12 @@
+// Package locks says which file locks an app holds and has taken, so that a
+// live reader can be kept from seeing a store in mid-change.
+//
+// Stores take fcntl locks several times in each transaction, too often to serve
+// them through FUSE, so those stay in the kernel: the flusher lists the held
+// ones, and a [Watch] records the write locks that come and go. The kernel
+// cannot be asked about flock locks, so a [Table] serves those.
+//
+// The package starts no goroutines.
 package locks
 
 import (
@@ -40,8 +49,8 @@ func (l Lock) flags() (flags byte) {
 	return flags
 }
 
-// merged sorts locks and joins those of one kind that overlap or touch.
-func merged(locks []Lock) []Lock {
+// Merge sorts locks and joins those of one kind that overlap or touch.
+func Merge(locks []Lock) []Lock {
 	slices.SortFunc(locks, func(a, b Lock) int {
 		return cmp.Or(cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.flags(), b.flags()), cmp.Compare(a.Start, b.Start))
 	})
@@ -112,8 +121,8 @@ func (r Report) Covers(l Lock) bool {
 // Encode returns the report as it travels in the log. It is never empty.
 func (r Report) Encode() []byte {
 	var w wire.Writer
-	writeLocks(&w, r.Held)
-	writeLocks(&w, merged(slices.Clone(r.Taken.ranges)))
+	WriteList(&w, r.Held)
+	WriteList(&w, Merge(slices.Clone(r.Taken.ranges)))
 	w.Bool(r.Taken.all)
 	return w
 }
@@ -121,8 +130,8 @@ func (r Report) Encode() []byte {
 // ParseReport reverses [Report.Encode].
 func ParseReport(b []byte) (Report, error) {
 	in := wire.NewReader(b)
-	r := Report{Held: readLocks(in, maxLocks)}
-	r.Taken.ranges = readLocks(in, maxHistory)
+	r := Report{Held: ReadList(in)}
+	r.Taken.ranges = ReadList(in)
 	r.Taken.all = in.Bool()
 	if err := in.Finish(); err != nil {
 		return Report{}, fmt.Errorf("parse lock report: %w", err)
@@ -130,7 +139,8 @@ func ParseReport(b []byte) (Report, error) {
 	return r, nil
 }
 
-func writeLocks(w *wire.Writer, locks []Lock) {
+// WriteList appends locks to an encoding.
+func WriteList(w *wire.Writer, locks []Lock) {
 	w.Uint(uint64(len(locks)))
 	for _, l := range locks {
 		w.Uint(l.Inode)
@@ -144,13 +154,9 @@ func writeLocks(w *wire.Writer, locks []Lock) {
 	}
 }
 
-func readLocks(in *wire.Reader, limit int) (locks []Lock) {
-	n := in.Count()
-	if n > limit {
-		in.Fail()
-		return nil
-	}
-	for range n {
+// ReadList reverses [WriteList].
+func ReadList(in *wire.Reader) (locks []Lock) {
+	for range in.Count() {
 		l := Lock{Inode: in.Uint(), Start: in.Uint(), End: EndOfFile}
 		flags := in.Byte()
 		l.Write, l.Flock = flags&flagWrite != 0, flags&flagFlock != 0

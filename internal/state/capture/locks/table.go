@@ -1,145 +1,80 @@
-// Package locks keeps the fcntl and flock locks of one mount in user space, so
-// that a cut can say which of them the primary's app holds, and a live reader's
-// mount can hold them in that app's name.
-//
-// A [Table] follows the kernel's rules, but does not detect deadlocks (EDEADLK).
-// The package starts no goroutines and never blocks.
 package locks
 
 import (
 	"slices"
 	"sync"
-	"syscall"
 )
 
-// maxLocks bounds a table. Past it, locking fails with ENOLCK.
-const maxLocks = 1 << 14
-
-// Holder says whose a lock is.
-type Holder struct {
-	Owner  uint64 // the kernel's name for a process, or for an open file description
-	Handle uint64 // the open file that the lock was taken through
-	PID    uint32
-}
-
-// Holding is a lock with its holder. One held by proxy has the zero Holder.
-type Holding struct {
-	Lock
-	Holder
-}
-
-// Table is the locks of one mount. The zero value is empty, and it is safe for
-// concurrent use.
+// Table is the flock locks of one mount. Each belongs to an open file, named by
+// its handle, which bounds their number. The zero value is empty, and it is safe
+// for concurrent use.
 type Table struct {
 	mu      sync.Mutex
-	files   map[uint64][]Holding
-	count   int
+	files   map[uint64]map[uint64]bool // by inode and handle; true for a write lock
 	proxies []Lock
 	taken   History
 	freed   chan struct{} // closed when a lock goes; nil while nobody waits
 }
 
-// Conflict returns a lock of somebody else's that keeps want from being granted.
-func (t *Table) Conflict(want Holding) (Holding, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.conflict(want)
+// Conflict says why a lock was not granted.
+type Conflict struct {
+	Handle uint64          // of one lock in the way; zero if it is held by proxy
+	Retry  <-chan struct{} // closed when it is worth trying again
 }
 
-func (t *Table) conflict(want Holding) (Holding, bool) {
-	for _, h := range t.files[want.Inode] {
-		if h.Owner != want.Owner && h.overlaps(want.Lock) && (h.Write || want.Write) {
-			return h, true
-		}
-	}
-	for _, l := range t.proxies {
-		if l.overlaps(want.Lock) && (l.Write || want.Write) {
-			return Holding{Lock: l}, true
-		}
-	}
-	return Holding{}, false
+func wholeFile(inode uint64, write bool) Lock {
+	return Lock{Inode: inode, End: EndOfFile, Write: write, Flock: true}
 }
 
-// Acquire grants want, in place of what its owner holds of that range. If a lock
-// is in the way it returns EAGAIN, and a channel that is closed when it is worth
-// trying again.
-func (t *Table) Acquire(want Holding) (retry <-chan struct{}, err error) {
+// Acquire locks a file, and returns nil if it could. As in the kernel, a handle's
+// old lock is gone even if it could not.
+func (t *Table) Acquire(inode, handle uint64, write bool) *Conflict {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.count >= maxLocks-1 {
-		return nil, syscall.ENOLCK
-	}
-	_, blocked := t.conflict(want)
-	if !blocked || want.Flock { // flock(2) gives up the old lock even if it must wait
-		t.carve(want)
-	}
-	if blocked {
-		if t.freed == nil {
-			t.freed = make(chan struct{})
+	t.release(inode, handle)
+	for other, otherWrites := range t.files[inode] {
+		if write || otherWrites {
+			return t.conflict(other)
 		}
-		return t.freed, syscall.EAGAIN
 	}
-	t.store(want.Inode, append(t.files[want.Inode], want))
-	if want.Write {
-		t.taken.add(want.Lock)
+	if write && slices.Contains(t.proxies, wholeFile(inode, false)) {
+		return t.conflict(0)
 	}
-	return nil, nil
-}
-
-// Release drops what the owner holds of a range.
-func (t *Table) Release(r Holding) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	splits := func(h Holding) bool { return h.Owner == r.Owner && h.Start < r.Start && r.End < h.End }
-	if t.count >= maxLocks && slices.ContainsFunc(t.files[r.Inode], splits) {
-		return syscall.ENOLCK
+	if t.files == nil {
+		t.files = make(map[uint64]map[uint64]bool)
 	}
-	t.carve(r)
+	if t.files[inode] == nil {
+		t.files[inode] = make(map[uint64]bool)
+	}
+	t.files[inode][handle] = write
+	if write {
+		t.taken.add(wholeFile(inode, true))
+	}
 	return nil
 }
 
-// carve removes a range from its owner's locks, which adds at most one lock.
-func (t *Table) carve(r Holding) {
-	var ends []Holding
-	kept := slices.DeleteFunc(t.files[r.Inode], func(h Holding) bool {
-		if h.Owner != r.Owner || !h.overlaps(r.Lock) {
-			return false
-		}
-		if left := h; h.Start < r.Start {
-			left.End = r.Start - 1
-			ends = append(ends, left)
-		}
-		if right := h; r.End < h.End {
-			right.Start = r.End + 1
-			ends = append(ends, right)
-		}
-		t.wake()
-		return true
-	})
-	t.store(r.Inode, append(kept, ends...))
+func (t *Table) conflict(handle uint64) *Conflict {
+	if t.freed == nil {
+		t.freed = make(chan struct{})
+	}
+	return &Conflict{handle, t.freed}
 }
 
-// ReleaseHandle drops the locks that end with an open file description.
-func (t *Table) ReleaseHandle(inode, handle uint64) {
+// Release drops a handle's lock, if it has one.
+func (t *Table) Release(inode, handle uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := t.count
-	t.store(inode, slices.DeleteFunc(t.files[inode], func(h Holding) bool { return h.Handle == handle }))
-	if t.count < before {
-		t.wake()
-	}
+	t.release(inode, handle)
 }
 
-func (t *Table) store(inode uint64, locks []Holding) {
-	t.count += len(locks) - len(t.files[inode])
-	if len(locks) == 0 {
-		delete(t.files, inode)
+func (t *Table) release(inode, handle uint64) {
+	if _, held := t.files[inode][handle]; !held {
 		return
 	}
-	if t.files == nil {
-		t.files = make(map[uint64][]Holding)
+	if delete(t.files[inode], handle); len(t.files[inode]) == 0 {
+		delete(t.files, inode)
 	}
-	t.files[inode] = locks
+	t.wake()
 }
 
 func (t *Table) wake() {
@@ -149,37 +84,31 @@ func (t *Table) wake() {
 	}
 }
 
-// SetProxies replaces the locks that are held for an app on another machine.
-func (t *Table) SetProxies(locks []Lock) {
+// SetProxies replaces the read locks that are held for an app on another machine.
+func (t *Table) SetProxies(held []Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.proxies = locks
+	t.proxies = held
 	t.wake()
 }
 
-// Held returns the local app's locks, sorted and merged.
-func (t *Table) Held() []Lock {
+// Held returns the local app's locks.
+func (t *Table) Held() (held []Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.held()
-}
-
-func (t *Table) held() []Lock {
-	locks := make([]Lock, 0, t.count)
-	for _, file := range t.files {
-		for _, h := range file {
-			locks = append(locks, h.Lock)
+	for inode, handles := range t.files {
+		for _, write := range handles {
+			held = append(held, wholeFile(inode, write))
 		}
 	}
-	return merged(locks)
+	return held
 }
 
-// Report returns the local app's locks, and the write locks that it has taken
-// since the last call.
-func (t *Table) Report() Report {
+// Taken returns the write locks granted since the last call.
+func (t *Table) Taken() History {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r := Report{Held: t.held(), Taken: t.taken}
+	taken := t.taken
 	t.taken = History{}
-	return r
+	return taken
 }

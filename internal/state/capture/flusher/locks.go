@@ -1,0 +1,117 @@
+package flusher
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+// maxFileLocks bounds a listing. A file with more is said to be write-locked all over.
+const maxFileLocks = 256
+
+func (m *mount) listLocks(mode Mode) (all []locks.Lock, err error) {
+	if mode == IgnoreLocks {
+		return nil, nil
+	}
+	for node, f := range m.opened {
+		held, err := othersLocks(f.fd, node)
+		if err == nil && mode == FenceLocks {
+			f.locked = true
+			err = setLocks(f.fd, unix.F_WRLCK, gaps(held))
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, held...)
+	}
+	return all, nil
+}
+
+// othersLocks finds locks one at a time, looking on either side of each, because
+// reading /proc/locks would stall every lock on the machine. It sorts them.
+func othersLocks(fd int, node uint64) (found []locks.Lock, err error) {
+	for unsearched := gaps(nil); len(unsearched) > 0; unsearched = unsearched[1:] {
+		r := unsearched[0]
+		probe := flockOf(unix.F_WRLCK, r)
+		if err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &probe); err != nil {
+			return nil, err
+		} else if probe.Type == unix.F_UNLCK {
+			continue
+		} else if len(found) == maxFileLocks {
+			return []locks.Lock{{Inode: node, End: locks.EndOfFile, Write: true}}, nil
+		}
+		l := locks.Lock{Inode: node, Start: max(uint64(probe.Start), r.Start), End: r.End, Write: probe.Type == unix.F_WRLCK}
+		if probe.Len > 0 {
+			l.End = min(uint64(probe.Start+probe.Len-1), r.End)
+		}
+		found = append(found, l)
+		if r.Start < l.Start {
+			unsearched = append(unsearched, locks.Lock{Start: r.Start, End: l.Start - 1})
+		}
+		if l.End < r.End {
+			unsearched = append(unsearched, locks.Lock{Start: l.End + 1, End: r.End})
+		}
+	}
+	slices.SortFunc(found, func(a, b locks.Lock) int { return cmp.Compare(a.Start, b.Start) })
+	return found, nil
+}
+
+func (m *mount) hold(wanted []locks.Lock, mode Mode) error {
+	byNode := make(map[uint64][]locks.Lock)
+	for _, l := range wanted {
+		byNode[l.Inode] = append(byNode[l.Inode], l)
+		m.file(l.Inode)
+	}
+	for node, f := range m.files {
+		f.locked = len(byNode[node]) > 0
+	}
+	m.closeUnused()
+	if err := m.openAll(mode); err != nil {
+		return err
+	}
+	for node, f := range m.opened {
+		if err := setLocks(f.fd, unix.F_RDLCK, byNode[node]); err != nil {
+			return err
+		}
+		if err := setLocks(f.fd, unix.F_UNLCK, gaps(byNode[node])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gaps returns the ranges of a file that sorted, disjoint locks leave free.
+func gaps(held []locks.Lock) (free []locks.Lock) {
+	var next uint64
+	for _, l := range held {
+		if next < l.Start {
+			free = append(free, locks.Lock{Start: next, End: l.Start - 1})
+		}
+		next = l.End + 1
+	}
+	if next <= locks.EndOfFile {
+		free = append(free, locks.Lock{Start: next, End: locks.EndOfFile})
+	}
+	return free
+}
+
+func setLocks(fd int, kind int16, ranges []locks.Lock) error {
+	for _, r := range ranges {
+		lock := flockOf(kind, r)
+		if err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &lock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func flockOf(kind int16, r locks.Lock) unix.Flock_t {
+	lock := unix.Flock_t{Type: kind, Start: int64(r.Start)}
+	if r.End != locks.EndOfFile {
+		lock.Len = int64(r.End - r.Start + 1)
+	}
+	return lock
+}

@@ -1,0 +1,171 @@
+package flusher
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+const notOpen = -1
+
+// mount is the flusher's side of a link.
+type mount struct {
+	files map[uint64]*file
+
+	mu   sync.Mutex // keeps abort from using root's number after it is closed
+	root int
+}
+
+// file stays open while the app has it open or the flusher has locks on it.
+type file struct {
+	fd                int
+	tracked, writable bool
+	locked            bool
+}
+
+func (m *mount) do(r request) ([]locks.Lock, error) {
+	switch r.op {
+	case opStat:
+		return nil, m.stat(r.files)
+	case opHold:
+		return nil, m.hold(r.locks, r.mode)
+	case opTrack:
+		m.track(r.files)
+	}
+	if err := m.openAll(r.mode); err != nil {
+		return nil, err
+	}
+	held, err := m.listLocks(r.mode)
+	if err != nil {
+		return nil, err
+	}
+	return held, m.flush()
+}
+
+func (m *mount) file(node uint64) *file {
+	if m.files[node] == nil {
+		m.files[node] = &file{fd: notOpen}
+	}
+	return m.files[node]
+}
+
+// opened iterates over the files that are open.
+func (m *mount) opened(yield func(node uint64, f *file) bool) {
+	for node, f := range m.files {
+		if f.fd != notOpen && !yield(node, f) {
+			return
+		}
+	}
+}
+
+func (m *mount) track(files []File) {
+	for _, f := range m.files {
+		f.tracked, f.writable = false, false
+	}
+	for _, wanted := range files {
+		f := m.file(wanted.Node)
+		f.tracked, f.writable = true, wanted.Writable
+	}
+	m.closeUnused()
+}
+
+func (m *mount) closeUnused() {
+	for node, f := range m.files {
+		if f.tracked || f.locked {
+			continue
+		}
+		if f.fd != notOpen {
+			_ = unix.Close(f.fd) // the server knows of any write that it failed
+		}
+		delete(m.files, node)
+	}
+}
+
+// openAll passes over a file that the kernel does not have, yet or any longer:
+// it has neither pages nor locks.
+func (m *mount) openAll(mode Mode) error {
+	flags := unix.O_RDONLY
+	if mode == FenceLocks {
+		flags = unix.O_RDWR // only so that it may take write locks
+	}
+	for node, f := range m.files {
+		if f.fd != notOpen {
+			continue
+		}
+		switch fd, err := m.open(node, flags); {
+		case err == nil:
+			f.fd = fd
+		case errors.Is(err, unix.ETXTBSY): // a running program, which is no store
+		case !errors.Is(err, unix.ESTALE):
+			return err
+		}
+	}
+	return nil
+}
+
+// open finds a file by its node ID, whatever it is called by now.
+func (m *mount) open(node uint64, flags int) (int, error) {
+	const fileIDIno64Gen = 0x81 // high word, low word, generation
+	var handle [12]byte
+	binary.NativeEndian.PutUint32(handle[0:], uint32(node>>32))
+	binary.NativeEndian.PutUint32(handle[4:], uint32(node))
+	return unix.OpenByHandleAt(m.root, unix.NewFileHandle(fileIDIno64Gen, handle[:]), flags|unix.O_CLOEXEC)
+}
+
+// flush uses fsync because nothing else does the whole job: syncfs does not wait
+// on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
+func (m *mount) flush() error {
+	for _, f := range m.opened {
+		if !f.writable {
+			continue
+		}
+		if err := unix.Fsync(f.fd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mount) stat(files []File) error {
+	for _, f := range files {
+		fd, err := m.open(f.Node, unix.O_PATH)
+		if errors.Is(err, unix.ESTALE) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		var st unix.Stat_t
+		if err := errors.Join(unix.Fstat(fd, &st), unix.Close(fd)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abort fails all requests to the mount, present and future, and detaches it.
+// Going by descriptor spares a newer mount at the same path.
+func (m *mount) abort() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.root != notOpen {
+		// This fails if the node has done it already.
+		_ = unix.Unmount(fmt.Sprintf("/proc/self/fd/%d", m.root), unix.MNT_FORCE|unix.MNT_DETACH)
+	}
+}
+
+func (m *mount) close() {
+	m.abort()
+	for _, f := range m.opened {
+		_ = unix.Close(f.fd)
+	}
+	m.mu.Lock()
+	root := m.root
+	m.root = notOpen
+	m.mu.Unlock()
+	_ = unix.Close(root) // may take a while: the last reference frees the page cache
+}

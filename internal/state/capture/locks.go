@@ -1,0 +1,111 @@
+package capture
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+// releaseGrace is how long the release of a closed file may take to arrive: the
+// kernel sends it in the background, after close has returned.
+const releaseGrace = 20 * time.Millisecond
+
+// lockState is what a Mount knows of locks. Its flushMu guards it.
+type lockState struct {
+	// report is as of the last pass's start. While an empty pass starts, the app's
+	// files stand still, so a store in mid-change holds its lock throughout.
+	// Later it may have finished and unlocked, with its writes still in the cache.
+	report    locks.Report
+	writeHeld bool         // in the last report that was sent
+	watch     *locks.Watch // on a primary's mount
+	proxies   []locks.Lock // on a reader's
+}
+
+func (m *Mount) watchLocks() {
+	var root unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, m.dir, unix.AT_STATX_DONT_SYNC, 0, &root) // asks the server nothing
+	if err == nil {
+		m.locks.watch, err = locks.NewWatch(root.Dev_major, root.Dev_minor)
+	}
+	if err != nil {
+		m.fs.opts.Logger.Warn("file locks cannot be traced, so live readers that hold any will restart at each change", "error", err)
+	}
+}
+
+func (m *Mount) noteTakenLocks() {
+	if m.fs.opts.Locks && !m.fs.opts.Follow {
+		m.locks.report.Taken.Merge(m.locks.watch.Taken())
+		m.locks.report.Taken.Merge(m.fs.flocks.Taken())
+	}
+}
+
+// Locks returns the encoded [locks.Report] of the cut being sealed, or nil
+// without [Options.Locks]. Call it inside seal, and only if the report will be
+// sent, because the next one starts where this one ends.
+func (m *Mount) Locks() []byte {
+	if !m.fs.opts.Locks {
+		return nil
+	}
+	report := m.locks.report
+	m.locks.report.Taken, m.locks.writeHeld = locks.History{}, report.WriteHeld()
+	return report.Encode()
+}
+
+// LocksDue reports, inside seal, whether the report is worth sending even if no
+// file has changed: the last one kept live readers waiting, and this one would
+// not. [Mount.Activity] receives when that comes about.
+func (m *Mount) LocksDue() bool { return m.locks.writeHeld && !m.locks.report.WriteHeld() }
+
+// SetLkw serves flock. The kernel keeps fcntl locks to itself.
+func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	for conflict := fs.flock(in); conflict != nil; conflict = fs.flock(in) {
+		select {
+		case <-conflict.Retry:
+		case <-cancel:
+			return fuse.EINTR
+		}
+	}
+	return fuse.OK
+}
+
+// SetLk serves flock with LOCK_NB. It waits only where the lock in the way may
+// belong to a file that is closed already.
+func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	giveUp := time.After(releaseGrace)
+	for conflict := fs.flock(in); conflict != nil; conflict = fs.flock(in) {
+		closed := conflict.Handle != 0
+		fs.nodes.withHandle(conflict.Handle, func(h *handle) { closed = h.closed })
+		if !closed {
+			return fuse.EAGAIN
+		}
+		select {
+		case <-conflict.Retry:
+		case <-giveUp:
+			return fuse.EAGAIN
+		}
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) flock(in *fuse.LkIn) *locks.Conflict {
+	if in.Lk.Typ == syscall.F_UNLCK {
+		fs.flocks.Release(in.NodeId, in.Fh)
+		return nil
+	}
+	fs.entryGate.RLock()
+	defer fs.entryGate.RUnlock()
+	return fs.flocks.Acquire(in.NodeId, in.Fh, in.Lk.Typ == syscall.F_WRLCK)
+}
+
+// Flush is how the kernel says that a descriptor was closed.
+func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if !fs.opts.Locks {
+		return fuse.ENOSYS
+	}
+	fs.nodes.withHandle(in.Fh, func(h *handle) { h.closed = true })
+	return fuse.OK
+}

@@ -1,0 +1,123 @@
+package locks
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ringBytes holds some 700 locks for each CPU between two calls of Taken.
+	ringBytes = 64 << 10
+	// maxRecordBytes is more than a record takes, with any note of losses before it.
+	maxRecordBytes = 512
+	// sampleOffset is where a tracepoint's fields begin: after a header and a length.
+	sampleOffset = 12
+)
+
+// Watch records the fcntl write locks taken on one filesystem. The kernel writes
+// each to a ring in shared memory before the app's call returns, which costs
+// about a microsecond and wakes nobody. A Watch is not safe for concurrent use.
+type Watch struct {
+	tracepoint tracepoint
+	rings      []ring // one for each CPU
+}
+
+type ring struct {
+	memory  []byte
+	control *unix.PerfEventMmapPage
+	data    []byte
+}
+
+// NewWatch watches the filesystem with a device number. It needs a kernel with
+// event tracing, and the right to use it.
+func NewWatch(major, minor uint32) (*Watch, error) {
+	tracepoint, err := findTracepoint()
+	if err != nil {
+		return nil, err
+	}
+	const minorBits = 20 // in the kernel's own dev_t
+	filter := fmt.Sprintf("s_dev == %d && %s == %d && ret == 0", major<<minorBits|minor, tracepoint.typeField, unix.F_WRLCK)
+	w := &Watch{tracepoint: tracepoint}
+	for cpu := 0; ; cpu++ {
+		switch r, err := openRing(tracepoint.id, cpu, filter); {
+		case err == nil:
+			w.rings = append(w.rings, r)
+		case errors.Is(err, errNoSuchCPU) && len(w.rings) > 0:
+			return w, nil
+		case !errors.Is(err, unix.ENODEV): // that CPU is offline
+			return nil, errors.Join(fmt.Errorf("trace locks on CPU %d: %w", cpu, err), w.Close())
+		}
+	}
+}
+
+var errNoSuchCPU = errors.New("no such CPU")
+
+func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
+	attr := unix.PerfEventAttr{
+		Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: tracepointID,
+		Sample: 1, Sample_type: unix.PERF_SAMPLE_RAW,
+	}
+	const allProcesses, noGroup = -1, -1
+	fd, err := unix.PerfEventOpen(&attr, allProcesses, cpu, noGroup, unix.PERF_FLAG_FD_CLOEXEC)
+	if errors.Is(err, unix.EINVAL) {
+		return ring{}, errNoSuchCPU
+	} else if err != nil {
+		return ring{}, os.NewSyscallError("perf_event_open", err)
+	}
+	defer func() { _ = unix.Close(fd) }() // the mapping keeps the event
+	cFilter := append([]byte(filter), 0)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.PERF_EVENT_IOC_SET_FILTER, uintptr(unsafe.Pointer(&cFilter[0]))); errno != 0 {
+		return ring{}, os.NewSyscallError("set the filter", errno)
+	}
+	page := os.Getpagesize()
+	memory, err := unix.Mmap(fd, 0, page+ringBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return ring{}, os.NewSyscallError("mmap", err)
+	}
+	return ring{memory, (*unix.PerfEventMmapPage)(unsafe.Pointer(&memory[0])), memory[page:]}, nil
+}
+
+// Taken returns the write locks granted since the last call. A nil or closed
+// Watch, or one that may have missed some, returns [Everything].
+func (w *Watch) Taken() (taken History) {
+	if w == nil || w.rings == nil {
+		return Everything()
+	}
+	var record [maxRecordBytes]byte
+	for _, r := range w.rings {
+		head, tail := atomic.LoadUint64(&r.control.Data_head), atomic.LoadUint64(&r.control.Data_tail)
+		for at := tail; at < head && !taken.all; {
+			wrapped := copy(record[:], r.data[at%ringBytes:])
+			copy(record[wrapped:], r.data)
+			if binary.NativeEndian.Uint32(record[:]) != unix.PERF_RECORD_SAMPLE {
+				taken = Everything()
+			}
+			taken.add(w.tracepoint.parse(record[sampleOffset:]))
+			at += uint64(binary.NativeEndian.Uint16(record[6:]))
+		}
+		atomic.StoreUint64(&r.control.Data_tail, head)
+		// The kernel tells of a loss only with the next record, which may be too late.
+		if atomic.LoadUint64(&r.control.Data_head)-tail > ringBytes-maxRecordBytes {
+			taken = Everything()
+		}
+	}
+	return taken
+}
+
+// Close stops watching. It does nothing to a nil Watch.
+func (w *Watch) Close() (err error) {
+	if w == nil {
+		return nil
+	}
+	for _, r := range w.rings {
+		err = errors.Join(err, unix.Munmap(r.memory))
+	}
+	w.rings = nil
+	return err
+}
