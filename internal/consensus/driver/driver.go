@@ -17,8 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
@@ -126,14 +125,14 @@ func FoundingMark() []byte { return group.Origin.Mark() }
 // Found starts a new group, with this node as its one voter.
 func Found(config Config) (*Driver, error) {
 	return start(config, func(c group.Config) (*group.Group, error) {
-		return group.Found(c, config.Site, config.F, bootTime())
+		return group.Found(c, config.Site, config.F, bootclock.Now())
 	})
 }
 
 // Start runs this node's part in an existing group. Its disk may be good, old,
 // damaged or empty, and it need not be a member.
 func Start(config Config) (*Driver, error) {
-	return start(config, func(c group.Config) (*group.Group, error) { return group.Start(c, bootTime()) })
+	return start(config, func(c group.Config) (*group.Group, error) { return group.Start(c, bootclock.Now()) })
 }
 
 // Opens reports whether a message deserves a Driver on a node that runs none.
@@ -172,20 +171,12 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 	return d, nil
 }
 
-// bootTime reads the one monotonic clock that counts through a suspend (I9).
-func bootTime() time.Duration {
-	var t unix.Timespec
-	// It cannot fail: every kernel that can run a node has this clock.
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &t)
-	return time.Duration(t.Nano())
-}
-
 // with gives the group an input, unless the Driver has stopped.
 func (d *Driver) with(input func(now time.Duration)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.ctx.Err() == nil {
-		input(bootTime())
+		input(bootclock.Now())
 		d.flush()
 		d.stepped.wake()
 	}
@@ -214,7 +205,7 @@ func (d *Driver) flush() {
 	// for every entry.
 	if at := g.Deadline(); at < d.timerAt {
 		d.timerAt = at
-		d.timer.Reset(at - bootTime())
+		d.timer.Reset(at - bootclock.Now())
 	}
 }
 

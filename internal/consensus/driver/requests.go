@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -19,7 +20,7 @@ func (d *Driver) await(ctx context.Context, request func(now time.Duration) (don
 			d.mu.Unlock()
 			return ErrNotLeader
 		}
-		done, err := request(bootTime())
+		done, err := request(bootclock.Now())
 		d.flush()
 		if done || err != nil {
 			d.mu.Unlock()
@@ -61,7 +62,7 @@ func (d *Driver) Propose(term id.Term, data []byte) error {
 // answers them without a lock or a message.
 func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 	// The clock is read after the lease, so that a pause between them is safe.
-	lease, began := d.lease.Load(), bootTime()
+	lease, began := d.lease.Load(), bootclock.Now()
 	if lease.Term == term && began < lease.Until {
 		if began >= lease.RenewAt {
 			d.renewLease()
@@ -76,7 +77,7 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 		if lease.Term != term || term == 0 {
 			return ErrNotLeader
 		}
-		if lease.Confirms(term, began, bootTime()) {
+		if lease.Confirms(term, began, bootclock.Now()) {
 			return nil
 		}
 		// The lease that answered the first request may have run out already.
@@ -115,7 +116,7 @@ func (d *Driver) Promote(ctx context.Context, node id.Node) error {
 	return d.change(ctx, group.Change{Op: group.Promote, Node: node})
 }
 
-// Demote takes a member's vote away.
+// Demote takes a member's vote away. Of 2f+1 voters, only a lost one can go (I11).
 func (d *Driver) Demote(ctx context.Context, node id.Node) error {
 	return d.change(ctx, group.Change{Op: group.Demote, Node: node})
 }

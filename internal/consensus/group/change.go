@@ -94,11 +94,9 @@ func (g *Group) plan(c Change) (*Roster, error) {
 		err = g.releaseCopy(next, m)
 		m.Kind = Witness
 	case c.Op == Demote:
-		m.Voter, m.Returning = false, false
-		err = g.checkVoters(next)
+		err = g.demote(next, m)
 	default:
-		m.Voter = false
-		if err = g.checkVoters(next); err == nil {
+		if err = g.demote(next, m); err == nil {
 			err = g.releaseCopy(next, m)
 		}
 		next.Members = slices.DeleteFunc(next.Members, func(m Member) bool { return m.Node == c.Node })
@@ -114,6 +112,14 @@ func (g *Group) promote(next *Roster, m *Member) error {
 		return errNotYet
 	}
 	return err
+}
+
+func (g *Group) demote(next *Roster, m *Member) error {
+	if m.Voter && g.live(m) && next.voters() <= 2*next.F+1 {
+		return refuse("%s is one of only %d voters; add another first", m.Node, next.voters())
+	}
+	m.Voter, m.Returning = false, false
+	return g.checkVoters(next)
 }
 
 // checkVoters refuses voters that would weaken the group.

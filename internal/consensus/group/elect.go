@@ -50,7 +50,7 @@ func (g *Group) tendElection() {
 		free = false
 	}
 	own := canvass{
-		last: g.last(), bar: g.bar, roster: g.roster.At.Index, resigned: g.resigned,
+		last: g.last(), bar: g.bar, roster: g.roster, resigned: g.resigned,
 		hasCopy: g.copy.present, free: free,
 	}
 	if own != e.said {

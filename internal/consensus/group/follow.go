@@ -12,6 +12,10 @@ import (
 // of, and still count as caught up.
 const maxLag = time.Second
 
+// maxSilence is how long a follower with uncommitted entries believes in a leader
+// whose node is alive. A leader would have pinged it by then.
+const maxSilence = maxRetryInterval + time.Second
+
 // catchUp measures how far a follower lags, in time and by its own clock, so
 // that the measure holds at any rate of writes and on any link.
 type catchUp struct {
@@ -87,6 +91,9 @@ func (g *Group) sendProgress(to contact) {
 }
 
 func (g *Group) tendFollowing() {
+	if g.leader.id != 0 && g.commit < g.log.Last() && g.due(g.leaderHeard+maxSilence) {
+		g.loseLeader()
+	}
 	if g.leader.id == 0 {
 		g.tendElection()
 		return

@@ -75,17 +75,18 @@ type Group struct {
 	// absent holds members whose nodes have said that they are not running.
 	absent map[id.Member]bool
 
-	leader   contact     // zero if none is known
-	sender   contact     // of the message in hand, who may not be in the roster yet
-	lead     *leadership // nil unless leading
-	resigned id.Term
-	promise  promise
-	election election
-	survey   survey
-	leaving  *departure // nil until Leave
-	copy     localCopy
-	catchUp  catchUp
-	reported fitness
+	leader      contact // zero if none is known
+	leaderHeard time.Duration
+	sender      contact     // of the message in hand, who may not be in the roster yet
+	lead        *leadership // nil unless leading
+	resigned    id.Term
+	promise     promise
+	election    election
+	survey      survey
+	leaving     *departure // nil until Leave
+	copy        localCopy
+	catchUp     catchUp
+	reported    fitness
 }
 
 type contact struct {

@@ -182,16 +182,18 @@ func (g *Group) sendAppend(to *Member, a *appendEntries) {
 	g.send(to.contact(), a)
 }
 
-// onAck counts an acknowledgement, except where a change of voters would let an
-// entry commit that a recovery could not find. Raft needs only that quorums
-// overlap. To survive the loss of f disks, every committed entry must be with f+1
-// members that remain voters, and that know it.
 func (g *Group) onAck(a *ack) {
-	from, index := g.sender.id, a.index
-	voter := g.roster.isVoter(from)
-	if voter && !a.voter {
-		return
+	if a.voter || !g.roster.isVoter(g.sender.id) {
+		g.stepFrom(pb.MsgAppResp, Position{Index: g.countable(g.sender.id, a.index)}, &pb.Message{})
 	}
+}
+
+// countable returns how much of an acknowledgement may count towards a commit.
+// Raft needs only that quorums overlap. To survive the loss of f disks, an entry
+// must be with f+1 members that a recovery will look to: ones that remain voters
+// after the pending change, and that know that they are voters.
+func (g *Group) countable(from id.Member, index id.Index) id.Index {
+	voter := g.roster.isVoter(from)
 	for _, next := range g.pending {
 		joins := !voter && next.isVoter(from)
 		leavesBareQuorum := voter && !next.isVoter(from) && next.voters() <= 2*next.F
@@ -199,8 +201,11 @@ func (g *Group) onAck(a *ack) {
 			index = min(index, next.At.Index-1)
 		}
 	}
-	g.stepFrom(pb.MsgAppResp, Position{Index: index}, &pb.Message{})
+	return index
 }
+
+// blocked reports whether a pending change lacks the voters to commit it.
+func (g *Group) blocked() bool { return len(g.pending) > 0 && !g.pending[0].hasQuorum(g.live) }
 
 func (g *Group) tendNotice(m *Member, f *follower) {
 	commit := min(g.commit, f.sent)

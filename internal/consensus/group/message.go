@@ -204,7 +204,7 @@ func (b *leaseGrant) code(c codec) { number(c, &b.at) }
 type canvass struct {
 	last     Position
 	bar      Position // it votes for no log before this one either
-	roster   id.Index
+	roster   *Roster
 	resigned id.Term // the last term in which it led
 	hasCopy  bool
 	free     bool // no promise or election holds it back
@@ -214,7 +214,7 @@ func (*canvass) tag() uint8 { return tagCanvass }
 func (b *canvass) code(c codec) {
 	b.last.code(c)
 	b.bar.code(c)
-	number(c, &b.roster)
+	c.roster(&b.roster)
 	number(c, &b.resigned)
 	c.flags(&b.hasCopy, &b.free)
 }

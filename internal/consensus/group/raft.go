@@ -242,15 +242,21 @@ func (g *Group) release() {
 	for i, h := range g.held[:n] {
 		switch {
 		case h.local != nil:
-			if id.Member(h.local.GetTo()) == g.self {
-				g.step(h.local)
-			}
+			g.stepOwn(h.local)
 		case i+1 < n && g.held[i+1].covers(h):
 		default:
 			g.outbox = append(g.outbox, h.packet)
 		}
 	}
 	g.held = slices.Delete(g.held, 0, n)
+}
+
+// stepOwn gives Raft this member's own vote or acknowledgement.
+func (g *Group) stepOwn(m *pb.Message) {
+	if id.Member(m.GetTo()) == g.self {
+		m.Index = new(uint64(g.countable(g.self, id.Index(m.GetIndex()))))
+		g.step(m)
+	}
 }
 
 func (h held) covers(earlier held) bool {

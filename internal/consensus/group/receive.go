@@ -45,6 +45,8 @@ func (g *Group) receive(node id.Node, m *message) {
 		return
 	case *ping:
 		g.adopt(b.roster)
+	case *canvass:
+		g.adopt(b.roster)
 	}
 	if g.screen(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
@@ -60,7 +62,7 @@ func (g *Group) screen(m *message) bool {
 		return valid
 	}
 	if g.roster != nil && (g.roster.retired(m.from) || g.roster.retired(m.to) && m.to != 0 ||
-		canvassing && c.roster < g.roster.At.Index) {
+		canvassing && c.roster != nil && c.roster.At.Index < g.roster.At.Index) {
 		g.send(g.sender, &news{g.roster})
 	}
 	if g.self == 0 && g.surveying() {
@@ -95,6 +97,7 @@ func (g *Group) reconcileTerm(m *message) bool {
 	}
 	if fromLeader && m.term == g.term && g.lead == nil && g.alive(g.sender.node) {
 		g.follow(g.sender)
+		g.leaderHeard = g.now
 	}
 	_, canvassing := m.body.(*canvass)
 	return m.term == g.term || canvassing
@@ -181,6 +184,12 @@ func (g *Group) assume(member id.Member) {
 
 // relinquish makes this run a stranger.
 func (g *Group) relinquish() {
+	if g.lead != nil && g.roster.retired(g.self) {
+		// It has committed its own removal, which nobody else knows yet.
+		for _, to := range g.acquaintances() {
+			g.send(to, &news{g.roster})
+		}
+	}
 	g.endLeadership()
 	g.loseLeader()
 	g.self, g.raft, g.bar = 0, nil, Position{}

@@ -91,7 +91,7 @@ func (g *Group) onHello(h *hello) {
 func (g *Group) report() *report {
 	return &report{
 		boot: g.config.Boot, term: g.term, last: g.last(), roster: g.roster, pending: slices.Clone(g.pending),
-		lost: g.lost, votes: g.self != 0 && !g.barred(), leads: g.lead != nil,
+		lost: g.lost, votes: g.self != 0 && !g.barred(), leads: g.lead != nil && !g.blocked(),
 	}
 }
 
@@ -238,8 +238,9 @@ func (g *Group) recoveryNeeded() bool {
 			return false
 		}
 	}
-	return g.self != 0 || g.due(s.leaderSeen+electionPatience) ||
-		!g.roster.hasQuorum(func(m *Member) bool { return s.reports[m.Node].votes })
+	return g.self != 0 || g.due(s.leaderSeen+electionPatience) || slices.ContainsFunc(g.knownRosters(), func(r *Roster) bool {
+		return !r.hasQuorum(func(m *Member) bool { return s.reports[m.Node].votes })
+	})
 }
 
 func (g *Group) roundsAgree() bool {
@@ -261,7 +262,7 @@ func (g *Group) recover() {
 		for _, m := range r.Members {
 			if report := g.survey.reports[m.Node]; m.Voter {
 				term = max(term, report.term)
-				// A voter to be has been in no quorum, or it would know (see onAck).
+				// A voter to be has been in no quorum, or it would know (see countable).
 				if r == g.roster && bar.before(report.last) {
 					bar = report.last
 				}

@@ -83,7 +83,7 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return g.survey.problem, lasting
 	case g.leader.id == 0:
 		return "a leader is being elected", false
-	case g.lead != nil && len(g.pending) > 0 && !g.pending[0].hasQuorum(g.live):
+	case g.lead != nil && g.blocked():
 		return "a change of voters is waiting for " + g.missingVoters(), false
 	case g.lead != nil && !g.copy.present:
 		if _, sites := g.keptThrough(0); sites == 0 {
