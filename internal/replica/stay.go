@@ -23,6 +23,9 @@ var (
 const (
 	// leaveTimeout bounds the handover of a primary whose node is stopping.
 	leaveTimeout = 5 * time.Second
+	// removedLinger is how long a member that was removed goes on listening. It
+	// may have been started by the very message that precedes its return.
+	removedLinger = 5 * time.Second
 	// roomInterval is how long an answer to "is there room?" is reused.
 	roomInterval = 50 * time.Millisecond
 )
@@ -105,6 +108,7 @@ func (s *stay) run(ctx context.Context) error {
 }
 
 func (s *stay) watch(ctx context.Context) error {
+	var removed <-chan time.Time
 	for {
 		changed := s.driver.Changed()
 		status := s.driver.Status()
@@ -115,8 +119,10 @@ func (s *stay) watch(ctx context.Context) error {
 		}
 		s.admitted.Store(status.Admitted && status.HasCopy)
 		s.member.changed.Broadcast()
-		if status.Removed {
-			return errRemoved
+		if !status.Removed {
+			removed = nil
+		} else if removed == nil {
+			removed = time.After(removedLinger)
 		}
 		if status.Kind == driver.Witness && status.Admitted {
 			if err := s.machine.erase(); err != nil {
@@ -125,6 +131,8 @@ func (s *stay) watch(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case <-removed:
+			return errRemoved
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case err := <-s.failed:

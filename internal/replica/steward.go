@@ -21,8 +21,6 @@ const (
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after stepRetry, and so is the catalog.
 	stepRetry = time.Second
-	// joinGrace is how long a new or restarted member on a live node has to show itself.
-	joinGrace = 5 * time.Second
 	// roomTTL is how long another node's word on its free disk is believed.
 	roomTTL = 5 * time.Second
 )
@@ -167,11 +165,7 @@ func (s *steward) downFor(node id.Node, up bool) time.Duration {
 	if _, known := s.downSince[node]; !known {
 		s.downSince[node] = time.Now()
 	}
-	down := max(time.Since(s.downSince[node]), 1)
-	if down < joinGrace && s.host.Peers.Alive(node) {
-		return 0
-	}
-	return down
+	return max(time.Since(s.downSince[node]), 1)
 }
 
 func (s *steward) askDisks(ctx context.Context, matters func(mover.Node) bool) {
