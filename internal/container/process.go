@@ -74,7 +74,7 @@ func SetIsolated(cmd *exec.Cmd) {
 }
 
 // detachMounts completes new pid and mount namespaces, from their first process:
-// its mounts stay its own, and /proc shows its pids.
+// its mounts stay its own, /proc shows its pids, and its containers stay in its control group.
 func detachMounts() error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach mounts from the host's: %w", err)
@@ -82,7 +82,7 @@ func detachMounts() error {
 	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mount /proc: %w", err)
 	}
-	return nil
+	return cgroup.Anchor()
 }
 
 func runIsolated() (status int, err error) {

@@ -55,8 +55,17 @@ func playNode() error {
 
 // startNode returns the node and the group that holds its container.
 func startNode(t *testing.T, role, dir, state string) (*exec.Cmd, cgroup.Group) {
-	group := newRuntime(t, dir).cgroup // whose cleanup is not the sweep under test
-	t.Cleanup(func() { newRuntime(t, dir) })
+	rt := newRuntime(t, dir)
+	group := rt.cgroup
+	if role == "isolated-node" {
+		var err error
+		group, err = cgroup.Beneath(rt.cgroupPath)
+		check(t, err)
+	}
+	t.Cleanup(func() {
+		check(t, group.Destroy(killTimeout))
+		check(t, rt.sweep())
+	})
 	node := exec.Command(os.Args[0], role, dir, state)
 	node.Stderr = os.Stderr
 	output, err := node.StdoutPipe()

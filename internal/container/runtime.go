@@ -66,7 +66,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if rt.limits, err = cgroup.Vacate(); err != nil {
 		return nil, fmt.Errorf("prepare control groups: %w", err)
 	}
-	if rt.cgroup, err = cgroup.Beneath(rt.cgroupPath); err != nil {
+	if rt.cgroup, err = cgroup.ForContainers(rt.cgroupPath); err != nil {
 		return nil, err
 	}
 	if err := rt.sweep(); err != nil {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/test/images"
 )
 
 // binary is the real program, which these tests run as a user would.
@@ -245,6 +247,38 @@ func TestFaultsOfDisks(t *testing.T) {
 	check(t, errors.Join(c.Wipe(ctx, "a-1"), c.Start(ctx, "a-1")))
 	c.wantFiles("a-1", map[string]bool{"old": false})
 	c.awaitHealth("a-1", http.StatusOK)
+}
+
+func TestContainersShareTheirNodesFate(t *testing.T) {
+	t.Parallel()
+	c, ctx := up(t, testOptions(t, "a")), t.Context()
+	archive, err := images.Quaystall.Archive(ctx)
+	check(t, err)
+	spec := filepath.Join(t.TempDir(), "driftwell.yaml")
+	check(t, os.WriteFile(spec, fmt.Appendf(nil, "{name: shop, image: %q, port: 8080, state: /data, f: 0}", archive), 0o600))
+	if output, err := exec.Command(binary, "deploy", spec, "--config", c.ConfigPath()).CombinedOutput(); err != nil {
+		t.Fatalf("deploy: %v: %s", err, output)
+	}
+	for _, end := range []func(context.Context, string) error{c.Kill, c.PowerOff} {
+		check(t, c.Start(ctx, "a-1"))
+		eventually(t, "the app runs", func() bool { return len(c.status().Node("a-1").ContainerPids) > 0 })
+		check(t, c.Pause(ctx, "a-1"))
+		pids := c.status().Node("a-1").ContainerPids
+		// The freezer, and Down, reach just what is beneath the node's groups.
+		groups, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pids[0]))
+		check(t, err)
+		for line := range strings.Lines(string(groups)) {
+			if strings.Contains(line, "/driftwell-") && !strings.Contains(line, "/a-1/") {
+				t.Errorf("the container has left its node's group: %s", line)
+			}
+		}
+		check(t, end(ctx, "a-1"))
+		for _, pid := range pids {
+			if unix.Kill(pid, 0) == nil {
+				t.Errorf("process %d has outlived its node", pid)
+			}
+		}
+	}
 }
 
 func TestAKilledSupervisorCanBeClearedUpAfter(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package cgroup names, freezes, kills and removes trees of control groups, in
 // the same way on cgroup v1, v2 and the hybrid of the two.
 //
-// Groups are only ever made beneath the caller's own, so whatever limits and
+// Groups are made beneath the caller's own, so whatever limits and
 // accounts for the caller also covers them. The package starts no goroutines.
 package cgroup
 
@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	unified = "" // the key of the v2 hierarchy
+	unified     = "" // the key of the v2 hierarchy
+	hybridMount = "/sys/fs/cgroup/unified"
 
 	// On v2, a group that gives controllers to its children may hold no process
 	// itself. A process that makes groups therefore moves into this child.
@@ -41,7 +42,34 @@ var ErrNotSettled = errors.New("some processes did not stop")
 type Group map[string]string
 
 // Beneath returns the group at the relative path name under the caller's own.
+// The caller must not have called [Anchor].
 func Beneath(name string) (Group, error) {
+	g, err := ForContainers(name)
+	if err != nil || !cgroups.IsCgroup2HybridMode() {
+		return g, err
+	}
+	own, err := cgroups.GetOwnCgroup(unified)
+	g[unified] = filepath.Join(hybridMount, own, name)
+	return g, err
+}
+
+// Anchor makes the caller's group look like the root of a hybrid machine's v2
+// hierarchy, which is where libcontainer starts relative paths from. The caller
+// must be in a mount namespace of its own.
+func Anchor() error {
+	if !cgroups.IsCgroup2HybridMode() {
+		return nil
+	}
+	own, err := Beneath(".")
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("bind control group", unix.Mount(own[unified], hybridMount, "", unix.MS_BIND, ""))
+}
+
+// ForContainers returns the group that libcontainer takes the relative path
+// name to mean. After [Anchor] and [Vacate] that is beneath the caller's own.
+func ForContainers(name string) (Group, error) {
 	if cgroups.IsCgroup2UnifiedMode() {
 		home, err := home()
 		return Group{unified: filepath.Join(home, name)}, err
@@ -66,8 +94,8 @@ func home() (string, error) {
 // can be given limits. On v2 they cannot if the group holds other processes or
 // was not delegated the controllers.
 //
-// Afterwards libcontainer, which on v2 takes a relative path to mean a sibling,
-// agrees with [Beneath].
+// Libcontainer takes a relative path on v2 to mean a sibling of the caller's
+// group, which afterwards is a child of the one that it came from.
 func Vacate() (limits bool, err error) {
 	if !cgroups.IsCgroup2UnifiedMode() {
 		return true, nil
@@ -103,7 +131,7 @@ func (g Group) Add(pid int) error {
 		_ = write(filepath.Dir(g[unified]), "cgroup.subtree_control", controllers)
 		return cgroups.WriteCgroupProc(g[unified], pid)
 	}
-	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &cgroups.Resources{SkipDevices: true}}, g)
+	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &cgroups.Resources{SkipDevices: g["devices"] == ""}}, g)
 	if err != nil {
 		return err
 	}

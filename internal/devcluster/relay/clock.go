@@ -6,9 +6,13 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// leastInterval lets a busy network deliver several pieces on one wake-up.
+const leastInterval = 250 * time.Microsecond
 
 // clock wakes goroutines on time. Go's own timers wait in epoll, which counts
 // whole milliseconds; this one is a timerfd, which epoll reports at once.
@@ -18,6 +22,7 @@ type clock struct {
 	mu       sync.Mutex
 	fd       int // negative once stopped
 	sleepers sleepers
+	fired    time.Time
 }
 
 type sleeper struct {
@@ -59,25 +64,29 @@ func (c *clock) sleepUntil(ctx context.Context, until time.Time) error {
 }
 
 func (c *clock) run() {
-	var expirations [8]byte
-	for {
-		if _, err := c.timer.Read(expirations[:]); err != nil {
-			return
-		}
+	raw, err := c.timer.SyscallConn()
+	if err != nil { // it has been stopped already
+		return
+	}
+	// Called on each expiry until the timer is closed. Arming it anew resets it, so it need not be read.
+	_ = raw.Read(func(uintptr) bool {
 		c.mu.Lock()
-		for now := time.Now(); len(c.sleepers) > 0 && !c.sleepers[0].until.After(now); {
+		defer c.mu.Unlock()
+		c.fired = time.Now()
+		for len(c.sleepers) > 0 && !c.sleepers[0].until.After(c.fired) {
 			close(heap.Pop(&c.sleepers).(*sleeper).wake)
 		}
 		c.arm()
-		c.mu.Unlock()
-	}
+		return false
+	})
 }
 
 func (c *clock) arm() {
 	if len(c.sleepers) > 0 && c.fd >= 0 {
-		wait := max(time.Until(c.sleepers[0].until), 1) // zero would disarm it
-		// This can fail only on a bad descriptor or a bad time.
-		_ = unix.TimerfdSettime(c.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil)
+		next := later(c.sleepers[0].until, c.fired.Add(leastInterval))
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(next)), 1))} // zero would disarm it
+		// Raw for the same reason as transfer. It can fail only on a bad descriptor or a bad time.
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(c.fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	}
 }
 

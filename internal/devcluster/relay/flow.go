@@ -3,12 +3,12 @@ package relay
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -95,11 +95,33 @@ func receive(raw syscall.RawConn, limit int) (data []byte) {
 	_ = raw.Read(func(fd uintptr) bool {
 		buffer := buffers.Get().(*[maxPieceBytes]byte)
 		defer buffers.Put(buffer)
-		n, err := unix.Read(int(fd), buffer[:limit]) // it never blocks, so is never interrupted
-		data = bytes.Clone(buffer[:max(n, 0)])
-		return !errors.Is(err, unix.EAGAIN)
+		n, errno := transfer(unix.SYS_READ, fd, buffer[:limit])
+		data = bytes.Clone(buffer[:n])
+		return errno != unix.EAGAIN
 	})
 	return data
+}
+
+// transmit reports whether all of data could be written.
+func transmit(raw syscall.RawConn, data []byte) bool {
+	_ = raw.Write(func(fd uintptr) bool {
+		n, errno := 0, unix.Errno(0)
+		for ; errno == 0 && len(data) > 0; data = data[n:] {
+			n, errno = transfer(unix.SYS_WRITE, fd, data)
+		}
+		return errno != unix.EAGAIN
+	})
+	return len(data) == 0
+}
+
+// transfer reads or writes a descriptor that never blocks. An ordinary call
+// would wake Go's monitor thread each time, which costs more than the call itself.
+func transfer(call, fd uintptr, buffer []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
 }
 
 func (f *flow) push(p piece) {
@@ -150,6 +172,6 @@ func (f *flow) deliverPiece(ctx context.Context, p piece) bool {
 	link.bytes.Add(int64(len(p.data)))
 	link.writes.Add(1)
 	link.packets.Add(int64((len(p.data) + segmentBytes - 1) / segmentBytes))
-	_, err := f.target.Write(p.data)
-	return err == nil
+	raw, err := f.target.SyscallConn()
+	return err == nil && transmit(raw, p.data)
 }
