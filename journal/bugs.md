@@ -16,3 +16,9 @@ entries from before the reset to entries from after it. Found by `TestDamageIsRe
 A member counts as down until its first answer, so the step after adding a witness was to remove it as not needed. A
 deploy with one node paused never finished, and added and removed the same witness 14,000 times in a minute. Found by
 deploying and draining on four real nodes. Regression test: `TestANewWitnessIsGivenTimeToAnswer`.
+
+## gateway: a scout wasted a round trip in a failover
+
+A request that had gone to ask a member for the primary waited for that member's reply even after another had named the
+primary. Found by `TestFailoverWastesNoTimeAndRaisesNoStorm`, which is its regression test, with
+`TestLoneWriteAsksAllMembersAtOnce`. See [gateway.md](gateway.md).

@@ -2,7 +2,9 @@ package peer_test
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,4 +95,33 @@ func BenchmarkPartitionAndHeal(b *testing.B) {
 			b.ReportMetric(float64(toUp.Milliseconds())/float64(b.N), "ms-to-up")
 		})
 	}
+}
+
+// BenchmarkIdleMesh reports what heartbeats cost a node for each of its peers.
+func BenchmarkIdleMesh(b *testing.B) {
+	const nodes = 16
+	ca := authority(b)
+	var meshes []*peer.Mesh
+	addrs := map[id.Node]string{}
+	for n := range nodes {
+		m := peertest.Listen(b, ca, id.Node(fmt.Sprint(n)))
+		meshes, addrs[m.Self()] = append(meshes, m), m.Addr()
+	}
+	for _, m := range meshes {
+		m.SetPeers(addrs)
+	}
+	used := func() (cpu time.Duration, bytes uint64) {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		s := meshes[0].Stats()[0]
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), s.SentBytes + s.ReceivedBytes
+	}
+	<-time.After(3 * time.Second)
+	cpuBefore, bytesBefore := used()
+	for b.Loop() {
+		<-time.After(time.Second)
+	}
+	cpu, bytes := used()
+	b.ReportMetric(float64((cpu-cpuBefore).Microseconds())/float64(b.N*nodes*(nodes-1)), "cpu-µs/s/peer")
+	b.ReportMetric(float64(bytes-bytesBefore)/float64(b.N), "B/s/peer")
 }

@@ -2,18 +2,24 @@ package peer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/wire"
 )
 
 const (
-	heartbeatPath = "/peer/heartbeat"
+	// heartbeatProtocol is bare TLS. Heartbeats are nearly all that an idle node
+	// does, and they need nothing of gRPC. A ping is its sender's clock, and a
+	// pong is the ping followed by the peer's boot number.
+	heartbeatProtocol = "driftwell-heartbeat/1"
+	pingBytes         = 8
+	pongBytes         = 16
 	// beatsUntilDown divides Config.DownAfter into the time between heartbeats.
 	beatsUntilDown = 6
 	// rttSamples is how many of the latest round trips the estimate is taken from.
@@ -22,12 +28,11 @@ const (
 
 var errSilent = errors.New("heartbeats went unanswered")
 
-// pulse is the state of one session's heartbeats. A ping is its sender's clock,
-// and a pong is the peer's boot number followed by the ping.
+// pulse is the state of one session's heartbeats.
 type pulse struct {
 	session *session
+	conn    net.Conn
 	start   time.Time
-	due     chan struct{} // holds a token when a ping should go
 	// beatsLeft is how many more beats may pass without a pong. It counts beats
 	// and not time because a ticker drops those that nobody was there for: when
 	// this process is paused or starved, its peers do not get the blame.
@@ -36,90 +41,67 @@ type pulse struct {
 
 // exchangeHeartbeats marks the peer alive at its first pong, and returns once the
 // session has ended, calling end itself if the pongs stop.
-func (s *session) exchangeHeartbeats(l *link, end context.CancelCauseFunc) {
+func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
+	context.AfterFunc(s.ctx, func() { _ = h.conn.NetConn().Close() })
 	interval := s.remote.mesh.downAfter / beatsUntilDown
-	p := &pulse{session: s, start: time.Now(), due: make(chan struct{}, 1)}
-	// Only the first pong has to wait out round trips. Later ones come a beat
+	p := &pulse{session: s, conn: h.conn, start: time.Now()}
+	// Only the first pong has to wait out a round trip. Later ones come a beat
 	// apart at any distance.
-	p.beatsLeft.Store(beatsUntilDown + int64(4*l.handshakeTook/interval))
+	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
 
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	wg.Go(func() {
-		stream, err := l.open(s.ctx, heartbeatPath)
-		if err == nil {
-			wg.Go(func() { p.ping(stream) })
-			err = p.hear(stream)
-		}
-		end(fmt.Errorf("heartbeats: %w", err))
-	})
+	wg.Go(func() { end(fmt.Errorf("heartbeats: %w", p.hear())) })
+	end(p.beat(interval))
+	wg.Wait()
+}
 
+func (p *pulse) beat(interval time.Duration) error {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
+	ping := make([]byte, pingBytes)
 	for {
-		select {
-		case p.due <- struct{}{}:
-		default:
+		// This cannot block: far fewer pings go unanswered than the socket holds.
+		binary.BigEndian.PutUint64(ping, uint64(time.Since(p.start)))
+		if _, err := p.conn.Write(ping); err != nil {
+			return fmt.Errorf("heartbeats: %w", err)
 		}
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-			if p.beatsLeft.Add(-1) < 0 {
-				end(errSilent)
-			}
-		}
-	}
-}
-
-func (p *pulse) ping(stream frames) {
-	for {
 		select {
 		case <-p.session.ctx.Done():
-			return
-		case <-p.due:
+			return context.Cause(p.session.ctx)
+		case <-ticker.C:
 		}
-		var w wire.Writer
-		w.Int(time.Since(p.start).Microseconds())
-		if stream.SendMsg([]byte(w)) != nil {
-			return // hear learns the reason
+		if p.beatsLeft.Add(-1) < 0 {
+			return errSilent
 		}
 	}
 }
 
-func (p *pulse) hear(stream frames) error {
+func (p *pulse) hear() error {
 	var samples [rttSamples]time.Duration
+	pong := make([]byte, pongBytes)
 	for n := 0; ; n++ {
-		pong, err := receive(stream)
-		if err != nil {
-			return err
-		}
-		r := wire.NewReader(pong)
-		boot, sent := r.Fixed64(), time.Duration(r.Int())*time.Microsecond
-		if err := r.Finish(); err != nil {
+		if _, err := io.ReadFull(p.conn, pong); err != nil {
 			return err
 		}
 		p.beatsLeft.Store(beatsUntilDown)
-		// Queues and scheduling only ever add to a round trip.
+		sent := time.Duration(binary.BigEndian.Uint64(pong))
 		samples[n%rttSamples] = max(time.Since(p.start)-sent, time.Microsecond)
+		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))
 		if n == 0 {
-			p.session.remote.goUp(p.session, boot)
+			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
 	}
 }
 
-func (s *server) answerHeartbeats(stream frames) error {
-	for {
-		ping, err := receive(stream)
-		if err != nil {
-			return err
-		}
-		var pong wire.Writer
-		pong.Fixed64(s.boot)
-		pong.Raw(ping)
-		if err := stream.SendMsg([]byte(pong)); err != nil {
-			return err
+// answerHeartbeats returns when conn fails. The node that dialled it is the one
+// to care why.
+func answerHeartbeats(conn net.Conn, boot uint64) {
+	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), boot)
+	err := conn.SetDeadline(time.Time{}) // the handshake's
+	for err == nil {
+		if _, err = io.ReadFull(conn, pong[:pingBytes]); err == nil {
+			_, err = conn.Write(pong)
 		}
 	}
 }

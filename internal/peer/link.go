@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	grpcProtocol = "h2"
 	// handshakeTimeout bounds one attempt at TCP and TLS.
 	handshakeTimeout = 5 * time.Second
 	// maxFrameBytes is the largest gRPC message: a full batch of messages that
@@ -37,12 +38,12 @@ type handshake struct {
 	err  error
 }
 
-// dial returns a link that lasts no longer than ctx.
+// dial returns a connection that speaks the given protocol.
 //
 // An attempt begun during a partition hangs, and TCP's own retries come seconds
 // apart. So another starts each stagger, and the first to finish, well or badly,
 // decides.
-func (d *dialer) dial(ctx context.Context, stagger time.Duration) (*link, error) {
+func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duration) handshake {
 	race, decided := context.WithCancel(ctx)
 	defer decided()
 	results := make(chan handshake)
@@ -50,7 +51,7 @@ func (d *dialer) dial(ctx context.Context, stagger time.Duration) (*link, error)
 	defer ticker.Stop()
 	for {
 		go func() {
-			h := d.attempt(race)
+			h := d.attempt(race, protocol)
 			select {
 			case results <- h:
 			case <-race.Done():
@@ -62,17 +63,14 @@ func (d *dialer) dial(ctx context.Context, stagger time.Duration) (*link, error)
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return handshake{err: context.Cause(ctx)}
 		case h := <-results:
-			if h.err != nil {
-				return nil, h.err
-			}
-			return newLink(ctx, h)
+			return h
 		}
 	}
 }
 
-func (d *dialer) attempt(ctx context.Context) handshake {
+func (d *dialer) attempt(ctx context.Context, protocol string) handshake {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	start := time.Now()
@@ -81,7 +79,9 @@ func (d *dialer) attempt(ctx context.Context) handshake {
 	if err != nil {
 		return handshake{err: err}
 	}
-	conn := tls.Client(countedConn{raw, &d.traffic}, d.tls)
+	cfg := d.tls.Clone()
+	cfg.NextProtos = []string{protocol}
+	conn := tls.Client(countedConn{raw, &d.traffic}, cfg)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return handshake{err: fmt.Errorf("TLS with %s: %w", d.addr, err)}
@@ -92,16 +92,16 @@ func (d *dialer) attempt(ctx context.Context) handshake {
 // link is gRPC over exactly one connection. gRPC cannot reconnect it, and so has
 // nowhere to resend a call.
 type link struct {
-	client        *grpc.ClientConn
-	handshakeTook time.Duration
+	client *grpc.ClientConn
 	// ctx ends when the connection does, and close ends both.
 	ctx   context.Context
 	close context.CancelFunc
 }
 
-func newLink(ctx context.Context, h handshake) (*link, error) {
+// newLink takes over secured, for no longer than ctx lasts.
+func newLink(ctx context.Context, secured *tls.Conn) (*link, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	conn := &watchedConn{Conn: h.conn, onClose: cancel}
+	conn := &watchedConn{Conn: secured, onClose: cancel}
 	var taken atomic.Bool
 	client, err := grpc.NewClient("passthrough:///peer",
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
@@ -122,16 +122,16 @@ func newLink(ctx context.Context, h handshake) (*link, error) {
 	)
 	if err != nil {
 		cancel()
-		_ = h.conn.NetConn().Close()
+		_ = secured.NetConn().Close()
 		return nil, err
 	}
 	client.Connect()
 	context.AfterFunc(ctx, func() {
 		// The socket goes first: a polite goodbye would wait for a dead peer.
-		_ = h.conn.NetConn().Close()
+		_ = secured.NetConn().Close()
 		_ = client.Close()
 	})
-	return &link{client: client, handshakeTook: h.took, ctx: ctx, close: cancel}, nil
+	return &link{client: client, ctx: ctx, close: cancel}, nil
 }
 
 var bothWays = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}

@@ -42,7 +42,6 @@ func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
 	r.dialer.addr = addr
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
-	r.dialer.tls.NextProtos = []string{"h2"}
 	return ctx, r
 }
 
@@ -92,9 +91,9 @@ func (r *remote) run(ctx context.Context) {
 func (r *remote) runSession(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	heartbeats, err := r.dialer.dial(ctx, redialInterval)
-	if err != nil {
-		return err
+	heartbeats := r.dialer.dial(ctx, heartbeatProtocol, redialInterval)
+	if heartbeats.err != nil {
+		return heartbeats.err
 	}
 	s := &session{ctx: ctx, remote: r}
 	s.requestLane() // so that the first call does not wait for handshakes

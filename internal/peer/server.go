@@ -29,7 +29,6 @@ type server struct {
 	listener  net.Listener
 	grpc      *grpc.Server
 	inbound   *inbound
-	boot      uint64
 	log       *slog.Logger
 	onMessage atomic.Pointer[func(from id.Node, topic string, msg []byte)]
 
@@ -40,15 +39,17 @@ type server struct {
 }
 
 func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
-	s := &server{listener: listener, boot: boot, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
+	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
+	secure := creds.ServerTLS(pki.Node)
+	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol}
 	s.inbound = &inbound{
-		TransportCredentials: credentials.NewTLS(creds.ServerTLS(pki.Node)),
+		TransportCredentials: credentials.NewTLS(secure),
+		boot:                 boot,
 		conns:                map[net.Conn]id.Node{},
 	}
 	s.handlers = map[string]handler{
-		heartbeatPath: func(_ id.Node, stream grpc.ServerStream) error { return s.answerHeartbeats(stream) },
-		callsPath:     s.answerCalls,
-		messagesPath:  func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
+		callsPath:    s.answerCalls,
+		messagesPath: func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
 	}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.inbound),
@@ -119,10 +120,11 @@ func nodeOf(auth credentials.AuthInfo) id.Node {
 	return id.Node(pki.Remote(info.State).Name)
 }
 
-// inbound does the server's TLS handshakes, and keeps each accepted socket so
-// that it can be closed without waiting for the other end.
+// inbound does the server's TLS handshakes and answers heartbeats. It keeps each
+// accepted socket, so that it can be closed without waiting for the other end.
 type inbound struct {
 	credentials.TransportCredentials
+	boot uint64
 
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
@@ -137,6 +139,12 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	in.track(raw, nodeOf(auth))
+	if info, _ := auth.(credentials.TLSInfo); info.State.NegotiatedProtocol == heartbeatProtocol {
+		answerHeartbeats(conn, in.boot)
+		in.forget(raw)
+		_ = raw.Close()
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	return &watchedConn{Conn: conn, onClose: func() { in.forget(raw) }}, auth, nil
 }
 

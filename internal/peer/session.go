@@ -54,7 +54,11 @@ func (d *dialing) wait(ctx context.Context) error {
 
 // dial makes one more connection, to a peer whose distance may be known.
 func (s *session) dial() (*link, error) {
-	return s.remote.dialer.dial(s.ctx, redialInterval+3*time.Duration(s.remote.rtt.Load()))
+	h := s.remote.dialer.dial(s.ctx, grpcProtocol, redialInterval+3*time.Duration(s.remote.rtt.Load()))
+	if h.err != nil {
+		return nil, h.err
+	}
+	return newLink(s.ctx, h.conn)
 }
 
 // connect makes sure that l has a link, or will have. The caller holds s.mu.

@@ -1,0 +1,60 @@
+# The gateway
+
+## Finding a new primary without a storm
+
+At 6,000 requests/s a failover strands thousands of requests. If each polls, the survivors are flooded just as they
+hold an election. If each backs off, the back-off is added to the outage.
+
+So requests wait in line at the gateway, and at most one every 50 ms goes to each live member as a scout. A member holds a
+scout for up to 500 ms and serves or redirects it the moment it knows the primary; the line then goes there at once.
+Scouts are real requests rather than probes, which saves the first write a round trip when it hits the new primary.
+
+The first version let a scout wait for its own attempt. `TestFailoverWastesNoTimeAndRaisesNoStorm` failed it: a request
+sent to the witness just before the news arrived paid for that trip and then for the real one, and was answered 531 ms
+after the election while the whole line took 330 ms. Cancelling the scout's attempt would have made its fate unknown,
+and turned honest 503s into 504s. Instead a scout now tries the other members, and the primary once known, while its
+first attempt is pending. The ledger makes concurrent attempts safe, and no refusal is final until all have ended.
+
+`go test ./internal/gateway -run FailoverWastes -v`, on a virtual clock, with simulated members 220 ms away and 2,000 writes/s:
+
+| Election takes | Writes | First answer after it | Last answer | Attempts in vain |
+|---|---|---|---|---|
+| 100 ms | 200 | 120 ms | 330 ms | 5 |
+| 700 ms | 1,400 | 110 ms | 330 ms | 19 |
+| 3 s | 6,000 | 110 ms | 330 ms | 111 |
+
+110 ms is the one-way trip, and 330 ms is that plus the round trip that the line cannot avoid.
+
+## A cookie that cannot go back
+
+A browser keeps the last cookie of a name to arrive, and the gateway cannot know what else is in flight. With the
+version in the cookie's name, a slow answer can only add an older cookie. The gateway takes the newest, and expires the
+others. A fixed ring of names would bound their number, but two versions that shared a name could still swap. The cost
+is that a burst of parallel requests leaves as many cookies until the next answer.
+
+## One rule for seven levels
+
+A token is one version, and all seven session levels need a view at least that new. `monotonic-writes` and
+`writes-follow-reads` would hold with less, since all writes go through one primary, but then their reads could go back
+in time for the sake of a wait that is rarely paid.
+
+## Detours
+
+A read that need not go to the primary tries the nearest member first. A member that refuses is avoided for 100 ms,
+doubling to 4 s, after which a single read goes to look. Letting all reads through when the time was up would have cost
+one round trip's worth of them a detour each time, which is enough to show at p99 (reasoned, not measured). A copy that
+is only behind is still sent the reads that its version satisfies.
+
+## Overhead
+
+`go test ./internal/gateway -run - -bench . -cpu 4`, one write at a time with a token, against a member that does
+nothing, without the HTTP server: 23 µs to a local member and 178 µs to one across loopback, with the machine's load
+average above 40. One run on a single core gave 65 µs for the second. See [liveness.md](liveness.md) for how it came
+down from 323 µs.
+
+## Known costs
+
+- The gateway's own keys carry a version. A gateway that has not heard from a busy service for minutes has its first
+  keyless write refused as stale, and pays one more round trip. If that first attempt is lost in a fault instead, the
+  write ends `in-doubt` although it never ran.
+- Requests are not relayed through a third node when only the link between a gateway and the primary is down.

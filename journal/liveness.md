@@ -1,0 +1,60 @@
+# Liveness and connections between nodes
+
+All figures are from one shared 32-core virtual machine, on loopback, with other work running (load average 3 to 45).
+The same benchmark varied threefold with that load, so each comparison below alternates the two builds.
+
+## What "alive" means
+
+A failover cannot start before the failure is noticed, and a partition or a power loss closes no socket. A node that
+hears a peer but is not heard by it is no use to it either.
+
+Each node pings each peer every 100 ms on a connection that it dialled itself, and the peer is alive while pongs come
+back. A pong proves both directions and gives the round trip, with no state at the answering end. Sending one-way
+heartbeats that echo the last one heard would halve the packets; it was considered and not built, because liveness would
+then depend on the peer's list of nodes being current.
+
+- The timeout runs from the last pong, not from its ping, so distance alone never trips it
+  (`TestRoundTripLongerThanTheTimeoutIsNotDown`, at 900 ms).
+- It counts ticks rather than time. A ticker drops the ticks that nobody was there for, so a paused or starved
+  process does not blame its peers (`TestOwnPauseIsNotHeldAgainstPeers`).
+- Down ends the session: every connection to that peer is closed, and so are those from it if it fell silent. A reset
+  ends it at once. No session outlives a process, so a restart is always down and then up.
+- An attempt to connect that began in a partition waits for TCP's retries, seconds apart. A new one starts every
+  200 ms and the first to finish wins.
+
+`go test ./internal/peer -run - -bench PartitionAndHeal -benchtime 5x`, until both ends agree. The test relay accepts
+TCP at once, so add one round trip to "up" for a real network.
+
+| Round trip | Cut to down | Heal to up |
+|---|---|---|
+| 10 ms | 669 ms | 91 ms |
+| 220 ms | 642 ms | 487 ms |
+
+## gRPC, and where it was too dear
+
+gRPC gives flow control, framing and streams. It is handed one finished TLS connection and can never dial another, so it
+has nowhere to resend a call, and its reconnection back-off never applies. Windows are fixed at 32 MiB, which also
+stops its bandwidth pings. The first version used it in the ordinary way for everything. Two uses were then replaced:
+
+| | Ordinary gRPC | Now | Command |
+|---|---|---|---|
+| A forwarded request: a stream for each call, or all calls on one | 323 µs, 244 allocations | 178 µs, 127 | `go test ./internal/gateway -run - -bench Forwarded -cpu 4`, medians of 5 |
+| Idle CPU for each peer: heartbeats on a stream, or on bare TLS | 2.9 ms/s, 880 B/s | 1.8 ms/s, 680 B/s | `go test ./internal/peer -run - -bench IdleMesh -cpu 4`, medians of 3 |
+| Heal to up at 220 ms, same change | 672 ms | 487 ms | above |
+
+The guess was that bare TLS would make heartbeats three times cheaper. It saved 38%; the rest is presumably system calls
+and waking threads. At that rate a node with 70 peers would spend an eighth of a core on heartbeats (an estimate), so a
+large fleet will want slower beats between nodes that share no group.
+
+Sharing a stream has a price: a large reply to a call holds up the small ones behind it. Forwarded bodies over 256 KiB
+therefore travel on the bulk connections, and a large answer costs one more round trip to collect.
+
+## Messages and streams
+
+- A message costs 38 bytes over its payload when sent alone (TLS, HTTP/2 and gRPC framing, one byte of topic), and
+  queued ones share a frame (`-bench MessageRoundTrip`).
+- Topics take turns in the queue and `TCP_NOTSENT_LOWAT` keeps the backlog out of the kernel, so that one service
+  catching up does not hold up another's commits. The turns are tested; the socket option's effect was not measured.
+- One stream carried 103 MB/s through a relay with a 240 ms round trip (`-bench StreamAt240ms`). That shows the gRPC
+  window is large enough, not the kernel's: the relay acknowledges TCP locally. Socket buffers are forced to 32 MiB
+  where the process may do so, and this has not been measured on a real long link.
