@@ -29,6 +29,9 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 )
 
+// prebuiltVariable may name a copy of build/, for a machine that cannot compile.
+const prebuiltVariable = "DRIFTWELL_IMAGES"
+
 // An App is a Go command that serves HTTP on port 8080 and keeps its state in /data.
 type App struct {
 	Name    string   // of the image, and of the binary at its root
@@ -45,11 +48,17 @@ var (
 
 // Binary returns the absolute path of the app's statically linked binary.
 func (a App) Binary(ctx context.Context) (string, error) {
+	if dir := os.Getenv(prebuiltVariable); dir != "" {
+		return filepath.Abs(filepath.Join(dir, a.Name))
+	}
 	return a.locked(ctx, func(root string) (string, error) { return a.compile(ctx, root) })
 }
 
 // Archive returns the absolute path of the app's image, build/NAME.tar.
 func (a App) Archive(ctx context.Context) (string, error) {
+	if dir := os.Getenv(prebuiltVariable); dir != "" {
+		return filepath.Abs(filepath.Join(dir, a.Name+".tar"))
+	}
 	return a.locked(ctx, func(root string) (string, error) {
 		binary, err := a.compile(ctx, root)
 		if err != nil {

@@ -1,0 +1,157 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/load"
+)
+
+// Spec is a service's driftwell.yaml. Its image is an [images.App] or a path.
+type Spec map[string]any
+
+// Quaystall returns a spec for the example app, at the default level and reader.
+func Quaystall() Spec {
+	return Spec{
+		"name": "quaystall", "image": images.Quaystall, "port": 8080, "state": "/data",
+		"health": "/healthz", "reads": []any{"GET /"},
+	}
+}
+
+// Hostile returns a spec for the test app with that store, and named after it.
+func Hostile(store string) Spec {
+	return Quaystall().With(Spec{"name": store, "image": images.Hostile, "command": []string{"/hostile", store}})
+}
+
+// With returns a copy of s with some fields replaced.
+func (s Spec) With(changes Spec) Spec {
+	s = maps.Clone(s)
+	maps.Copy(s, changes)
+	return s
+}
+
+// WriteSpec builds the spec's image and returns the path of its file.
+func (c *Cluster) WriteSpec(spec Spec) string {
+	c.T.Helper()
+	if app, ok := spec["image"].(images.App); ok {
+		archive, err := app.Archive(c.T.Context())
+		c.Must(err)
+		spec = spec.With(Spec{"image": archive})
+	}
+	text, err := yaml.Marshal(map[string]any(spec))
+	c.Must(err)
+	path := filepath.Join(c.T.TempDir(), "driftwell.yaml")
+	c.Must(os.WriteFile(path, text, 0o600))
+	return path
+}
+
+// Service is a deployed service.
+type Service struct {
+	Cluster *Cluster
+	Name    string
+	Spec    Spec
+}
+
+// Deploy deploys spec, with any further flags of that command.
+func (c *Cluster) Deploy(spec Spec, flags ...string) *Service {
+	c.T.Helper()
+	c.Run(append([]string{"deploy", c.WriteSpec(spec)}, flags...)...)
+	return &Service{Cluster: c, Name: spec["name"].(string), Spec: spec}
+}
+
+// Await waits for a status that is as wanted, and returns it.
+func (s *Service) Await(what string, wanted func(replica.Status) bool) (status replica.Status) {
+	s.Cluster.T.Helper()
+	s.Cluster.Eventually(what, func() error {
+		status = replica.Status{}
+		if err := s.Cluster.TryJSON(&status, "status", s.Name); err != nil || wanted(status) {
+			return err
+		}
+		return fmt.Errorf("the status is %+v", status)
+	})
+	return status
+}
+
+// Primary waits for the service to have a primary, and returns its node.
+func (s *Service) Primary() string {
+	s.Cluster.T.Helper()
+	return string(s.Await("a primary", func(status replica.Status) bool { return status.Primary.Node != "" }).Primary.Node)
+}
+
+// AwaitRedundant waits until the service could lose f members, and no member is missing or copying.
+func (s *Service) AwaitRedundant() replica.Status {
+	s.Cluster.T.Helper()
+	return s.Await("full redundancy", func(status replica.Status) bool {
+		for _, m := range status.Members {
+			if !m.Up || m.Role == replica.RoleCopying {
+				return false
+			}
+		}
+		return status.Redundant && status.Problem == ""
+	})
+}
+
+// Verify waits for full redundancy, and then demands identical copies.
+func (s *Service) Verify() {
+	s.Cluster.T.Helper()
+	s.AwaitRedundant()
+	s.Cluster.Run("verify", s.Name)
+}
+
+// Load is a load run against a service.
+type Load struct {
+	*load.Run
+	service *Service
+	// Path is where the record is saved.
+	Path string
+}
+
+// Load starts clients at every gateway. It fills in what config leaves out about the service.
+func (s *Service) Load(config load.Config) *Load {
+	c := s.Cluster
+	c.T.Helper()
+	config.Host, config.Path = s.Name, filepath.Join(c.T.TempDir(), s.Name+".record")
+	if level, ok := s.Spec["consistency"].(string); ok && config.Level == "" {
+		config.Level = level
+	}
+	if config.Gateways == nil {
+		for _, node := range c.Nodes() {
+			config.Gateways = append(config.Gateways, load.Gateway{Site: node.Site, URL: node.Gateway})
+		}
+	}
+	run, err := load.Start(c.T.Context(), config)
+	c.Must(err)
+	c.T.Cleanup(func() { c.Keep(config.Path) })
+	return &Load{Run: run, service: s, Path: config.Path}
+}
+
+// Writes waits for n more writes to succeed.
+func (l *Load) Writes(n int64) {
+	c := l.service.Cluster
+	c.T.Helper()
+	ctx, cancel := context.WithTimeout(c.T.Context(), Patience)
+	defer cancel()
+	if err := l.AwaitWrites(ctx, n); err != nil {
+		status, _ := c.Try("status", l.service.Name)
+		c.T.Fatalf("waiting for %d writes: %v\n%s", n, err, status)
+	}
+}
+
+// Check ends the run, and fails the test if its record shows a broken promise.
+func (l *Load) Check(options check.Options) *check.Report {
+	c := l.service.Cluster
+	c.T.Helper()
+	c.Must(l.Finish())
+	report, err := check.File(c.T.Context(), l.Path, options)
+	c.Must(err)
+	c.Must(report.Err())
+	return report
+}
