@@ -77,7 +77,8 @@ func notSent(to id.Node, why error) error {
 // broken describes the failure of a connection on which something was sent.
 func (s *session) broken(err error) error {
 	if s.ctx.Err() != nil {
-		return fmt.Errorf("node %s went down: %v", s.remote.node, context.Cause(s.ctx))
+		// Not wrapped, or a caller would take the cause for its own EOF or cancellation.
+		return fmt.Errorf("node %s went down: %s", s.remote.node, context.Cause(s.ctx).Error())
 	}
 	return fmt.Errorf("connection to node %s: %s", s.remote.node, status.Convert(err).Message())
 }

@@ -77,7 +77,7 @@ func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, 
 
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.pipe.Read(p)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = s.explain(err)
 	}
 	return n, err
@@ -86,13 +86,13 @@ func (s *Stream) Read(p []byte) (int, error) {
 // Write fails with [io.ErrClosedPipe] if the handler has already succeeded.
 func (s *Stream) Write(p []byte) (int, error) {
 	n, err := s.pipe.Write(p)
-	if err == io.EOF { // gRPC's word for "the reading side knows why"
+	if errors.Is(err, io.EOF) { // gRPC's word for "the reading side knows why"
 		err = s.pipe.drain()
 	}
-	switch err {
-	case nil:
+	switch {
+	case err == nil:
 		return n, nil
-	case io.EOF:
+	case errors.Is(err, io.EOF):
 		return n, io.ErrClosedPipe
 	default:
 		return n, s.explain(err)
