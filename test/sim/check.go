@@ -139,7 +139,7 @@ func (c *checker) checkpointed(n *node) {
 // checkTruncation holds I7: copies at f+1 sites have reached the start of the log.
 func (c *checker) checkTruncation(n *node) {
 	base := n.log().First() - 1
-	if base <= group.Origin.Index {
+	if base <= group.Origin.Index && !c.w.formed {
 		return
 	}
 	var sites []id.Site
@@ -151,7 +151,9 @@ func (c *checker) checkTruncation(n *node) {
 	if len(sites) <= c.w.f {
 		c.w.failf("I7: the log of %s begins after entry %d, which only the copies at %v have reached", n.name, base, sites)
 	}
-	c.w.Counts["truncated"]++
+	if base > group.Origin.Index {
+		c.w.Counts["truncated"]++
+	}
 }
 
 // checkIdentity holds I8: no run takes over an ID, but by proof or by recovery.

@@ -86,6 +86,7 @@ type world struct {
 	now     time.Duration
 	agenda  agenda
 	serial  uint64
+	formed  bool
 	storm   bool // faults and needless changes are happening
 	clients bool
 	err     error
@@ -133,6 +134,7 @@ func (w *world) form() {
 	w.every(150*time.Millisecond, w.operate)
 	w.every(40*time.Millisecond, w.serveClients)
 	w.runUntil("form", w.staffed)
+	w.formed = true
 }
 
 // settle demands that the group takes writes again, converges and falls silent.

@@ -255,15 +255,21 @@ func TestHandoversInARow(t *testing.T) {
 func TestAnAbandonedHandoverLetsWritesResume(t *testing.T) {
 	c := formed(t, 3, 1)
 	release := make(chan struct{})
-	defer close(release)
-	c.nodes[1].disk.(*crashdisk.Disk).SetFault(stallSyncs(release))
-	c.write(1, 10)
+	for _, n := range c.nodes[1:] {
+		n.disk.(*crashdisk.Disk).SetFault(stallSyncs(release))
+	}
+	leader, term := c.nodes[0].driver, c.nodes[0].machine.term()
+	must(t, leader.Propose(term, []byte("cannot commit yet")))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := c.nodes[0].driver.Handover(ctx, "n1"); !errors.Is(err, context.Canceled) {
+	err := leader.Handover(ctx, "n1")
+	close(release)
+	if !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
-	c.write(1, 10)
+	must(t, leader.Propose(term, []byte("still leading")))
+	c.whole()
+	c.expectEntries(22)
 }
 
 func stallSyncs(release chan struct{}) crashdisk.Fault {

@@ -56,7 +56,7 @@ func (g *Group) Change(now time.Duration, c Change) (done bool, err error) {
 
 // mayChange holds I11: the last change, whoever proposed it, has committed.
 func (g *Group) mayChange() bool {
-	return g.established() && len(g.pending) == 0 && g.lead.handover == nil
+	return g.established() && len(g.pending) == 0 && g.lead.successor == 0
 }
 
 func (g *Group) proposeRoster(next *Roster) {
@@ -87,7 +87,7 @@ func (g *Group) plan(c Change) (*Roster, error) {
 	case c.Op == Promote:
 		err = g.promote(next, m)
 	case c.Op == Add && c.Kind == Full:
-		m.Kind = Full
+		m.Kind, m.Keeper = Full, m.Voter
 	case m.ID == g.self:
 		err = refuse("%s leads, and must hand over first", c.Node)
 	case c.Op == Add:

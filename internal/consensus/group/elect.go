@@ -31,12 +31,16 @@ type election struct {
 
 	backed   bool // a quorum would vote for this member
 	backedAt time.Duration
+	offered  bool          // this member has handed over
 	votes    int           // cast since the leader was lost
 	decided  time.Duration // when the election that it voted in should be over
 }
 
 func (g *Group) tendElection() {
 	e := &g.election
+	if e.offered && !g.due(e.decided) {
+		return // a canvass would start a race with the successor
+	}
 	// Nobody else can hold a lease from a group's only voter.
 	alone := g.roster.voters() == 1
 	free := g.due(e.decided) && (alone || g.due(g.promise.until))

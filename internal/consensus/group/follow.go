@@ -49,7 +49,7 @@ func (g *Group) onPing(p *ping) {
 	if g.self == 0 {
 		return
 	}
-	if p.offer && !g.barred() {
+	if p.offer && g.holds(p.commit) && !g.barred() {
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
 		return
 	}

@@ -27,7 +27,7 @@ type leadership struct {
 	followers map[id.Member]*follower
 	dismissed []dismissal
 	lease     leaseState
-	handover  *handover
+	successor id.Member // nonzero while a handover holds up proposals
 }
 
 // follower is the leader's view of a member, itself included.
@@ -119,7 +119,7 @@ func (g *Group) Propose(now time.Duration, term id.Term, data []byte) error {
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return fmt.Errorf("%w: an entry of %d bytes", ErrRefused, len(data))
 	}
-	if g.err != nil || g.lead == nil || g.term != term || g.copy.led != term || g.lead.handover != nil {
+	if g.err != nil || g.lead == nil || g.term != term || g.copy.led != term || g.lead.successor != 0 {
 		return ErrNotLeader
 	}
 	g.run(now, func() { g.proposed(g.raft.Propose(data)) })

@@ -63,10 +63,7 @@ func (g *Group) Lease() Lease {
 	for _, r := range g.pending {
 		l.Asked = min(l.Asked, g.grantedBy(r))
 	}
-	// The votes for a handover override all promises.
-	if h := g.lead.handover; h == nil || !h.offered {
-		l.Until = l.Asked + leaseDuration
-	}
+	l.Until = l.Asked + leaseDuration
 	return l
 }
 

@@ -230,10 +230,18 @@ func (b *voteRequest) code(c codec) {
 	c.flags(&b.handover)
 }
 
-type ballot struct{ granted bool }
+// ballot says for itself which logs it is good for, because it may answer a
+// request that the receiver has forgotten, or has not made yet.
+type ballot struct {
+	granted bool
+	last    Position
+}
 
-func (*ballot) tag() uint8     { return tagBallot }
-func (b *ballot) code(c codec) { c.flags(&b.granted) }
+func (*ballot) tag() uint8 { return tagBallot }
+func (b *ballot) code(c codec) {
+	c.flags(&b.granted)
+	b.last.code(c)
+}
 
 // news is a committed roster, for a node that shows that it lacks it.
 type news struct{ roster *Roster }

@@ -216,7 +216,7 @@ func (g *Group) holdResponse(m *pb.Message) {
 	case response.to == g.self:
 		h.local = m
 	case m.GetType() == pb.MsgVoteResp:
-		response.body = &ballot{granted: !m.GetReject()}
+		response.body = &ballot{granted: !m.GetReject(), last: g.last()}
 	case m.GetReject():
 		response.body = &reject{index, Position{id.Index(m.GetRejectHint()), id.Term(m.GetLogTerm())}}
 	default:
@@ -225,12 +225,19 @@ func (g *Group) holdResponse(m *pb.Message) {
 	if h.local == nil {
 		h.packet = Packet{to.node, encode(&response)}
 	}
-	g.held = append(g.held, h)
+	g.hold(h)
+}
+
+// hold drops a message rather than queue it without end behind a stalled disk.
+func (g *Group) hold(h held) {
+	if h.local != nil || len(g.held) < 2*maxInflightAppends {
+		g.held = append(g.held, h)
+	}
 }
 
 // sendSynced sends a message once all that has been written is durable.
 func (g *Group) sendSynced(to contact, b body) {
-	g.held = append(g.held, held{after: g.written, packet: g.packet(to, b)})
+	g.hold(held{after: g.written, packet: g.packet(to, b)})
 	g.release()
 }
 

@@ -126,7 +126,7 @@ func (g *Group) dispatch(m *message) {
 	case *voteRequest:
 		g.onVoteRequest(b)
 	case *ballot:
-		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!b.granted)})
+		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!b.granted || g.last().before(b.last))})
 	}
 }
 

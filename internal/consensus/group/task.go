@@ -62,8 +62,9 @@ func (g *Group) NextTask() (Task, bool) {
 		c.led = 0
 	case Fetch:
 		c.fetching = true
-		c.fetches++
-		g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.config.Self)
+		if c.fetches++; c.fetches == 1 {
+			g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.config.Self)
+		}
 	}
 	return task, task.Kind != 0
 }
@@ -83,7 +84,7 @@ func (g *Group) nextTask() Task {
 		if sources := g.sources(); len(sources) > 0 && g.now >= c.fetchAt {
 			return Task{Kind: Fetch, Sources: sources}
 		}
-	case c.led == 0 && g.established() && next > g.lead.first && next <= g.commit+1 && g.lead.handover == nil:
+	case c.led == 0 && g.established() && next > g.lead.first && next <= g.commit+1 && g.lead.successor == 0:
 		return Task{Kind: Lead, Term: g.term}
 	case next <= g.commit:
 		return Task{Kind: Apply, From: next, Through: g.commit}
@@ -112,7 +113,7 @@ func (g *Group) sources() []id.Node {
 func (g *Group) Applied(now time.Duration, through Position) {
 	g.run(now, func() {
 		if g.copy.present {
-			g.copy.applied, g.copy.fetches = through, 0
+			g.copy.applied = through
 		}
 	})
 }
@@ -152,8 +153,12 @@ func (g *Group) dropCopy() {
 // tendCopy gives up a copy that the log does not continue.
 func (g *Group) tendCopy() {
 	c := &g.copy
-	if g.self != 0 && c.present && c.applied.Index <= g.commit && !g.holds(c.applied) {
-		g.dropCopy()
+	if g.self != 0 && c.present && c.applied.Index <= g.commit {
+		if g.holds(c.applied) {
+			c.fetches = 0
+		} else {
+			g.dropCopy()
+		}
 	}
 	if !c.present {
 		g.due(c.fetchAt)

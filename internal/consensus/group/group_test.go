@@ -1,0 +1,133 @@
+package group
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// These tests feed one Group bad input. Whole groups are tested in test/sim.
+
+type allAlive struct{}
+
+func (allAlive) Alive(id.Node) bool        { return true }
+func (allAlive) RTT(id.Node) time.Duration { return time.Millisecond }
+
+var threeVoters = &Roster{At: Origin, F: 1, Floor: Origin, NextID: 4, Members: []Member{
+	{ID: 1, Node: "a", Site: "a", Kind: Full, Voter: true, Boot: 1},
+	{ID: 2, Node: "b", Site: "b", Kind: Full, Voter: true, Boot: 2},
+	{ID: 3, Node: "c", Site: "c", Kind: Witness, Voter: true, Boot: 3},
+}}
+
+func configOfB(t *testing.T) Config {
+	w, err := wal.Open(crashdisk.New(1), "wal", wal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Config{
+		Self: "b", Boot: 2, Log: w.Log("shop"), Peers: allAlive{}, Mark: Origin.Mark(),
+		Contacts: func() []id.Node { return nil }, OnEvent: func(string, string) {},
+	}
+}
+
+func fromA(term id.Term, b body) []byte { return encode(&message{from: 1, to: 2, term: term, body: b}) }
+
+// followerB returns member 2, which follows member 1 in term 2.
+func followerB(t *testing.T) *Group {
+	g, err := Start(configOfB(t), 0)
+	if err == nil {
+		err = g.Receive(0, "a", fromA(2, &ping{commit: Origin, roster: threeVoters}))
+	}
+	if s := g.Standing(); err != nil || s.Leader != "a" || !s.Admitted {
+		t.Fatalf("%+v: %v", s, err)
+	}
+	g.Outbox()
+	return g
+}
+
+func oneEntry(term id.Term, kind byte) *appendEntries {
+	return &appendEntries{prev: Origin, commit: 2, entries: []wal.Entry{{Term: term, Type: kind, Data: []byte("data")}}}
+}
+
+func TestAnAcknowledgementWaitsForTheSync(t *testing.T) {
+	g := followerB(t)
+	if err := g.Receive(0, "a", fromA(2, oneEntry(2, 0))); err != nil || len(g.Outbox()) != 0 {
+		t.Fatalf("it answered before the sync, or not at all: %v", err)
+	}
+	point, _ := g.Unsynced()
+	g.Synced(0, point)
+	want := encode(&message{from: 2, to: 1, term: 2, body: &ack{index: 2, voter: true}})
+	if out := g.Outbox(); len(out) != 1 || !bytes.Equal(out[0].Data, want) {
+		t.Errorf("it sent %v", out)
+	}
+}
+
+func TestAnEntryThatIsNoRosterFailsTheMember(t *testing.T) {
+	g := followerB(t)
+	if err := g.Receive(0, "a", fromA(2, oneEntry(2, entryRoster))); err != nil {
+		t.Fatal(err)
+	}
+	if s := g.Standing(); g.Err() == nil || s.Admitted || g.HasTask() || g.Outbox() != nil || g.Deadline() != Never {
+		t.Errorf("it carries on: %+v", s)
+	}
+}
+
+func TestAPanicInRaftBecomesAnError(t *testing.T) {
+	g, err := Found(configOfB(t), "b", 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Raft panics with the error when it cannot read the log.
+	g.run(0, func() { panic(syscall.EIO) })
+	if !errors.Is(g.Err(), syscall.EIO) || g.Lease() != (Lease{}) || !errors.Is(g.Propose(0, g.term, []byte{1}), ErrNotLeader) {
+		t.Errorf("it carries on: %v", g.Err())
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	for _, newBody := range bodies[1:] {
+		f.Add(fromA(2, newBody()), fromA(3, newBody()))
+	}
+	f.Add(fromA(2, oneEntry(2, 0)), fromA(3, oneEntry(3, 0)))
+	f.Add(fromA(2, &canvass{roster: threeVoters, free: true, resigned: 2}), fromA(2, &report{roster: threeVoters, pending: []*Roster{threeVoters}}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		g := followerB(t)
+		for i, data := range [][]byte{first, second} {
+			if err := g.Receive(time.Duration(i)*time.Second, "a", data); err != nil && i == 0 && g.Err() != nil {
+				t.Errorf("a malformed message failed the member: %v", g.Err())
+			}
+			g.Status()
+			g.Lease()
+			g.NextTask()
+			g.Absences()
+		}
+	})
+}
+
+func FuzzStartFromAnyState(f *testing.F) {
+	f.Add(encode(&durable{}), []byte{})
+	f.Add(encode(&durable{
+		term: 3, commit: 9, roster: threeVoters, pending: []*Roster{threeVoters},
+		claim: claim{boot: 7, member: 2, holders: []id.Node{"a"}}, proofs: []proof{{node: "c", boot: 3}},
+	}), Origin.Mark())
+	f.Fuzz(func(t *testing.T, state, mark []byte) {
+		config := configOfB(t)
+		if err := config.Log.SetState(state); err != nil {
+			t.Fatal(err)
+		}
+		_, badMark := ParseMark(mark)
+		config.Mark = mark
+		g, err := Start(config, 0)
+		if err != nil && badMark == nil {
+			t.Errorf("it does not start: %v", err)
+		} else if err == nil && g.Status().Admitted {
+			t.Error("it is admitted on its disk's word")
+		}
+	})
+}

@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// These tests script one fault each. Their times are simulated, so they count
+// round trips and do not depend on the machine.
+
+const ocean = 110 * time.Millisecond // one way
+
+// scene is a formed group under load, whose nodes are all an ocean apart.
+type scene struct {
+	*world
+	t                        *testing.T
+	primary, backup, witness *node
+}
+
+func newScene(t *testing.T, f int) *scene {
+	seed := *firstSeed
+	if seed == 0 {
+		seed = rand.Uint64N(1 << 40)
+	}
+	t.Logf("-seed %d", seed)
+	config := Config{Seed: seed, Open: OpenChain}
+	if *trace {
+		config.Trace = os.Stdout
+	}
+	w := newWorld(config, rand.New(rand.NewPCG(seed, 0)), f)
+	s := &scene{world: w, t: t, primary: w.nodes[0], backup: w.nodes[1], witness: w.nodes[2*f]}
+	for _, a := range w.nodes {
+		for _, b := range w.nodes {
+			w.network.link(a, b).delay = ocean
+		}
+		a.boot()
+	}
+	s.primary.found()
+	w.hints = []id.Node{s.primary.name, s.backup.name}
+	w.every(10*time.Millisecond, w.serveClients)
+	for i, n := range w.nodes[1 : 2*f+1] {
+		kind := group.Full
+		if i >= f {
+			kind = group.Witness
+		}
+		s.change(group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: kind})
+		s.change(group.Change{Op: group.Promote, Node: n.name})
+	}
+	w.formed = true
+	s.wait(2 * time.Second)
+	clear(w.Counts)
+	return s
+}
+
+func (s *scene) change(c group.Change) {
+	s.until("change", func() (done bool) {
+		s.primary.step(func(g *group.Group) { done, _ = g.Change(s.primary.now(), c) })
+		return done
+	})
+}
+
+func (s *scene) wait(d time.Duration) {
+	s.t.Helper()
+	if s.runFor(d); s.err != nil {
+		s.t.Fatal(s.err)
+	}
+}
+
+// until returns how long a condition took to come true.
+func (s *scene) until(goal string, reached func() bool) time.Duration {
+	s.t.Helper()
+	began := s.now
+	s.runUntil(goal, reached)
+	s.wait(0)
+	return s.now - began
+}
+
+func (s *scene) expect(kind string, want int) {
+	s.t.Helper()
+	if got := s.Counts[kind]; got != want {
+		s.t.Errorf("%q happened %d times, want %d", kind, got, want)
+	}
+}
+
+// expectPrimary waits for a node to be told to lead, within so many one-way trips.
+func (s *scene) expectPrimary(n *node, fixed time.Duration, trips int) {
+	s.t.Helper()
+	took := s.until("get a new primary", func() bool { return n.leading != 0 })
+	s.t.Logf("%s leads after %v", n.name, took)
+	// A trip may take a tenth longer than its link's delay, and there are syncs.
+	if limit := fixed + time.Duration(trips)*ocean*11/10 + 50*time.Millisecond; took > limit {
+		s.t.Errorf("that is more than %d trips", trips)
+	}
+}
+
+func (s *scene) expectWrites() {
+	s.t.Helper()
+	before := s.checker.commit()
+	if s.wait(time.Second); s.checker.commit() < before+10 {
+		s.t.Error("writes have stopped")
+	}
+}
+
+func TestFailoverTakesOneElection(t *testing.T) {
+	for f := 1; f <= 2; f++ {
+		s := newScene(t, f)
+		s.primary.powerOff()
+		// The last heartbeat, the canvass, the vote and the first commit.
+		s.expectPrimary(s.backup, detection, 1+1+2+2)
+		s.expect("elected", 1)
+	}
+}
+
+func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
+	s := newScene(t, 1)
+	s.network.link(s.primary, s.backup).cut = true
+	s.wait(300 * time.Millisecond)
+	s.primary.powerOff()
+	s.expectPrimary(s.backup, detection, 1+1+1+2+2)
+	s.expect("elected", 1)
+}
+
+func TestHandoverTakesAnOfferAndACommit(t *testing.T) {
+	s := newScene(t, 1)
+	s.clients = false
+	s.until("drain", func() bool { return s.checker.commit() == s.primary.log().Last() })
+	s.primary.step(func(g *group.Group) {
+		if _, err := g.Handover(s.primary.now(), s.backup.name); err != nil {
+			t.Error(err)
+		}
+	})
+	s.expectPrimary(s.backup, 0, 1+2)
+}
+
+func TestOneCutLinkUnseatsNobody(t *testing.T) {
+	s := newScene(t, 1)
+	s.network.setCut(s.backup, s.primary, true)
+	s.wait(20 * time.Second)
+	s.expectWrites()
+	s.network.setCut(s.backup, s.primary, false)
+	s.wait(5 * time.Second)
+	s.expectWrites()
+	s.expect("elected", 0)
+}
+
+func TestALeaderThatCannotHearStepsDownForGood(t *testing.T) {
+	s := newScene(t, 1)
+	s.network.setCut(s.backup, s.primary, true)
+	s.network.setCut(s.witness, s.primary, true)
+	s.wait(20 * time.Second)
+	s.expectWrites()
+	s.expect("resigned", 1)
+	s.expect("elected", 1)
+}
+
+func TestAWitnessThatAloneHasAQuorumKeepsTheLead(t *testing.T) {
+	s := newScene(t, 2)
+	for _, a := range s.nodes {
+		for _, b := range s.nodes {
+			s.network.setCut(a, b, a != b && a != s.witness && b != s.witness)
+		}
+	}
+	s.wait(20 * time.Second)
+	s.expect("elected", 1)
+	s.expect("handover", 0)
+	s.heal()
+	s.wait(5 * time.Second)
+	s.expectWrites()
+}
+
+func TestALeaseAnswersReadsAndIsNotRenewedWithoutThem(t *testing.T) {
+	s := newScene(t, 1)
+	for range 200 {
+		s.primary.step(func(g *group.Group) { g.WantLease(s.primary.now()) })
+		if s.wait(10 * time.Millisecond); s.primary.group.Lease().Until <= s.primary.now() {
+			t.Fatal("there is a gap between leases")
+		}
+	}
+	s.clients = false
+	s.until("fall silent", func() bool { return s.converged() && s.asleep() })
+	if s.wait(time.Second); s.primary.group.Lease().Until > s.primary.now() {
+		t.Error("an idle leader holds a lease")
+	}
+}
+
+func TestAProofOfACleanStopWorksOnce(t *testing.T) {
+	s := newScene(t, 1)
+	n := s.backup
+	s.checker.leaving(n)
+	n.whenLeft = n.powerOff
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
+	s.until("stop", func() bool { return !n.up })
+	s.copyDisk(n)
+	n.boot()
+	s.wait(3 * time.Second)
+	s.expect("resumed", 1)
+	s.expect("replaced", 0)
+
+	n.powerOff()
+	n.disk = n.old[0]
+	n.boot()
+	s.until("rejoin", func() bool { return s.Counts["promoted"] == 1 })
+	s.expect("resumed", 1)
+	s.expect("replaced", 1)
+}
+
+// The primary and the backup alone have the last entries. The backup forgets them
+// while the primary is away, and must not form a quorum with the witness.
+func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
+	s := newScene(t, 1)
+	s.copyDisk(s.backup)
+	s.network.setCut(s.primary, s.witness, true)
+	s.expectWrites()
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.disk = s.backup.old[0]
+	s.backup.boot()
+	s.wait(30 * time.Second)
+	s.expect("elected", 0)
+	for _, n := range []*node{s.backup, s.witness} {
+		if status := n.group.Status(); !status.Stuck || status.Problem == "" {
+			t.Errorf("%s says %+v", n.name, status.Standing)
+		}
+	}
+	s.heal()
+	s.wait(10 * time.Second)
+	s.expectWrites()
+}
