@@ -148,7 +148,6 @@ func newCatalogCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
 	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
 	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")
-	flags.StringVar(&config.SourceIP, "source-ip", "", "the `IP` address to dial other members from")
 	requireFlags(cmd, "cluster")
 	return cmd
 }

@@ -58,8 +58,11 @@ func (d *display) show(p replica.Progress) {
 	}
 	if d.bars == nil {
 		if time.Since(state.mentioned) >= plainInterval {
+			if !state.mentioned.IsZero() {
+				title += amount(p.Done, p.Total)
+			}
 			state.mentioned = time.Now()
-			note(d.cmd, "%s%s", title, amount(p.Done, p.Total))
+			note(d.cmd, "%s", title)
 		}
 		return
 	}
@@ -124,8 +127,3 @@ func (m *meter) Write(p []byte) (int, error) {
 	m.display.show(m.progress)
 	return len(p), nil
 }
-
-// builtFiller offers a filler where mpb wants the means to build one.
-type builtFiller struct{ mpb.BarFiller }
-
-func (b builtFiller) Build() mpb.BarFiller { return b.BarFiller }

@@ -180,7 +180,7 @@ func (n *node) openHost() error {
 func (n *node) openFrontDoors() {
 	metrics := newMetrics(n)
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.name, Directory: directory{n.catalog.Mirror, n.name}, Peers: n.peers, Local: n.host, Spool: n.spool,
+		Self: n.name, Directory: directory{n.catalog.Mirror, n.name, n.peers.Alive}, Peers: n.peers, Local: n.host, Spool: n.spool,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},

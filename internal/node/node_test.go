@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -11,7 +12,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 var check = controltest.Check
@@ -27,6 +31,29 @@ func TestOneNodeToADirectory(t *testing.T) {
 	second, err := lockDir(dir)
 	check(t, err)
 	check(t, second.Close())
+}
+
+func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
+	cluster := controltest.NewCluster(t, 1)
+	a := catalog.Open(cluster.Config(catalog.Node{Name: "a", Site: "london"}))
+	inTouch := true
+	d := directory{a.Mirror, "a", func(id.Node) bool { return inTouch }}
+	denies := func() bool {
+		_, err := d.Lookup("shop")
+		return errors.Is(err, gateway.ErrUnknownService)
+	}
+	if denies() || d.Sites() != nil {
+		t.Error("a node that has not read the catalog claims to know the cluster")
+	}
+	controltest.Run(t, a.Run)
+	controltest.Run(t, catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"})).Run)
+	controltest.Await(t, "a knows b", func() bool { return len(d.Sites()) == 2 })
+	if !denies() {
+		t.Error("a node in touch does not deny an unknown service")
+	}
+	if inTouch = false; denies() {
+		t.Error("a node that is cut off denies a service")
+	}
 }
 
 func TestMalformedRequestsGetProblems(t *testing.T) {

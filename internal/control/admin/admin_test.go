@@ -102,13 +102,12 @@ func (f fixture) awaitNothingLeft(nodes ...id.Node) {
 	}
 }
 
-func wantError(t *testing.T, err error, code admin.Code, text string) *admin.Error {
+func wantError(t *testing.T, err error, code admin.Code, text string) {
 	t.Helper()
 	refusal, ok := errors.AsType[*admin.Error](err)
 	if !ok || refusal.Code != code || !strings.Contains(err.Error(), text) {
 		t.Fatalf("got %#v (%v), want %s with %q", refusal, err, code, text)
 	}
-	return refusal
 }
 
 func TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn(t *testing.T) {
@@ -184,7 +183,8 @@ func TestAFailedDeployLeavesNothing(t *testing.T) {
 		}
 	})
 	_, err := f.deploy(t.Context(), shop, "b", nil)
-	if refusal := wantError(t, err, admin.Failed, "never healthy"); !slices.Equal(refusal.Output, []string{"no such table"}) {
+	wantError(t, err, admin.Failed, "never healthy")
+	if refusal, _ := errors.AsType[*admin.Error](err); !slices.Equal(refusal.Output, []string{"no such table"}) {
 		t.Errorf("the app's output is %q", refusal.Output)
 	}
 	f.wantLookup(catalog.ErrUnknownService, "a", "b", "c", "d")

@@ -102,6 +102,9 @@ func (s *Server) nodes(*http.Request) ([]NodeStatus, error) {
 		rtt := s.Peers.RTT(node.Name)
 		statuses = append(statuses, NodeStatus{Node: node, Up: s.Peers.Alive(node.Name), RTTMillis: float64(rtt.Microseconds()) / 1000})
 	}
+	// Callers take this list as proof that the cluster has formed, so the node
+	// must be able to find these peers again even with the catalog gone.
+	s.Catalog.Flush()
 	return statuses, nil
 }
 

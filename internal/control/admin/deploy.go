@@ -27,7 +27,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 		return Deployed{}, err
 	}
 	self, _ := s.Catalog.Node(s.self)
-	if _, err := s.chooseFounder(declared, self.Site); err != nil {
+	if _, err := s.awaitFounder(r.Context(), declared, self.Site); err != nil {
 		return Deployed{}, err
 	}
 	if !s.beginDeploy(declared.Name) {

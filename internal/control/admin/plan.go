@@ -43,13 +43,16 @@ func (s *Server) plan(r *http.Request) (plan, error) {
 		summary := s.summarize(existing)
 		return plan{Existing: &summary}, request.checkUnchanged(declared, existing)
 	}
+	founder, err := s.awaitFounder(r.Context(), declared, request.Primary)
+	return plan{Founder: founder}, err
+}
 
-	var founder catalog.Node
-	err = settle(r.Context(), errTooFewUp, func() (err error) {
-		founder, err = s.chooseFounder(declared, request.Primary)
+func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (founder catalog.Node, err error) {
+	err = settle(ctx, errTooFewUp, func() (err error) {
+		founder, err = s.chooseFounder(declared, wanted)
 		return err
 	})
-	return plan{Founder: founder}, err
+	return founder, err
 }
 
 // settle calls try again, for a short while, as long as it fails with passing.

@@ -43,8 +43,6 @@ type Config struct {
 	// Cluster gives every member's peer address, this one's included, as the
 	// others dial it. It must be the same at all of them.
 	Cluster map[string]string
-	// SourceIP is the address from which to dial other members, or empty for any.
-	SourceIP string
 	// CredentialsDir is as [credentials.Authority.Issue] leaves it.
 	CredentialsDir string
 }
@@ -94,7 +92,6 @@ func (c Config) settings() (*embed.Config, error) {
 		ClientCertAuth:      true,
 		ServerName:          credentials.ClusterName,
 		SkipClientSANVerify: true,
-		LocalAddr:           c.SourceIP,
 	}
 
 	s := embed.NewConfig()
