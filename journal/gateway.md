@@ -25,6 +25,11 @@ first attempt is pending. The ledger makes concurrent attempts safe, and no refu
 
 110 ms is the one-way trip, and 330 ms is that plus the round trip that the line cannot avoid.
 
+One run on a development cluster agreed. Quaystall's group was in three European sites, and a throw-away client sent 250
+keyless writes/s to each gateway. The longest gap in answered writes, at a gateway 220 ms away and at one 10 ms away,
+was 0.85 s and 0.70 s when the primary lost power, and 0.97 s and 0.73 s when it was isolated. All 7,468 writes got
+201, and the app then held 7,468 bookings.
+
 ## A cookie that cannot go back
 
 A browser keeps the last cookie of a name to arrive, and the gateway cannot know what else is in flight. With the
