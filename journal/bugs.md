@@ -22,3 +22,17 @@ deploying and draining on four real nodes. Regression test: `TestANewWitnessIsGi
 A request that had gone to ask a member for the primary waited for that member's reply even after another had named the
 primary. Found by `TestFailoverWastesNoTimeAndRaisesNoStorm`, which is its regression test, with
 `TestLoneWriteAsksAllMembersAtOnce`. See [gateway.md](gateway.md).
+
+## Containers left their node's control group on hybrid machines
+
+In the v2 half of a hybrid machine, and in v1's `devices`, containers were put beneath the root and not beneath
+their node. `dev pause` therefore did not stop them, and `dev down` left their groups. Found when `dev status`
+listed no container processes during a run with faults under load.
+Test: `TestContainersShareTheirNodesFate` in `internal/devcluster`.
+
+## A cluster was ready before its nodes had saved each other's addresses
+
+A node saves the catalog's records in the background. One that lost power just after `dev up`, with the catalog
+gone too, came back knowing no peer and stayed unhealthy (1 run in 24 had saved one record of three). Listing
+nodes now waits for the cache. Found by `TestFaultsOfProcesses`.
+Test: `TestNodesKnowTheirPeersAsSoonAsTheClusterIsUp` in `internal/devcluster`, which catches it only on some runs.

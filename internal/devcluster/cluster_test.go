@@ -205,6 +205,17 @@ func TestFaultsOfProcesses(t *testing.T) {
 	}
 }
 
+func TestNodesKnowTheirPeersAsSoonAsTheClusterIsUp(t *testing.T) {
+	t.Parallel()
+	c, ctx := up(t, testOptions(t, "a", "b", "c")), t.Context()
+	nodes := []string{"a-1", "b-1", "c-1"}
+	check(t, inParallel(append(nodes, Catalog), func(target string) error { return c.PowerOff(ctx, target) }))
+	check(t, inParallel(nodes, func(node string) error { return c.Start(ctx, node) }))
+	for _, node := range nodes {
+		c.awaitHealth(node, http.StatusOK)
+	}
+}
+
 func TestFaultsOfTheNetwork(t *testing.T) {
 	t.Parallel()
 	c, ctx := up(t, testOptions(t, "a", "b", "c")), t.Context()

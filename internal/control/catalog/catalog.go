@@ -105,6 +105,17 @@ func (c *Catalog) Learn(s Service) error {
 	return nil
 }
 
+// Flush returns once the cache holds all that the mirror has shown so far,
+// unless the disk refuses.
+func (c *Catalog) Flush() {
+	if c.cache.flush() != nil {
+		select {
+		case c.cache.wake <- struct{}{}: // Run reports the failure, and tries again
+		default:
+		}
+	}
+}
+
 func (c *Catalog) remember(s Service) error {
 	news, err := c.putService(s)
 	if news {
