@@ -70,13 +70,8 @@ func (v *Volume) save(from, to checkpoint) error {
 			slots = append(slots, r.slot)
 		}
 	})
-	if len(slots) > 0 {
-		if err := v.store.flush(slots); err != nil {
-			return err
-		}
-		if err := v.store.file.Sync(); err != nil {
-			return unsure("sync blocks", err)
-		}
+	if err := v.store.persist(slots); err != nil {
+		return err
 	}
 	return v.index.add(from.state, to)
 }

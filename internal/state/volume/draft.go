@@ -65,7 +65,8 @@ func (d *draft) setMeta(ino Inode, m meta) {
 	}
 	d.edit(ino).meta = m
 	d.terms += metaTerm(ino, &m) - metaTerm(ino, &old)
-	d.writtenBytes += metaBytes
+	d.metaBytes[ino.tree()] += m.cost() - old.cost()
+	d.writtenBytes += m.cost()
 }
 
 // setEntry makes name lead to ino, or removes it if ino is 0.
@@ -77,7 +78,8 @@ func (d *draft) setEntry(dir Inode, name string, ino Inode) {
 	f := d.edit(dir)
 	f.entries = f.entries.with(name, ino)
 	d.terms += entryTerm(dir, name, ino) - entryTerm(dir, name, old)
-	d.writtenBytes += metaBytes
+	d.metaBytes[dir.tree()] += entryCost(name, ino) - entryCost(name, old)
+	d.writtenBytes += nameBytes
 }
 
 // setBlock replaces one block, and takes over its slot.
@@ -114,12 +116,14 @@ func (d *draft) remove(ino Inode) {
 	f := d.file(ino)
 	f.entries.walk("", func(name string, child Inode) bool {
 		d.terms -= entryTerm(ino, name, child)
+		d.metaBytes[ino.tree()] -= entryCost(name, child)
 		return true
 	})
 	d.terms -= metaTerm(ino, &f.meta)
+	d.metaBytes[ino.tree()] -= f.cost()
 	d.files.set(d.owner, uint64(ino), nil)
 	d.fileCount[ino.tree()]--
-	d.writtenBytes += metaBytes
+	d.writtenBytes += fileBytes
 }
 
 // punch makes holes of the blocks from first up to end.

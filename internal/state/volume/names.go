@@ -114,7 +114,7 @@ func (w *View) Create(dir Inode, name string, spec NewFile, now int64) (Attr, er
 	if err != nil {
 		return Attr{}, err
 	}
-	if err := w.checkQuota(dir, metaBytes); err != nil {
+	if err := w.checkMetaQuota(dir, m.cost()+entryCost(name, dir)); err != nil {
 		return Attr{}, err
 	}
 	serial := &w.privateSerial
@@ -215,6 +215,9 @@ func (w *View) Link(ino, dir Inode, name string, now int64) (Attr, error) {
 		return Attr{}, syscall.ENOENT
 	case f.nlink >= maxLinks:
 		return Attr{}, syscall.EMLINK
+	}
+	if err := w.checkMetaQuota(dir, entryCost(name, ino)); err != nil {
+		return Attr{}, err
 	}
 	w.amend(ino, now, func(m *meta) { m.nlink++ })
 	w.bind(dir, name, ino, now)

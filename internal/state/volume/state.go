@@ -81,14 +81,28 @@ type state struct {
 	lastSerial uint64 // of the newest inode
 	terms      Sum    // the terms of all files, entries and blocks, added up
 
-	fileCount, blockCount [2]int64 // by Inode.tree
+	fileCount, blockCount, metaBytes [2]int64 // by Inode.tree
 	// writtenBytes grows with every change. It is local to this process, and
 	// only the difference between two states means anything.
 	writtenBytes int64
 }
 
-// metaBytes is what a file or an entry is reckoned to take beside its blocks.
-const metaBytes = 256
+// About how much memory a file and a name take, apart from their text and blocks.
+const fileBytes, nameBytes = 192, 64
+
+func (m *meta) cost() int64 {
+	if m.mode == 0 {
+		return 0
+	}
+	return fileBytes + int64(len(m.target))
+}
+
+func entryCost(name string, ino Inode) int64 {
+	if ino == 0 {
+		return 0
+	}
+	return nameBytes + int64(len(name))
+}
 
 func (s *state) sum() Sum             { return s.terms + term('s', "", s.lastSerial) }
 func (s *state) file(ino Inode) *file { return orAbsent(s.files.get(uint64(ino))) }
@@ -98,7 +112,7 @@ func (s *state) block(ino Inode, n int64) ref { return s.file(ino).blocks.get(ui
 
 // usedBytes returns the size of the tree under root.
 func (s *state) usedBytes(root Inode) int64 {
-	return s.blockCount[root.tree()]*BlockSize + s.fileCount[root.tree()]*metaBytes
+	return s.blockCount[root.tree()]*BlockSize + s.metaBytes[root.tree()]
 }
 
 // locate fills refs with those of a file's blocks from first on.

@@ -18,6 +18,11 @@ const (
 	minSpareSlots   = 1024
 	usedPerSpare    = 16
 	maxPunchedSlots = 8192 // at one time, because a punch stalls other I/O on the file
+
+	// A checkpoint syncs in short bursts, because the log's syncs, for which clients
+	// wait, queue behind each. It makes few enough for a disk whose syncs are slow.
+	minBurstSlots = 128
+	maxBursts     = 40
 )
 
 var (
@@ -213,13 +218,17 @@ func readFull(file disk.File, p []byte, offset int64) error {
 	return err
 }
 
-// flush moves those of the slots that are in the cache to the file. The caller
-// must keep them from being freed meanwhile.
-func (s *store) flush(slots []slot) error {
+// persist makes slots durable, moving those that are in the cache to the file.
+// The caller must keep them from being freed meanwhile.
+func (s *store) persist(slots []slot) error {
+	if len(slots) == 0 {
+		return nil
+	}
 	slices.Sort(slots)
 	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
 	defer batchPool.Put(buffer)
-	for len(slots) > 0 {
+	burstSlots := max(minBurstSlots, int(s.usage().cached)/maxBursts)
+	for unsynced := 0; len(slots) > 0; {
 		run := slots[:runLength(slots[:min(len(slots), batchBlocks)])]
 		n := s.copyCached(run, buffer[:])
 		if n > 0 {
@@ -229,6 +238,12 @@ func (s *store) flush(slots []slot) error {
 			s.forget(run[:n])
 		}
 		slots = slots[max(n, 1):]
+		if unsynced += n; unsynced >= burstSlots || len(slots) == 0 {
+			if err := s.file.Sync(); err != nil {
+				return unsure("sync blocks", err)
+			}
+			unsynced = 0
+		}
 	}
 	return nil
 }

@@ -120,6 +120,14 @@ func (w *View) checkQuota(ino Inode, bytes int64) error {
 	return nil
 }
 
+// checkMetaQuota is checkQuota for new files and names, which take memory too.
+func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
+	if dir.tree() == RootInode.tree() && w.draft.metaBytes[dir.tree()]+bytes > w.volume.maxMetaBytes {
+		return syscall.ENOSPC
+	}
+	return w.checkQuota(dir, bytes)
+}
+
 // existing returns a file, which is valid until the next change. The caller
 // holds either lock.
 func (w *View) existing(ino Inode) (*file, error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-const defaultMemoryBytes = 64 << 20
+const defaultMemoryBytes, defaultMetaBytes = 64 << 20, 1 << 30
 
 // Options tunes a volume. The zero value is good.
 type Options struct {
@@ -25,17 +25,22 @@ type Options struct {
 	// QuotaBytes bounds the tree under RootInode; zero means no bound. A view
 	// refuses to grow past it, with ENOSPC. A Builder is never refused.
 	QuotaBytes int64
+	// MetaBytes likewise bounds that tree's files and names, all of which are kept
+	// in memory. Zero means 1 GiB, which is nearly four million files. Too much
+	// lets one app take the node's memory.
+	MetaBytes int64
 }
 
 func (o Options) memoryBytes() int64 { return cmp.Or(o.MemoryBytes, defaultMemoryBytes) }
 
 // Volume is one copy of a service's state.
 type Volume struct {
-	store       *store
-	memoryBytes int64
-	quotaBytes  atomic.Int64
-	closed      atomic.Bool
-	failed      chan struct{}
+	store        *store
+	memoryBytes  int64
+	maxMetaBytes int64
+	quotaBytes   atomic.Int64
+	closed       atomic.Bool
+	failed       chan struct{}
 
 	checkpointing sync.Mutex // held through a checkpoint; guards index
 	index         *index
@@ -157,7 +162,8 @@ func openStore(file disk.File, s *state, o Options) (*store, error) {
 func newVolume(x *index, store *store, c checkpoint, o Options) *Volume {
 	c.pins = 2 // as the checkpoint, and as the committed version
 	v := &Volume{
-		store: store, memoryBytes: o.memoryBytes(), failed: make(chan struct{}),
+		store: store, failed: make(chan struct{}),
+		memoryBytes: o.memoryBytes(), maxMetaBytes: cmp.Or(o.MetaBytes, defaultMetaBytes),
 		index: x, indexBytes: x.size, durable: c,
 		committed: c.snapshot, mark: c.mark, newest: c.snapshot,
 	}

@@ -132,6 +132,28 @@ func TestQuotaSparesTheSystemTreeAndRewrites(t *testing.T) {
 	must(head.WriteAt(ino, filled(1, 1), 10*BlockSize, 1))
 }
 
+func TestNamesAreBounded(t *testing.T) {
+	_, head := newHead(t, crashdisk.New(1), Options{MetaBytes: 10_000})
+	ino := writeFile(head, RootInode, "file", nil)
+	usedBefore, _, _ := head.Usage()
+	made := 0
+	for ; errorOf(head.Link(ino, RootInode, fmt.Sprint(made), 1)) == nil; made++ {
+		if made > 1000 {
+			t.Fatal("there is no bound")
+		}
+	}
+	expectError(t, "one more file", errorOf(head.Create(RootInode, "more", NewFile{}, 1)), syscall.ENOSPC)
+	writeFile(head, SystemInode, "ledger", nil)
+	for i := range made {
+		check(head.Unlink(RootInode, fmt.Sprint(i), 1))
+	}
+	writeFile(head, RootInode, "more", filled(1, 1))
+	check(head.Unlink(RootInode, "more", 1))
+	if used, _, _ := head.Usage(); used != usedBefore {
+		t.Fatalf("%d bytes are in use, want %d", used, usedBefore)
+	}
+}
+
 func TestSetGroupIDIsInherited(t *testing.T) {
 	_, head := newMemoryHead(t)
 	must(head.SetAttr(RootInode, Update{Fields: SetMode | SetGID, Mode: 0o2775, GID: 7}))
