@@ -25,9 +25,9 @@ const (
 	pinnedShare = 16
 	maxRounds   = 10
 
-	// Syncing as the copy goes keeps it from piling up gigabytes of dirty pages
-	// in front of other services' syncs.
-	syncEveryBytes = 64 << 20
+	// Syncing as the copy goes keeps it from piling up dirty pages in front of the
+	// log's syncs. A slow disk just takes more at a time.
+	syncEveryBytes = 4 << 20
 )
 
 // ErrNoSpace reports, before anything is changed, that the copy cannot fit.
