@@ -2,7 +2,12 @@ package capture
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,6 +41,7 @@ func startPair(t *testing.T, setUp ...call) (*primary, *follower) {
 
 // The follower's tree is read after each step, so the kernel has all of it cached.
 func TestFollowerSeesEachVersion(t *testing.T) {
+	t.Parallel()
 	r := newRand(t)
 	p, f := startPair(t)
 	for range 400 {
@@ -102,6 +108,44 @@ func TestAdvanceRefusesAnUnsafeReader(t *testing.T) {
 				t.Fatalf("got %v, want %v", err, test.want)
 			}
 		})
+	}
+}
+
+// runAuditor is a background job. It reads a file under a lock until it finds
+// "." or bytes that differ, and prints the first and the last.
+func runAuditor() error {
+	f, err := os.Open("f")
+	fmt.Println("{}")
+	setLock := func(kind int16) error { return unix.FcntlFlock(f.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: kind}) }
+	var first, last [1]byte
+	for err == nil && first == last && first[0] != '.' {
+		<-time.After(rand.N(time.Millisecond))
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = setLock(unix.F_RDLCK)
+		}
+		_, firstErr := f.ReadAt(first[:], 0)
+		_, lastErr := f.ReadAt(last[:], auditedBytes-1)
+		err = errors.Join(err, firstErr, lastErr, setLock(unix.F_UNLCK))
+	}
+	fmt.Printf(`{"Text": "%s%s"}`, first, last)
+	return err
+}
+
+const auditedBytes = 128 << 10
+
+func TestBackgroundJobNeverSeesHalfAnAdvance(t *testing.T) {
+	t.Parallel()
+	fill := func(b byte) call { return call{Op: "write", Text: strings.Repeat(string(b), auditedBytes)} }
+	p, f := startPair(t, create(0, "f"), fill('a'))
+	auditor := startApp(t, "auditor", f.Dir())
+	auditor.receive()
+	for _, b := range []byte(strings.Repeat("bcdefghijk", 30) + ".") {
+		p.must(fill(b))
+		eventually(t, "the auditor holds no lock", func() bool { return !errors.Is(f.advance(), ErrLockHeld) })
+		check(t, f.Err())
+	}
+	if saw := auditor.receive().Text; saw != ".." {
+		t.Fatalf("the file began and ended with %q", saw)
 	}
 }
 

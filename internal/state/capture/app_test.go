@@ -31,6 +31,7 @@ type call struct {
 	Offset, Len int64  `json:",omitempty"`
 	Seed        uint64 `json:",omitempty"` // for Len bytes of data, unless Text is set
 	Text        string `json:",omitempty"`
+	Repeat      int    `json:",omitempty"`
 }
 
 type outcome struct {
@@ -77,8 +78,10 @@ func runPuppet() error {
 			return err
 		}
 		var o outcome
-		if err := p.do(c, &o); err != nil && !errors.As(err, &o.Errno) {
-			return err
+		for range max(c.Repeat, 1) {
+			if err := p.do(c, &o); err != nil && !errors.As(err, &o.Errno) {
+				return err
+			}
 		}
 		if err := out.Encode(o); err != nil {
 			return err

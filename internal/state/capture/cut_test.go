@@ -87,6 +87,7 @@ func startRelay(t *testing.T, args ...string) (*primary, *app) {
 }
 
 func TestCutsAreAtomic(t *testing.T) {
+	t.Parallel()
 	for _, pace := range []string{"rest", "run"} {
 		t.Run(pace, func(t *testing.T) {
 			p, relay := startRelay(t, pace)
@@ -229,8 +230,8 @@ func TestCloseEndsCutsAndTheAppsCalls(t *testing.T) {
 }
 
 func BenchmarkCut(b *testing.B) {
-	for _, files := range []int{1, 500} {
-		for _, dirty := range []int{0, 1} {
+	for _, files := range []int{3, 500} {
+		for _, dirty := range []int{0, 3} {
 			b.Run(fmt.Sprintf("open=%d/dirty=%d", files, dirty), func(b *testing.B) {
 				p := startPrimary(b, newVolume(b, volume.Options{}), Options{})
 				for i := range files {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,11 +81,16 @@ func (noFreezer) Freeze() error { return nil }
 func (noFreezer) Thaw() error   { return nil }
 
 func TestKilledNodeLeavesNothingHanging(t *testing.T) {
+	t.Parallel()
 	r := newRand(t)
-	for range 25 {
+	for round := range 40 {
 		dir := t.TempDir()
 		t.Cleanup(func() { check(t, errors.Join(abort(dir+"/leader"), abort(dir+"/follower"))) })
-		node := startApp(t, "node", dir)
+		cmd := child("node", dir)
+		if round%2 == 0 { // as pid 1 of its own namespaces
+			cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID, Unshareflags: unix.CLONE_NEWNS}
+		}
+		node := startCommand(t, cmd)
 		node.receive()
 		node.receive()
 		killed := time.AfterFunc(time.Duration(r.Int64N(int64(20*time.Millisecond))), func() { _ = node.cmd.Process.Kill() })

@@ -17,6 +17,7 @@ func lock(kind uint32, start, length int64) call {
 }
 
 func TestLocksMatchTheKernels(t *testing.T) {
+	t.Parallel()
 	r := newRand(t)
 	p, plainDir := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true}), t.TempDir()
 	var mounted, plain [3]*app
@@ -99,14 +100,31 @@ func TestCutsReportLocks(t *testing.T) {
 	}))
 }
 
+func TestBurstOfLocksHidesNone(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"))
+	file, err := p.head.Lookup(volume.RootInode, "f")
+	check(t, err)
+	for last, burst := range []int{100_000, 700, 1, 700} { // overflows the kernel's ring, then wraps around it
+		take := lock(unix.F_WRLCK, 100, 1)
+		take.Repeat = burst
+		p.must(take, lock(unix.F_WRLCK, int64(last), 1), lock(unix.F_UNLCK, 0, 0))
+		if r := parseReport(t, p.commit()); !r.Taken.Overlaps(locks.Lock{Inode: uint64(file.Inode), Start: uint64(last), End: uint64(last)}) {
+			t.Errorf("the lock after a burst of %d is not in %+v", burst, r)
+		}
+	}
+}
+
 func TestProxyLocksExcludeWriters(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
-	p.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5))
+	p.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5), call{Op: "flock", Flags: unix.LOCK_SH})
 	f := follow(t, p)
 	f.must(create(0, "f"), lock(unix.F_RDLCK, 10, 5))
 	f.mustFail(syscall.EAGAIN, lock(unix.F_WRLCK, 12, 1))
-	p.must(lock(unix.F_UNLCK, 0, 0))
+	f.mustFail(syscall.EAGAIN, call{Op: "flock", Flags: unix.LOCK_EX | unix.LOCK_NB})
+	p.must(call{Op: "close"})
+	eventually(t, "the primary's file is released", func() bool { return p.Stats().OpenFiles == 0 })
 	f.must(lock(unix.F_UNLCK, 0, 0))
 	check(t, f.advance())
-	f.must(lock(unix.F_WRLCK, 12, 1))
+	f.must(lock(unix.F_WRLCK, 12, 1), call{Op: "flock", Flags: unix.LOCK_EX | unix.LOCK_NB})
 }

@@ -24,7 +24,7 @@ const patience = 30 * time.Second
 // TestMain also runs the tests' children, as `role dir`.
 func TestMain(m *testing.M) {
 	Init()
-	roles := map[string]func() error{"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "node": runNode}
+	roles := map[string]func() error{"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "auditor": runAuditor, "node": runNode}
 	role := roles[os.Args[0]]
 	if role == nil {
 		os.Exit(m.Run())
@@ -82,7 +82,12 @@ type app struct {
 
 func startApp(t testing.TB, role string, args ...string) *app {
 	t.Helper()
-	a := &app{t: t, cmd: child(role, args...)}
+	return startCommand(t, child(role, args...))
+}
+
+func startCommand(t testing.TB, cmd *exec.Cmd) *app {
+	t.Helper()
+	a := &app{t: t, cmd: cmd}
 	in, err := a.cmd.StdinPipe()
 	check(t, err)
 	a.out, err = a.cmd.StdoutPipe()

@@ -207,7 +207,11 @@ func (m *Mount) shutDown() error {
 	<-m.probed
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
-	return errors.Join(err, m.link.Close(), m.device.Close(), m.locks.watch.Close())
+	if watch := m.locks.watch; watch != nil {
+		m.locks.watch = nil
+		go func() { _ = watch.Close() }() // the kernel takes 100 ms over it, which a handover cannot spare
+	}
+	return errors.Join(err, m.link.Close(), m.device.Close())
 }
 
 // connected reports whether the kernel still talks to the server. After an

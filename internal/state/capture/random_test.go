@@ -136,8 +136,10 @@ func (w *twins) failOver() {
 }
 
 func TestBackupMatchesPlainDirectory(t *testing.T) {
+	t.Parallel()
 	for _, opts := range []Options{{}, {Locks: true}} {
 		t.Run(fmt.Sprintf("locks=%v", opts.Locks), func(t *testing.T) {
+			t.Parallel()
 			r := newRand(t)
 			w := &twins{t: t, opts: opts, backup: newVolume(t, volume.Options{}), plainDir: t.TempDir()}
 			check(t, os.Chmod(w.plainDir, 0o755))

@@ -120,6 +120,12 @@ func (m *mount) open(node uint64, flags int) (int, error) {
 // flush uses fsync because nothing else does the whole job: syncfs does not wait
 // on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
 func (m *mount) flush() error {
+	// Starting all the writes first lets their round trips overlap.
+	for _, f := range m.opened {
+		if f.writable {
+			_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
+		}
+	}
 	for _, f := range m.opened {
 		if !f.writable {
 			continue

@@ -110,11 +110,8 @@ func (w *Watch) Taken() (taken History) {
 	return taken
 }
 
-// Close stops watching. It does nothing to a nil Watch.
+// Close stops watching.
 func (w *Watch) Close() (err error) {
-	if w == nil {
-		return nil
-	}
 	for _, r := range w.rings {
 		err = errors.Join(err, unix.Munmap(r.memory))
 	}
