@@ -16,18 +16,23 @@ import (
 
 // busyMix makes the rare things common, so that a short run meets every bug many times.
 var busyMix = load.Mix{
-	Writes: 0.3, ReadAfterWrite: 0.7, Boards: 0.3, Hops: 0.2, Browsers: 0.3, Unkeyed: 0.2, Twins: 0.1,
+	Writes: 0.3, ReadAfterWrite: 0.7, Rereads: 0.3, Boards: 0.3, Hops: 0.2, Browsers: 0.3, Unkeyed: 0.2, Twins: 0.1,
 	Reckless: 0.2, Invalid: 0.05, Forged: 0.03, Replays: 0.15, Reuses: 0.15,
 }
 
 // runsAtOnce keeps the fakes from starving each other of CPU.
-var runsAtOnce = make(chan struct{}, 4)
+var runsAtOnce = make(chan struct{}, 6)
 
 func record(t *testing.T, f *fake) *load.Record {
 	t.Helper()
 	runsAtOnce <- struct{}{}
 	defer func() { <-runsAtOnce }()
-	config := load.Config{Path: filepath.Join(t.TempDir(), "record"), Level: f.level, Staleness: fakeLag, Rate: 1500, Mix: busyMix}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := load.Config{
+		Path: filepath.Join(t.TempDir(), "record"), Level: f.level, Staleness: fakeLag, Rate: 1500, Mix: busyMix,
+		MaxInFlight: 200, // the fake sheds no load, so a large backlog would never drain
+	}
 	if f.bug == stopsReplicating {
 		config.Patience = 3 * time.Second
 	}
@@ -36,12 +41,12 @@ func record(t *testing.T, f *fake) *load.Record {
 		defer server.Close()
 		config.Gateways = append(config.Gateways, load.Gateway{Site: site, URL: server.URL})
 	}
-	run, err := load.Start(t.Context(), config)
+	run, err := load.Start(ctx, config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Log("seed", run.Seed())
-	if err := errors.Join(run.AwaitWrites(t.Context(), 500), run.Finish()); err != nil && f.bug == "" {
+	if err := errors.Join(run.AwaitWrites(ctx, 500), run.Finish()); err != nil && f.bug == "" {
 		t.Fatal(err)
 	}
 	r, err := load.ReadFile(config.Path)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,7 +44,11 @@ const (
 	stopsReplicating  bug = "leaves a site behind for good"
 )
 
-const fakeLag = 400 * time.Millisecond
+// A stale view is up to fakeLagTickets behind; for bounded-staleness, also at most fakeLag.
+const (
+	fakeLagTickets = 200
+	fakeLag        = 400 * time.Millisecond
+)
 
 type fakeBooking struct {
 	ID        string `json:"id"`
@@ -53,6 +58,13 @@ type fakeBooking struct {
 	Reference string `json:"reference"`
 	Customer  string `json:"customer"`
 	at        time.Time
+}
+
+type fakeStall struct {
+	LastTicket int           `json:"last_ticket,omitempty"`
+	ID         int           `json:"id"`
+	Bookings   int           `json:"bookings"`
+	Latest     []fakeBooking `json:"latest,omitempty"`
 }
 
 type fakeAnswer struct {
@@ -221,6 +233,7 @@ func (x *exchange) answer(a *fakeAnswer) {
 	}
 	x.wrote = max(x.wrote, a.booking.Ticket)
 	x.w.Header().Set("X-Request-Id", a.requestID)
+	x.w.Header()["Date"] = nil // or the server would make up another for each replay
 	x.send(a.status, a.booking)
 }
 
@@ -252,8 +265,11 @@ func (x *exchange) view() int {
 		"linearizable": last, "read-your-writes": x.wrote, "monotonic-reads": x.read,
 		"session": max(x.wrote, x.read), "causal": max(x.wrote, x.read), "sequential": max(x.wrote, x.read),
 	}[x.level]
-	for then := time.Now().Add(-rand.N(fakeLag)); last > floor && x.history[last-1].at.After(then); {
-		last--
+	if x.level == "bounded-staleness" {
+		floor = sort.Search(last, func(i int) bool { return time.Since(x.history[i].at) < fakeLag })
+	}
+	if oneIn(2) {
+		last = min(last, max(floor, last-rand.N(fakeLagTickets)))
 	}
 	x.read = max(x.read, last)
 	return last
@@ -278,11 +294,11 @@ func (x *exchange) board() {
 	last := x.view()
 	if text, ok := strings.CutPrefix(x.r.URL.Path, "/stalls/"); ok {
 		one := x.stall(text, last)
-		one["last_ticket"] = last
+		one.LastTicket = last
 		x.send(200, one)
 		return
 	}
-	var stalls []map[string]any
+	var stalls []fakeStall
 	at := last
 	for text := range strings.SplitSeq(x.r.URL.Query().Get("ids"), ",") {
 		if stalls = append(stalls, x.stall(text, at)); x.bug == tearsBoards {
@@ -292,7 +308,7 @@ func (x *exchange) board() {
 	x.send(200, map[string]any{"last_ticket": last, "stalls": stalls})
 }
 
-func (f *fake) stall(text string, last int) map[string]any {
+func (f *fake) stall(text string, last int) fakeStall {
 	id, _ := strconv.Atoi(text)
 	count, latest := 0, []fakeBooking{}
 	for _, b := range f.byStall[id] {
@@ -303,5 +319,5 @@ func (f *fake) stall(text string, last int) map[string]any {
 	if f.bug == showsUncommitted && count > 0 && oneIn(10) {
 		latest[0].ID = "from a deposed primary"
 	}
-	return map[string]any{"id": id, "bookings": count, "latest": latest}
+	return fakeStall{ID: id, Bookings: count, Latest: latest}
 }

@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"time"
 )
 
@@ -54,8 +55,9 @@ type Config struct {
 	Patience time.Duration
 	// AttemptTimeout (5 s) is how long it waits for one answer.
 	AttemptTimeout time.Duration
-	// MaxInFlight (10,000) bounds sockets and memory. Requests that arrive
-	// beyond it are recorded as never sent, and their wait is infinite.
+	// MaxInFlight (two thirds of the limit on open files, and at most 30,000)
+	// bounds sockets and memory. Requests that arrive beyond it are recorded as
+	// never sent, and their wait is infinite.
 	MaxInFlight int
 }
 
@@ -63,6 +65,7 @@ type Config struct {
 type Mix struct {
 	Writes         float64 // of all requests
 	ReadAfterWrite float64 // a write's client reads the stall at once; these count towards the rate
+	Rereads        float64 // a read's client repeats it at once at any site; so do these
 	Boards         float64 // a read covers several stalls
 	Hops           float64 // a request's client was last at another site
 	Browsers       float64 // a client keeps cookies instead of sending the header
@@ -79,8 +82,8 @@ type Mix struct {
 
 // DefaultMix exercises every promise within a few thousand requests.
 var DefaultMix = Mix{
-	Writes: 0.2, ReadAfterWrite: 0.5, Boards: 0.1, Hops: 0.05, Browsers: 0.1, Unkeyed: 0.1, Twins: 0.03,
-	Reckless: 0.03, Invalid: 0.01, Forged: 0.002, Replays: 0.03, Reuses: 0.01,
+	Writes: 0.2, ReadAfterWrite: 0.5, Rereads: 0.03, Boards: 0.1, Hops: 0.05, Browsers: 0.1, Unkeyed: 0.1,
+	Twins: 0.03, Reckless: 0.03, Invalid: 0.01, Forged: 0.002, Replays: 0.03, Reuses: 0.01,
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -92,7 +95,11 @@ func (c Config) withDefaults() (Config, error) {
 	c.Seed = cmp.Or(c.Seed, rand.Uint64())
 	c.Patience = cmp.Or(c.Patience, 30*time.Second)
 	c.AttemptTimeout = cmp.Or(c.AttemptTimeout, 5*time.Second)
-	c.MaxInFlight = cmp.Or(c.MaxInFlight, 10_000)
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return c, err
+	}
+	c.MaxInFlight = cmp.Or(c.MaxInFlight, int(min(files.Cur/3*2, 30_000)))
 	if c.Bare {
 		c.Mix.Unkeyed, c.Mix.Forged = 1, 0
 	}

@@ -191,7 +191,7 @@ func digest(resp *http.Response, body []byte) uint64 {
 	sum := xxh3.HashSeed(body, uint64(resp.StatusCode))
 	for name, values := range resp.Header {
 		switch name {
-		case "Connection", "Content-Length", "Date", "Idempotent-Replayed", keyHeader, "Server-Timing", "Set-Cookie":
+		case "Connection", "Content-Length", "Idempotent-Replayed", keyHeader, "Server-Timing", "Set-Cookie":
 		default:
 			if !strings.HasPrefix(name, "Driftwell-") {
 				sum += xxh3.HashString(name + ":" + strings.Join(values, "\n"))

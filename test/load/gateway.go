@@ -32,7 +32,7 @@ type gateway struct {
 func newGateway(index int, g Gateway) *gateway {
 	gw := &gateway{Gateway: g, index: uint16(index), healthy: true, transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		MaxIdleConnsPerHost: 2048,
+		MaxIdleConnsPerHost: 512,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}}

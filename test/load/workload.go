@@ -65,7 +65,8 @@ func (w *workload) next(start time.Duration) plan {
 		total += w.demand(s.name, start+w.clock)
 		w.rates[i] = total
 	}
-	arrivalShare := 1 - w.mix.Writes*w.mix.ReadAfterWrite // the rest follow a write
+	// Reads that follow another request are part of the rate, but do not arrive by themselves.
+	arrivalShare := w.mix.Writes + max(0, 1-w.mix.Writes*(1+w.mix.ReadAfterWrite))/(1+w.mix.Rereads)
 	gap := w.random.ExpFloat64() / (total * arrivalShare) * float64(time.Second)
 	if gap > float64(maxSleep) {
 		w.clock += maxSleep
@@ -86,6 +87,9 @@ func (w *workload) draw(due time.Duration, home *site, write bool) plan {
 			}
 			slices.Sort(p.stalls)
 			p.stalls = slices.Compact(p.stalls)
+		}
+		if w.chance(w.mix.Rereads) {
+			p.readBackAt = w.sites[w.random.IntN(len(w.sites))]
 		}
 		return p
 	}
@@ -163,9 +167,6 @@ func (r *Run) perform(p plan) {
 	default:
 		o = r.pursue(c, q, p.twin)
 	}
-	if !p.write {
-		return
-	}
 	if p.keyed {
 		r.remember(*q, &o)
 	}
@@ -173,10 +174,18 @@ func (r *Run) perform(p plan) {
 		at = p.readBackAt
 		r.pursue(c, r.newRequest(plan{due: r.Elapsed(), home: at, stalls: p.stalls}), false)
 	}
-	if old, ok := r.answered.any(); ok && p.replay {
+	if p.replay || p.reuse {
+		r.revisit(p)
+	}
+}
+
+// revisit sends the key of some write that was answered, perhaps long ago.
+func (r *Run) revisit(p plan) {
+	old, ok := r.answered.any()
+	if ok && p.replay {
 		r.attemptAlone(old, r.route(p.home), http.Header{})
 	}
-	if old, ok := r.answered.any(); ok && p.reuse {
+	if ok && p.reuse {
 		r.attemptAlone(r.misuse(old), r.route(p.home), http.Header{})
 	}
 }

@@ -1,0 +1,89 @@
+# The load generator, the checker and the test apps
+
+All figures are from one shared 32-core virtual machine that was busy with other work.
+
+## Checking without searching
+
+The problem: a 30-minute day is ten million requests, and linearizability has to hold across keys. A general
+checker searches for an order, which is exponential in the number of concurrent requests, and a failover makes
+thousands of them concurrent. That was not tried at this size; the reasoning was enough.
+
+The choice: let the apps show the order. Each booking gets a service-wide ticket, and each read says which ticket
+was the last, from the same transaction. Both are things that a real booking app would have. The closing listing is
+then the one history, the content of every read is verified against its prefix (so a wrong ticket cannot hide
+anything), and each promise is a bound on a ticket:
+
+| Promise | Test |
+|---|---|
+| saved; never rolled back | each answer's booking, and each read's counts and latest bookings, are in the final history |
+| linearizable | a read's ticket is at least, and a write's is above, every ticket shown before it was sent |
+| bounded staleness | the same for reads, against what was shown a bound earlier |
+| the four session guarantees | the same, against the client's own earlier writes or reads; all four for `session`, `causal`, `sequential` |
+| eventual | every healthy gateway shows the closing write in the end |
+| 503 has no effect | a refused request is absent; and a retried one's ticket is above all that was shown before its first attempt that was *not* refused |
+| in doubt, never later | if it has a ticket, that is below the ticket of every write sent after the 409 |
+
+A client that always retries hides a 503 that did take effect, because the retry is replayed. Hence the second half
+of that test, and a few "reckless" requests that are never retried. Those also ignore the health check, or nothing
+would ever read from an isolated node.
+
+Porcupine checks the counts of up to 64 busy stalls as a second opinion that uses no tickets. Its model lets the
+count rise only when all reads of that count have been placed, which removes no valid order and all backtracking.
+
+`go test -run xx -bench Three ./test/check`: three million attempts in 12 s, under a profiler. A record takes 41
+bytes an attempt (gob and zstd, so no format of our own).
+
+## Showing that it can fail
+
+`test/check` has a fake service that is as stale and unreliable as each of the ten levels allows, and 24 bugs to
+plant in it. Each level must pass its own check and fail a stronger one, and each bug must break the rule meant for it.
+
+- **The generator hardly tested monotonic reads.** Under the race detector, a service that kept only
+  read-your-writes passed as `monotonic-reads`. Clients take turns, so at a low rate one client's reads were seconds
+  apart, longer than the fake's lag. Now some reads are repeated at once at any site (`Mix.Rereads`), and the fake
+  lags by tickets rather than by time.
+- **An open loop can bury its own test.** One run of these tests never ended. Stopping the process for 6 s reproduced
+  such a hang: the backlog used up the open files, and retries kept it from draining. `MaxInFlight` now follows the
+  limit on open files, the tests set it low, and the same pause passes.
+- Go's transport resends a request with an `Idempotency-Key` when a reused connection breaks, which would leave an
+  attempt out of the record. It does not if the body cannot be rewound (`TestEverySendIsAnAttempt`).
+
+## Sending on time
+
+The pacer sleeps with `nanosleep`, because Go's timers round up to a millisecond. Against bare Quaystall
+(`driftload run --bare --rate R --for 6s`), it sent late at p99 by 0.5 ms at 6,000 requests/s and 1.2 ms at 12,000. At 20,000,
+where the app was saturated, it was 43 ms. Clients back off from 20 to 250 ms instead of obeying `Retry-After`,
+whose whole seconds would hide how soon a failover ends.
+
+## Quaystall by itself
+
+The first version looked fine under four closed-loop clients, and collapsed under the open loop at 6,000 requests/s.
+`perf` showed why. All rows are with syncs off and a database of 1 GiB, one run each:
+
+| | Read p99 | CPU for 36,000 requests |
+|---|---|---|
+| first version (under `perf`) | 1,149 ms | 40 s |
+| without SQLite's memory statistics, which take a global lock | 6.7 ms | 33 s |
+| and a lazier garbage collector | 2.3 ms | 22 s |
+| and no new query plan for each value of a parameter (under `perf`) | 2.1 ms | 19 s |
+
+Wrong guesses: SQLite's sorter, and glibc trimming its heap. Neither made a clear difference. With real fsync it holds
+6,000 requests/s with a write p99 of 231 ms, so that is near its limit. It writes 48 to 52 KB a booking (`wchar`, less
+an estimate for HTTP). Seeding took 19 s for 1 GiB and 83 s for 3 GiB; 8 GiB is estimated at four minutes. `gzip -1`
+shrinks the first 300 MiB by 2.4%.
+
+## The hostile apps
+
+Four of them (`cached`, `mmap`, `renames`, `slow`) share one protocol: write a checksummed record, then raise a
+counter in another file, with the stall's head in a third following one booking later. It needs no repair at
+start-up, so a reader writes nothing, and a copy that takes one of those files two bookings early is reported as torn.
+Each app, Quaystall too, passes the checker through 40 kills under load (`go test ./test/apps`).
+
+## What the checker cannot see
+
+- Bookings from before the run are not listed. Reads must only agree about them, and a read from before the run's
+  opening write is checked for order but not for content.
+- An effect that comes after the closing listing.
+- One run has one level and one clock. Runs on several machines may share a service, but each is checked alone.
+- How long IDs are remembered, beyond the length of the run; and whether weak levels *keep serving* in a partition,
+  which shows in the reported waits but is not a rule.
