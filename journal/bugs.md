@@ -36,3 +36,18 @@ A node saves the catalog's records in the background. One that lost power just a
 gone too, came back knowing no peer and stayed unhealthy (1 run in 24 had saved one record of three). Listing
 nodes now waits for the cache. Found by `TestFaultsOfProcesses`.
 Test: `TestNodesKnowTheirPeersAsSoonAsTheClusterIsUp` in `internal/devcluster`, which catches it only on some runs.
+
+## delta: the search read past the end of a window
+
+Looking for a shifted array in the window's own output, near its end, panicked. Found by `TestRoundTrip`
+(`-rapid.seed=10744578276115857205`, case 216), which still covers it.
+
+## patch: the self-check trusted the encoder's cache
+
+To save reads, the check decoded against the blocks that the search had cached, so a wrong block fooled both. Found by
+`TestAWrongDeltaIsReplacedByPlainBytes`, which is its regression test. The check now reads its sources again.
+
+## patch: the index forgot the cut that it had just been told of
+
+When a table of the index grew, it dropped blocks past the end of their file as committed, which included all that an
+uncommitted cut had appended. A copy of a fresh 12 MiB file took 1.9 MB. Found and covered by `TestLargeCuts`.

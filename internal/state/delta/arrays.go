@@ -1,33 +1,48 @@
 package delta
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // strides are the sizes of element for which arrays are looked for.
 var strides = [...]int{2, 4, 8, 12, 16, 24, 32}
 
 const (
 	maxStride = 32
-	stepBits  = 24 // roughly what a step adds to an instruction
+	// A copy shorter than this may be no more than the unchanged part of one element.
+	elementMatch = 18
+
+	stepBits = 24 // roughly what a step adds to an instruction
 )
 
 // tryArrays looks for what an insertion or a deletion does to an array: the rest
 // of it moves by one element, and its offsets may all change by one amount. It
 // also finds new arrays in which each offset is the last one plus a constant.
 func (e *encoder) tryArrays(at int) {
-	const span = maxStride + 2
-	if at+span > e.search.end {
+	if at+2*maxStride > e.search.end {
 		return
 	}
-	data, last := e.window.Data, e.syntax.recent[0]
-	var around [maxStride + maxStride + span]byte
-	haveSource := e.source.read(around[:], last, at-maxStride)
+	// The elements' other fields often match nearby output too, which says nothing
+	// about where the array came from.
+	last := e.window.inPlace(at)
+	if i := slices.IndexFunc(e.syntax.recent[:3], func(d diagonal) bool { return d.file != output }); i >= 0 {
+		last = e.syntax.recent[i]
+	}
+	// The bytes around the position, which is at index maxStride, on both sides.
+	var ours, theirs [4 * maxStride]byte
+	copy(ours[max(0, maxStride-at):], e.window.Data[max(0, at-maxStride):])
+	e.source.peek(theirs[:], last, at-maxStride)
 	for _, stride := range strides {
-		if at >= stride {
-			e.tryStep(diagonal{output, -int64(stride)}, at, stride, data[at-stride:])
+		// Whatever its byte order, a step leaves the same difference in two low bytes.
+		here, next := maxStride, maxStride+stride
+		rise0, rise1 := ours[next]-ours[here], ours[next+1]-ours[here+1]
+		if rise0 == ours[here]-ours[here-stride] || rise1 == ours[here+1]-ours[here+1-stride] {
+			e.tryStep(diagonal{output, -int64(stride)}, at, stride, ours[here-stride:])
 		}
-		if haveSource {
-			for _, move := range [...]int{0, -stride, stride} {
-				e.tryStep(last.plus(move), at, stride, around[maxStride+move:])
+		for move := -stride; move <= stride; move += stride {
+			if rise0 == theirs[next+move]-theirs[here+move] || rise1 == theirs[next+move+1]-theirs[here+move+1] {
+				e.tryStep(last.plus(move), at, stride, theirs[here+move:])
 			}
 		}
 	}
@@ -36,12 +51,8 @@ func (e *encoder) tryArrays(at int) {
 // tryStep tries one diagonal and stride, given the first few bytes that face the position.
 func (e *encoder) tryStep(d diagonal, at, stride int, facing []byte) {
 	data := e.window.Data[at:]
-	// Either byte order leaves the same difference in the low bytes of two fields.
-	if data[0]-facing[0] != data[stride]-facing[stride] && data[1]-facing[1] != data[stride+1]-facing[stride+1] {
-		return
-	}
 	if data[0] == facing[0] && data[1] == facing[1] {
-		e.try(d, at)
+		e.tryCached(d, at, false)
 		return
 	}
 	if d == (diagonal{output, -1}) { // a field cannot be a step from half of itself
@@ -61,7 +72,14 @@ func (e *encoder) matchStepped(d diagonal, at int, s step) (length int) {
 	var buffer [maxStride]byte
 	for {
 		element := buffer[:min(s.stride, e.search.end-at-length)]
-		if len(element) < 2 || !e.source.read(element, d, at+length) {
+		for done := 0; done < len(element); {
+			n := copy(element[done:], e.source.facing(d, at+length+done))
+			if n == 0 {
+				return length
+			}
+			done += n
+		}
+		if len(element) < 2 {
 			return length
 		}
 		s.apply(element)

@@ -42,11 +42,16 @@ func (c *coder) code(bit bool, chance uint32) bool {
 	if c.reading {
 		bit = c.value <= middle
 	}
-	if bit {
-		c.high = middle
-	} else {
-		c.low = middle + 1
+	keepLow := -uint32(one(bit)) // a branch here would be mispredicted half the time
+	c.low, c.high = c.low&keepLow|(middle+1)&^keepLow, middle&keepLow|c.high&^keepLow
+	if (c.low^c.high)>>24 == 0 {
+		c.shift()
 	}
+	return bit
+}
+
+// shift moves past the leading bytes on which low and high agree.
+func (c *coder) shift() {
 	for (c.low^c.high)>>24 == 0 {
 		if c.reading {
 			c.shiftIn()
@@ -55,13 +60,23 @@ func (c *coder) code(bit bool, chance uint32) bool {
 		}
 		c.low, c.high = c.low<<8, c.high<<8|0xff
 	}
-	return bit
 }
 
 // plain codes the low width bits of x at a bit each.
 func (c *coder) plain(x uint64, width int) (coded uint64) {
-	for i := width - 1; i >= 0; i-- {
-		coded = coded<<1 | one(c.code(x>>i&1 == 1, 1<<15))
+	for width > 0 {
+		// Take as many at once as leaves the range fine enough to waste little.
+		n := max(1, min(width, bits.Len32(c.high-c.low)-8))
+		width -= n
+		share := uint32((uint64(c.high-c.low) + 1) >> n)
+		digit := uint32(x>>width) & (1<<n - 1)
+		if c.reading {
+			digit = min((c.value-c.low)/share, 1<<n-1)
+		}
+		c.low += digit * share
+		c.high = c.low + share - 1
+		c.shift()
+		coded = coded<<n | uint64(digit)
 	}
 	return coded
 }
@@ -74,17 +89,21 @@ func one(bit bool) uint64 {
 }
 
 // flag learns the odds of one decision. The zero value gives even odds.
-type flag struct{ set, unset uint8 }
+type flag struct{ set, seen uint8 }
+
+// halfShare[n] is the chance that half an observation is worth, after n of them.
+var halfShare = func() (table [256]uint32) {
+	for n := range table {
+		table[n] = 1 << 15 / uint32(n+1)
+	}
+	return table
+}()
 
 func (f *flag) code(c *coder, bit bool) bool {
-	bit = c.code(bit, (2*uint32(f.set)+1)<<15/(uint32(f.set)+uint32(f.unset)+1))
-	if bit {
-		f.set++
-	} else {
-		f.unset++
-	}
-	if f.set+f.unset > 100 { // forget, so as to follow a window that changes in kind
-		f.set, f.unset = f.set/2, f.unset/2
+	bit = c.code(bit, (2*uint32(f.set)+1)*halfShare[f.seen])
+	f.set += uint8(one(bit))
+	if f.seen++; f.seen > 100 { // forget, so as to follow a window that changes in kind
+		f.set, f.seen = f.set/2, f.seen/2
 	}
 	return bit
 }
@@ -105,7 +124,7 @@ type number struct {
 	small  [1 << (smallBits + 1)]flag
 }
 
-const smallBits = 6
+const smallBits = 7
 
 func (n *number) code(c *coder, x uint64) uint64 {
 	width := choose(c, n.narrow[:], min(bits.Len64(x), 15))

@@ -9,7 +9,7 @@ import (
 // Decode fills w from a delta, reusing its memory. It returns [ErrMalformed] or
 // an error of the base's. With the wrong base it returns wrong bytes and no
 // error, so callers need a checksum of their own.
-func Decode(w *Window, delta []byte, base Base) error {
+func Decode(w *Window, delta []byte, source *Source) error {
 	r := wire.NewReader(delta)
 	var s syntax
 	s.start(newReader(r.Bytes()), w)
@@ -19,12 +19,11 @@ func Decode(w *Window, delta []byte, base Base) error {
 	size := len(w.Blocks) * BlockSize
 	w.Data = slices.Grow(w.Data[:0], size)[:size]
 
-	source := openSource(w, base)
-	defer source.close()
+	source.window = w
 	for at := 0; at < size && source.err == nil; {
 		in, valid := s.instruction(instruction{}, at)
 		at += copy(w.Data[at:], r.Raw(in.literals))
-		if !valid || r.Err() != nil || !execute(w.Data[:at+in.length], at, in, source) {
+		if !valid || r.Err() != nil || !in.series && !execute(w.Data[:at+in.length], at, in, source) {
 			return ErrMalformed
 		}
 		at += in.length
@@ -36,7 +35,7 @@ func Decode(w *Window, delta []byte, base Base) error {
 }
 
 // execute fills data from a position to its end, by an instruction's copy.
-func execute(data []byte, at int, in instruction, source *source) bool {
+func execute(data []byte, at int, in instruction, source *Source) bool {
 	if in.step.stride == 0 {
 		return fill(data, at, in.from, source)
 	}
@@ -52,7 +51,7 @@ func execute(data []byte, at int, in instruction, source *source) bool {
 	return at >= len(data)
 }
 
-func fill(data []byte, at int, from diagonal, source *source) bool {
+func fill(data []byte, at int, from diagonal, source *Source) bool {
 	for at < len(data) {
 		b := source.facing(from, at)
 		if len(b) == 0 {

@@ -13,6 +13,9 @@
 // nothing else. [Decode] needs the same Base and no other state, and is safe on
 // hostile input. Literal bytes are left for a general compressor.
 //
+// The format is in syntax.go, and all else that Decode needs in coder.go and
+// series.go. The search (leads, parse, fragments, arrays) can change freely.
+//
 // The package starts no goroutines and does no I/O but through a Base.
 package delta
 
@@ -38,6 +41,8 @@ type Block struct {
 	File   uint64
 	Number int64
 }
+
+func (b Block) hash() uint64 { return (b.File<<32 + uint64(b.Number)) * goldenRatio }
 
 // maxBlockNumber is the last block that a 64-bit offset reaches.
 const maxBlockNumber = math.MaxInt64 / BlockSize
@@ -92,6 +97,9 @@ type instruction struct {
 	length   int
 	from     diagonal
 	step     step
+	// A series copies nothing. It gives big- or little-endian 16-bit fields, each as
+	// its difference from the one before, which suits a new table of offsets.
+	series bool
 }
 
 // A step adds one amount to a 16-bit field in each element of a copied array.
@@ -109,9 +117,10 @@ func (s step) field(b []byte) int16 {
 	return int16(b[1])<<8 | int16(b[0])
 }
 
-func (s step) apply(b []byte) {
-	sum := s.field(b) + s.amount
-	if b[0], b[1] = byte(sum), byte(sum>>8); s.bigEndian {
+func (s step) setField(b []byte, x int16) {
+	if b[0], b[1] = byte(x), byte(x>>8); s.bigEndian {
 		b[0], b[1] = b[1], b[0]
 	}
 }
+
+func (s step) apply(b []byte) { s.setField(b, s.field(b)+s.amount) }

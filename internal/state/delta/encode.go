@@ -1,24 +1,21 @@
 package delta
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// Encode appends to dst the delta of a window against a base. It also returns
+// Encode appends to dst the delta of a window against a source. It also returns
 // the changes that bring the index up to date. With no index, it copies only from
 // the bytes that are overwritten and from the window itself.
-func Encode(dst []byte, w *Window, base Base, index *Index) ([]byte, []Change, error) {
+func Encode(dst []byte, w *Window, source *Source, index *Index) ([]byte, []Change, error) {
 	e := encoders.Get().(*encoder)
 	defer e.release()
 	if err := e.start(w); err != nil {
 		return nil, nil, err
 	}
-	e.source = openSource(w, base)
-	defer e.source.close()
+	e.source, source.window = source, w
 
 	var changes []Change
 	if index != nil {
@@ -26,6 +23,7 @@ func Encode(dst []byte, w *Window, base Base, index *Index) ([]byte, []Change, e
 		changes = make([]Change, 0, len(w.Blocks))
 	}
 	e.fragments.reset()
+	e.search.patience = fullPatience
 	for i, at := 0, 0; i < len(w.Blocks) && e.source.err == nil; i++ {
 		at = e.parseBlock(i, at)
 		if index != nil {
@@ -52,7 +50,7 @@ func Literal(dst []byte, w *Window) ([]byte, error) {
 // encoder is the working memory of one call to Encode.
 type encoder struct {
 	window   *Window
-	source   *source
+	source   *Source
 	syntax   syntax
 	literals []byte
 	done     int // the window before this position has been written out
@@ -68,7 +66,7 @@ var encoders = sync.Pool{New: func() any { return &encoder{seen: map[uint32]int{
 
 func (e *encoder) start(w *Window) error {
 	e.window, e.done, e.literals = w, 0, e.literals[:0]
-	for i := range min(len(w.Blocks)+1, MaxBlocks) {
+	for i := range min(len(w.Blocks), MaxBlocks) {
 		e.leads[i] = e.leads[i][:0]
 	}
 	e.syntax.start(newWriter(e.syntax.bytes[:0]), w)
@@ -83,7 +81,7 @@ func (e *encoder) release() {
 	encoders.Put(e)
 }
 
-// emit writes a copy that starts at a position, and the literal bytes before it.
+// emit writes the literal bytes up to a position, and the instruction that starts there.
 func (e *encoder) emit(at int, in instruction) {
 	in.literals = at - e.done
 	e.syntax.instruction(in, e.done)
@@ -99,43 +97,4 @@ func (e *encoder) finish(dst []byte) []byte {
 	w.Bytes(e.syntax.finish())
 	w.Raw(e.literals)
 	return w
-}
-
-// A lead is a diagonal on which some of a block's anchors were found.
-type lead struct {
-	diagonal
-	votes int
-}
-
-const maxLeads = 4
-
-// findLeads looks up each block's anchors, and keeps the diagonals that most agree on.
-func (e *encoder) findLeads(index *Index) {
-	clear(e.seen)
-	for i := range e.window.Blocks {
-		e.sketches[i] = sketchOf(e.window.block(i))
-		for _, a := range e.sketches[i] {
-			if a.key == 0 {
-				break
-			}
-			at := i*BlockSize + int(a.offset)
-			if earlier, found := e.seen[a.key]; found {
-				e.vote(i, diagonal{output, int64(earlier - at)})
-			}
-			if file, offset, found := index.find(a); found {
-				e.vote(i, diagonal{file, offset - int64(at)})
-			}
-			e.seen[a.key] = at
-		}
-		slices.SortStableFunc(e.leads[i], func(a, b lead) int { return cmp.Compare(b.votes, a.votes) })
-		e.leads[i] = e.leads[i][:min(len(e.leads[i]), maxLeads)]
-	}
-}
-
-func (e *encoder) vote(block int, d diagonal) {
-	if i := slices.IndexFunc(e.leads[block], func(l lead) bool { return l.diagonal == d }); i >= 0 {
-		e.leads[block][i].votes++
-	} else {
-		e.leads[block] = append(e.leads[block], lead{d, 1})
-	}
 }

@@ -1,7 +1,5 @@
 package delta
 
-import "encoding/binary"
-
 const (
 	fragmentBytes = 6
 	fragmentBits  = 14
@@ -39,7 +37,7 @@ func (f *fragments) region(b Block) (number uint32, fresh bool) {
 
 // hashFragment hashes the fragment at the start of b, which has 8 bytes or more.
 func hashFragment(b []byte) (slot, check uint32) {
-	hash := binary.LittleEndian.Uint64(b) << (64 - 8*fragmentBytes) * goldenRatio
+	hash := load(b) << (64 - 8*fragmentBytes) * goldenRatio
 	return uint32(hash >> (64 - fragmentBits)), uint32(hash>>(56-fragmentBits)) << 24
 }
 
@@ -50,8 +48,9 @@ func (f *fragments) add(b []byte, region uint32, offset int) {
 
 // addBlock adds every few fragments of a block. A longer match holds one of them.
 func (f *fragments) addBlock(data []byte, region uint32) {
-	for offset := 0; offset+8 <= len(data); offset += K[0] {
-		f.add(data[offset:offset+8], region, offset)
+	block := (*[BlockSize]byte)(data)
+	for offset := 0; offset <= BlockSize-8; offset += 4 {
+		f.add(block[offset:offset+8], region, offset)
 	}
 }
 
@@ -65,4 +64,39 @@ func (f *fragments) find(b []byte, at int) (diagonal, bool) {
 	}
 	source := f.regions[region]
 	return diagonal{source.File, source.Number*BlockSize + int64(found%BlockSize) - int64(at)}, true
+}
+
+// widen adds more sources to the table of fragments as a block proves costly:
+// first its own, then its neighbours', from which a page split takes records.
+func (e *encoder) widen() {
+	s := &e.search
+	switch {
+	case s.reach == 0 && s.spent > ownFragmentsBytes:
+		if len(e.leads[s.block]) == 0 || e.leads[s.block][0].source() == e.window.Blocks[s.block] {
+			e.addFragments(e.window.Blocks[s.block])
+		}
+		for _, l := range first(e.leads[s.block], 1) {
+			e.addFragments(l.source())
+		}
+	case s.reach == 1 && s.spent > otherFragmentsBytes:
+		for _, leads := range e.leads[max(0, s.block-neighbours):min(len(e.window.Blocks), s.block+neighbours+1)] {
+			for _, l := range leads {
+				e.addFragments(l.source())
+			}
+		}
+	default:
+		return
+	}
+	s.reach++
+}
+
+func (e *encoder) addFragments(b Block) {
+	if b.File == output {
+		if int(b.Number) < e.search.block {
+			region, _ := e.fragments.region(b)
+			e.fragments.addBlock(e.window.block(int(b.Number)), region)
+		}
+	} else if region, fresh := e.fragments.region(b); fresh {
+		e.fragments.addBlock(e.source.block(b), region)
+	}
 }

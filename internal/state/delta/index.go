@@ -1,8 +1,9 @@
 package delta
 
 import (
+	"iter"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 )
 
@@ -17,14 +18,16 @@ const (
 	numberBits = 26
 )
 
-// Index remembers, for each anchor in a state, the last place where it was
-// written. It takes 60 to 80 bytes for each block of 4 KiB, and is safe for
-// concurrent use. It is split into many small tables that grow one by one, so
-// that no caller waits long.
+// Index remembers, for each anchor in a state, the last few places where it was
+// written. It takes 60 to 80 bytes for each block, and is safe for concurrent
+// use. It is split into many small tables that grow one by one, so that no caller
+// waits long.
 type Index struct {
 	fileBlocks func(file uint64) int64
-	slots      atomic.Int64
-	shards     [1 << shardBits]shard
+
+	mu     sync.RWMutex
+	slots  int
+	shards [1 << shardBits]shard
 }
 
 // NewIndex returns an empty index. Nobody has to tell it of files that shrink or
@@ -33,7 +36,9 @@ func NewIndex(fileBlocks func(file uint64) int64) *Index { return &Index{fileBlo
 
 // Bytes returns the memory that the index takes.
 func (x *Index) Bytes() int64 {
-	return int64(unsafe.Sizeof(*x)) + x.slots.Load()*int64(unsafe.Sizeof(entry{}))
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return int64(unsafe.Sizeof(*x)) + int64(x.slots)*int64(unsafe.Sizeof(entry{}))
 }
 
 // A Change is what the index has to learn when a block is overwritten.
@@ -43,15 +48,12 @@ type Change struct {
 }
 
 // Changes returns what [Encode] would, for a window that was encoded elsewhere.
-func Changes(w *Window, base Base) ([]Change, error) {
-	changes, before := make([]Change, len(w.Blocks)), make([]byte, BlockSize)
+func Changes(w *Window, source *Source) ([]Change, error) {
+	changes := make([]Change, len(w.Blocks))
 	for i, b := range w.Blocks {
-		if err := base(b, before); err != nil {
-			return nil, err
-		}
-		changes[i] = changeTo(b, before, sketchOf(w.block(i)))
+		changes[i] = changeTo(b, source.block(b), sketchOf(w.block(i)))
 	}
-	return changes, nil
+	return changes, source.err
 }
 
 func changeTo(b Block, before []byte, after sketch) Change {
@@ -62,12 +64,18 @@ func changeTo(b Block, before []byte, after sketch) Change {
 // Apply moves the index on to a newer state. Call it only when all of that state
 // has been encoded, since until then sources are wanted in the older one.
 func (x *Index) Apply(changes []Change) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range changes {
+		x.prefetch(changes[i].before[:])
+		x.prefetch(changes[i].after[:])
+	}
 	for _, c := range changes {
 		for _, a := range c.before {
 			x.edit(c.Block, a, (*shard).remove)
 		}
 		for _, a := range c.after {
-			x.edit(c.Block, a, (*shard).replace)
+			x.edit(c.Block, a, (*shard).addNewest)
 		}
 	}
 }
@@ -76,8 +84,11 @@ func (x *Index) Apply(changes []Change) {
 // [Index.Apply] has said, which is newer.
 func (x *Index) Add(b Block, data []byte) {
 	s := sketchOf(data)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.prefetch(s[:indexedAnchors])
 	for _, a := range s[:indexedAnchors] {
-		x.edit(b, a, (*shard).offer)
+		x.edit(b, a, (*shard).addOldest)
 	}
 }
 
@@ -88,27 +99,33 @@ func (x *Index) edit(b Block, a anchor, change func(*shard, entry)) {
 		return
 	}
 	s := x.shardOf(a)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if slots := len(s.entries); 5*(s.count+1) > 4*slots {
 		s.resize(x.fileBlocks)
-		x.slots.Add(int64(len(s.entries) - slots))
+		x.slots += len(s.entries) - slots
 	}
 	place := b.File<<numberBits | uint64(b.Number)
 	change(s, entry{a.key<<offsetBits | uint32(a.offset), uint32(place >> 32), uint32(place)})
 }
 
-// find returns the file and offset at which an anchor was last seen.
-func (x *Index) find(a anchor) (file uint64, offset int64, found bool) {
-	s := x.shardOf(a)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.count == 0 {
-		return 0, 0, false
+// prefetch touches the slots of some anchors. Nearly every one is a cache miss,
+// and in a loop this tight the processor waits for many at once.
+func (x *Index) prefetch(anchors []anchor) {
+	var sum uint32
+	for _, a := range anchors {
+		if s := x.shardOf(a); len(s.entries) > 0 {
+			sum += s.entries[s.home(a.key%(1<<tagBits))].placeLow
+		}
 	}
-	e := s.entries[s.probe(a.key%(1<<tagBits))]
-	b := e.block()
-	return b.File, b.Number*BlockSize + int64(e.tagAndOffset%BlockSize), !e.empty()
+	runtime.KeepAlive(sum)
+}
+
+// find appends the places where an anchor is, newest first.
+func (x *Index) find(places []entry, a anchor) []entry {
+	s := x.shardOf(a)
+	for i := range s.slotsOf(a.key % (1 << tagBits)) {
+		places = append(places, s.entries[i])
+	}
+	return places
 }
 
 // entry is in three words so that it takes 12 bytes and not 16.
@@ -117,6 +134,8 @@ type entry struct{ tagAndOffset, placeHigh, placeLow uint32 }
 func (e entry) tag() uint32 { return e.tagAndOffset >> offsetBits }
 func (e entry) empty() bool { return e.placeHigh|e.placeLow == 0 }
 
+func (e entry) offset() int64 { return e.block().Number*BlockSize + int64(e.tagAndOffset%BlockSize) }
+
 func (e entry) block() Block {
 	place := uint64(e.placeHigh)<<32 | uint64(e.placeLow)
 	return Block{place >> numberBits, int64(place % (1 << numberBits))}
@@ -124,7 +143,6 @@ func (e entry) block() Block {
 
 // shard is a hash table with linear probing, never more than four fifths full.
 type shard struct {
-	mu      sync.Mutex
 	entries []entry
 	count   int
 }
@@ -138,35 +156,74 @@ func (s *shard) next(i int) int {
 	return i
 }
 
-// probe returns the slot that holds a tag, or else the empty one where it belongs.
-func (s *shard) probe(tag uint32) int {
-	i := s.home(tag)
-	for !s.entries[i].empty() && s.entries[i].tag() != tag {
+// slotsOf yields the slots that hold a tag, in order.
+func (s *shard) slotsOf(tag uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := s.home(tag); s.count > 0 && !s.entries[i].empty(); i = s.next(i) {
+			if s.entries[i].tag() == tag && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// The same bytes are often in several places, such as a table, its index and its
+// log. The limit for each file keeps a busy log from pushing out all the others.
+const (
+	maxPlaces        = 4
+	maxPlacesInAFile = 2
+)
+
+// addNewest puts an entry in front of the others with its tag.
+func (s *shard) addNewest(e entry) {
+	file := e.block().File
+	var places, inFile int
+	for i := range s.slotsOf(e.tag()) {
+		e, s.entries[i] = s.entries[i], e
+		if places++; e.block().File == file {
+			inFile++
+		}
+		if places == maxPlaces || inFile == maxPlacesInAFile {
+			return
+		}
+	}
+	s.put(e)
+}
+
+// addOldest puts an entry behind the others with its tag, if there is room.
+func (s *shard) addOldest(e entry) {
+	var places, inFile int
+	for i := range s.slotsOf(e.tag()) {
+		other := s.entries[i].block()
+		if places++; other.File == e.block().File {
+			inFile++
+		}
+		if other == e.block() || places == maxPlaces || inFile == maxPlacesInAFile {
+			return
+		}
+	}
+	s.put(e)
+}
+
+func (s *shard) put(e entry) {
+	i := s.home(e.tag())
+	for !s.entries[i].empty() {
 		i = s.next(i)
 	}
-	return i
+	s.entries[i] = e
+	s.count++
 }
 
-func (s *shard) replace(e entry) {
-	slot := &s.entries[s.probe(e.tag())]
-	if slot.empty() {
-		s.count++
-	}
-	*slot = e
-}
-
-func (s *shard) offer(e entry) {
-	if s.entries[s.probe(e.tag())].empty() {
-		s.replace(e)
-	}
-}
-
-// remove forgets an anchor, unless it has since been seen in another block.
 func (s *shard) remove(e entry) {
-	hole := s.probe(e.tag())
-	if s.entries[hole].block() != e.block() {
-		return
+	for i := range s.slotsOf(e.tag()) {
+		if s.entries[i].block() == e.block() {
+			s.vacate(i)
+			return
+		}
 	}
+}
+
+func (s *shard) vacate(hole int) {
 	size := len(s.entries)
 	for i := s.next(hole); !s.entries[i].empty(); i = s.next(i) {
 		// An entry moves back into the hole unless its home lies between the two.
@@ -197,6 +254,6 @@ func (s *shard) resize(fileBlocks func(file uint64) int64) {
 	}
 	s.entries, s.count = make([]entry, len(live)*5/3+4), 0
 	for _, e := range live {
-		s.replace(e)
+		s.put(e)
 	}
 }

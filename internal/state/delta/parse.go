@@ -1,26 +1,48 @@
 package delta
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
-var K = [16]int{3, 16, 200, 14, 64, 4, 32, 0, 0, 0}
-
+// These were tuned on traces of SQLite and bbolt; see journal/deltas.md.
 const (
-	longMatch = 32 // is taken without looking for a better one
+	longMatch = 32 // bytes of match that end the search for a better one
+	copyBytes = 3  // what a typical copy costs
+	copyBits  = 14 // what a copy costs besides its length and its diagonal
+
+	leadsTried     = 4 // of the block's own
+	nextLeadsTried = 3 // of the following block's
+	neighbours     = 4 // blocks on each side whose sources a costly block searches
+
+	maxEditBytes  = 16 // the longest edit in place that findResume looks past
+	tinyEditBytes = 4  // an edit so short that no copy could pay for it
+	stuckBytes    = 32 // literals in a row after which any source may be read
+
+	// As a block's delta grows past these, more sources are searched for fragments.
+	ownFragmentsBytes   = 40
+	otherFragmentsBytes = 100
+
+	// A block whose delta has passed the search's patience, and is not this many
+	// times smaller than what it covers, is only skimmed. So are the next ones,
+	// sooner, until a long match turns up.
+	worthwhileRatio = 4
+	fullPatience    = 600
+	shortPatience   = 32
+	skimStride      = 128
 )
 
 // search is the state of the greedy parse within one block.
 type search struct {
 	block      int
-	start, end int        // of the run of blocks, which no copy may leave
-	diagonals  []diagonal // worth trying anywhere in the block
-	region     uint32     // the block's own, in the table of fragments
-	spent      int        // bytes of delta that the block has cost so far, roughly
-	reach      int        // how many times the table of fragments has been widened
+	start, end int    // of the run of blocks, which no copy may leave
+	leads      []lead // worth trying anywhere in the block
+	region     uint32 // the block's own, in the table of fragments
+	spent      int    // bytes of delta that the block has cost so far, roughly
+	patience   int    // how much may be spent on a poor return before skimming
+	reach      int    // how many times the table of fragments has been widened
+	resume     span   // where the last copy's diagonal next agrees, if that is soon
 	best       match
 }
+
+type span struct{ start, end int }
 
 // A match is a copy that could be emitted, and the bits that it would save.
 type match struct {
@@ -31,90 +53,130 @@ type match struct {
 
 // parseBlock emits copies from a position until it has left block i, and returns where it stopped.
 func (e *encoder) parseBlock(i, at int) int {
-	blockEnd := (i + 1) * BlockSize
+	s, blockEnd := &e.search, (i+1)*BlockSize
 	if !e.window.follows(i) {
-		e.search.start, e.search.end = i*BlockSize, e.window.runEnd(i*BlockSize)
-		at = e.search.start
+		s.start, s.end, s.resume = i*BlockSize, e.window.runEnd(i*BlockSize), span{}
 	}
 	if at >= blockEnd {
 		return at
 	}
 	e.beginBlock(i)
-	s := &e.search
-	for misses := 0; at < blockEnd; {
-		e.findMatch(at)
-		if s.best.gain > 0 {
-			e.emit(s.best.at, s.best.instruction)
-			at = e.done
-			s.spent += 3
-			if misses = 0; s.best.length < longMatch && s.spent > K[9]+1500 {
-				break
+	for at < blockEnd {
+		if s.spent > s.patience && at-i*BlockSize < worthwhileRatio*s.spent {
+			at = e.skim(at, blockEnd)
+		} else if e.findMatch(at); s.best.gain > 0 {
+			at, s.spent = e.take(), s.spent+copyBytes
+		} else {
+			if at+8 <= s.end {
+				e.fragments.add(e.window.Data[at:], s.region, at%BlockSize)
 			}
-			continue
+			at, s.spent = at+1, s.spent+1
 		}
-		if at+8 <= s.end {
-			e.fragments.add(e.window.Data[at:], s.region, at%BlockSize)
-		}
-		// Stride ever faster through bytes that match nothing. A match that is
-		// found late is extended backwards.
-		skip := 1 + misses/K[4]*(misses/K[4]+1)
-		at, s.spent, misses = at+skip, s.spent+skip, misses+1
 	}
-	return max(blockEnd, e.done)
+	return at
+}
+
+// take emits the best match, and returns where it ends.
+func (e *encoder) take() int {
+	if e.search.best.length > skimStride {
+		e.search.patience = fullPatience
+	}
+	e.emit(e.search.best.at, e.search.best.instruction)
+	e.findResume(e.done)
+	return e.done
+}
+
+// skim crosses bytes that resemble nothing, and looks only now and then for a long
+// match. Whatever pattern they have, a general compressor will find faster.
+func (e *encoder) skim(at, end int) int {
+	s := &e.search
+	for s.patience = shortPatience; at < end; at += skimStride {
+		s.best = match{}
+		e.tryCached(e.syntax.recent[0], at, false)
+		for _, l := range s.leads {
+			e.tryCached(l.diagonal, at, l.near(at))
+		}
+		if s.best.length > skimStride {
+			s.spent = 0
+			return e.take()
+		}
+	}
+	return end
 }
 
 func (e *encoder) beginBlock(i int) {
 	s := &e.search
 	s.block, s.spent, s.reach = i, 0, 0
 	s.region, _ = e.fragments.region(Block{output, int64(i)})
-	s.diagonals = append(s.diagonals[:0], e.window.inPlace(i*BlockSize), diagonal{output, -1})
-	add := func(d diagonal) {
-		if !slices.Contains(s.diagonals, d) {
-			s.diagonals = append(s.diagonals, d)
-		}
+	e.chooseLeads(i)
+}
+
+// findResume looks for the end of an edit in place, after a copy that ended at a position.
+func (e *encoder) findResume(at int) {
+	s, d := &e.search, e.syntax.recent[0]
+	s.resume = span{}
+	if !e.source.has(d, at) {
+		return
 	}
-	for _, l := range e.leads[i] {
-		add(l.diagonal)
-		// A page's header stays put when the contents that were found have shifted.
-		if aligned := (l.shift + BlockSize/2) &^ (BlockSize - 1); l.file == e.window.Blocks[i].File && max(aligned-l.shift, l.shift-aligned) < BlockSize/8 {
-			add(diagonal{l.file, aligned})
-		}
-	}
-	// A page that straddles two blocks may have left its anchors in the other.
-	for _, j := range [...]int{i - 1, i + 1} {
-		if e.window.follows(max(i, j)) {
-			for _, l := range e.leads[j] {
-				add(l.diagonal)
-			}
+	facing, data := e.source.facing(d, at), e.window.Data[at:s.end]
+	for gap := 0; gap <= maxEditBytes && gap+8 <= min(len(facing), len(data)); gap++ {
+		if load(facing[gap:]) == load(data[gap:]) {
+			s.resume = span{at + gap, at + gap + e.source.match(d, at+gap, s.end)}
+			return
 		}
 	}
 }
 
 // findMatch leaves in e.search.best the most gainful copy that covers a position.
 func (e *encoder) findMatch(at int) {
-	s, run := &e.search, at-e.done
-	s.best = match{}
-	e.try(e.syntax.recent[0], at)
-	if run < K[5] || run%4 == 0 || run > K[4] {
-		for _, d := range e.syntax.recent[1:4] {
-			e.try(d, at)
-		}
-		for _, d := range s.diagonals {
-			e.try(d, at)
-		}
-	}
-	if s.best.length >= longMatch || at+8 > s.end {
+	s, literals := &e.search, at-e.done
+	if gap := s.resume.start - at; gap >= 0 && gap <= tinyEditBytes && s.resume.end-at > 2*longMatch {
+		s.best = match{instruction{from: e.syntax.recent[0], length: s.resume.end - s.resume.start}, s.resume.start, 1}
 		return
 	}
-	if run < 4 {
-		e.tryArrays(at)
+	s.best = match{}
+	e.tryDiagonals(at, literals)
+	if s.best.length >= longMatch || at+8 > s.end {
+		return
 	}
 	e.widen()
 	if d, found := e.fragments.find(e.window.Data[at:], at); found {
 		e.try(d, at)
 	}
+	if literals <= 2 && s.best.length < elementMatch { // just past at most one new field
+		e.tryArrays(at)
+	}
+	if literals%16 == 15 && s.best.length < longMatch {
+		e.trySeries(at - 6) // at both alignments, clear of what began the literals
+		e.trySeries(at - 7)
+	}
 }
 
+// tryDiagonals tries the recent diagonals and the leads. Reading a block costs more
+// than all else here, so guesses wait until the search is stuck.
+func (e *encoder) tryDiagonals(at, literals int) {
+	stuck := literals >= stuckBytes
+	e.tryCached(e.syntax.recent[0], at, stuck)
+	if literals > 4 && literals%4 != 0 { // a match that is found late is extended backwards
+		return
+	}
+	for _, d := range e.syntax.recent[1:4] {
+		e.tryCached(d, at, false)
+	}
+	for i, l := range e.search.leads {
+		likeliest := i <= 1 && at%BlockSize == 0
+		e.tryCached(l.diagonal, at, stuck || likeliest || l.near(at))
+	}
+}
+
+// tryCached is try, unless that takes a read which is not allowed.
+func (e *encoder) tryCached(d diagonal, at int, mayRead bool) {
+	if mayRead || e.source.has(d, at) {
+		e.try(d, at)
+	}
+}
+
+// try considers the longest copy on a diagonal that covers a position.
 func (e *encoder) try(d diagonal, at int) {
 	if b := e.source.facing(d, at); len(b) == 0 || b[0] != e.window.Data[at] {
 		return
@@ -125,66 +187,16 @@ func (e *encoder) try(d diagonal, at int) {
 
 // consider keeps a copy if it is the best so far.
 func (e *encoder) consider(at int, in instruction, extraBits int) {
-	gain := 8*in.length - K[3] - bits.Len(uint(in.length)) - extraBits
-	if gain <= e.search.best.gain {
+	s, saved := &e.search, in.length
+	if at < s.resume.start && at+in.length < s.resume.end {
+		saved = min(saved, s.resume.start-at) // the rest would come for nothing
+	}
+	gain := 8*saved - copyBits - bits.Len(uint(in.length)) - extraBits
+	if gain <= s.best.gain {
 		return
 	}
 	_, _, nameBits := e.syntax.name(in.from, at)
-	if gain -= nameBits; gain > e.search.best.gain {
-		e.search.best = match{in, at, gain}
-	}
-}
-
-// widen adds more sources to the table of fragments as a block proves costly:
-// first its own, then its neighbours', from which a page split takes records.
-func (e *encoder) widen() {
-	s := &e.search
-	switch {
-	case s.reach == 0 && s.spent > K[1]:
-		e.addSources(s.block, 2)
-	case s.reach == 1 && s.spent > K[2]:
-		for j := max(0, s.block-4); j < min(len(e.window.Blocks), s.block+5); j++ {
-			if len(e.leads[j]) > 0 {
-				e.addSources(j, maxLeads)
-			}
-		}
-	default:
-		return
-	}
-	s.reach++
-}
-
-// addSources adds the blocks that face block i on its best leads, or else in place.
-func (e *encoder) addSources(i, count int) {
-	leads := e.leads[i][:min(len(e.leads[i]), count)]
-	if len(leads) == 0 {
-		leads = []lead{{diagonal: e.window.inPlace(i * BlockSize)}}
-	}
-	for _, l := range slices.Backward(leads) {
-		for _, at := range [...]int{i * BlockSize, (i+1)*BlockSize - 1} {
-			offset := l.shift + int64(at)
-			b := Block{l.file, offset / BlockSize}
-			if offset < 0 || b.File == output && b.Number > int64(e.search.block) {
-				continue
-			}
-			if b.File == output {
-				b.Number += MaxBlocks
-			}
-			e.addBlock(b)
-		}
-	}
-}
-
-func (e *encoder) addBlock(b Block) {
-	if b.File == output {
-		b.Number -= MaxBlocks
-		e.fragments.regions = append(e.fragments.regions[:min(len(e.fragments.regions), maxRegions-1)], b)
-		data := e.window.block(int(b.Number))
-		if int(b.Number) == e.search.block {
-			data = data[:max(0, e.done-e.search.block*BlockSize)]
-		}
-		e.fragments.addBlock(data, uint32(len(e.fragments.regions)-1))
-	} else if region, fresh := e.fragments.region(b); fresh {
-		e.fragments.addBlock(e.source.block(b), region)
+	if gain -= nameBits; gain > s.best.gain {
+		s.best = match{in, at, gain}
 	}
 }

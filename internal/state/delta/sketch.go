@@ -1,84 +1,81 @@
 package delta
 
-import "math/rand/v2"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const (
-	anchorBytes    = 32 // the stretch that one hash covers
+	anchorBytes    = 16 // short enough to fit inside a small record
 	sketchAnchors  = 8  // looked up for each new block
 	indexedAnchors = 4  // remembered for each block of the state
 
 	goldenRatio = 0x9e3779b97f4a7c15 // spreads a value's bits upwards
+	everyByte   = 0x0101010101010101
 )
 
 // An anchor is a stretch of a block that was picked by its content alone, so that
 // it is picked again wherever it moves to.
 type anchor struct {
 	key    uint32 // a hash of the stretch; never zero
-	offset uint16 // of its last byte
+	offset uint16
 }
 
-// A sketch is the anchors with the smallest rolling hashes in a block, smallest
-// first. Blocks that share most of their bytes share most of their sketches. A
-// block with little variety has fewer anchors, and zeros in place of the rest.
+// A sketch is the anchors with the largest hashes in a block, largest first.
+// Blocks that share most of their bytes share most of their sketches. A block
+// with little variety has fewer anchors, and zeros in place of the rest.
 type sketch [sketchAnchors]anchor
 
-var gear = func() (table [256]uint64) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for i := range table {
-		table[i] = random.Uint64()
-	}
-	table[0] = 1 << 63 // zeros say nothing about a block, so they hash high
-	return table
-}()
+func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
 func sketchOf(block []byte) (s sketch) {
-	var hashes [sketchAnchors]uint64
-	// Most hashes are too large to matter, and a low bar keeps the loop tight.
-	count, bar := 0, uint64(1)<<58
-	var hash uint64
-	for _, b := range block[:anchorBytes] {
-		hash = hash<<2 + gear[b]
-	}
-	for at := anchorBytes; ; at++ {
-		if at, hash = rollUntil(block, at, hash, bar); at == len(block) {
-			return s
-		}
-		rank := count
-		for rank > 0 && hashes[rank-1] > hash {
-			rank--
-		}
-		if rank > 0 && hashes[rank-1] == hash {
+	var offsets [maxCandidates]uint16
+	var best [sketchAnchors]uint64
+	for _, offset := range candidates(&offsets, (*[BlockSize]byte)(block)) {
+		b := block[offset:][:anchorBytes]
+		high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
+		hash := high ^ low
+		if hash <= best[sketchAnchors-1] {
 			continue
 		}
-		copy(hashes[rank+1:], hashes[rank:])
-		copy(s[rank+1:], s[rank:])
-		hashes[rank], s[rank] = hash, anchor{uint32(hash*goldenRatio>>(64-keyBits)) | 1<<keyBits, uint16(at)}
-		if count = min(count+1, sketchAnchors); count == sketchAnchors {
-			bar = hashes[count-1]
+		rank := sketchAnchors - 1
+		for rank > 0 && best[rank-1] < hash {
+			rank--
 		}
+		if rank > 0 && best[rank-1] == hash {
+			continue
+		}
+		for i := sketchAnchors - 1; i > rank; i-- {
+			best[i], s[i] = best[i-1], s[i-1]
+		}
+		best[rank], s[rank] = hash, anchor{uint32(hash) | 1<<keyBits, offset}
 	}
+	return s
 }
 
-// rollUntil rolls a hash over a block from a position, to the first byte that
-// takes it below the bar. Each byte is shifted out again after anchorBytes more.
-//
-//go:noinline
-func rollUntil(block []byte, at int, hash, bar uint64) (int, uint64) {
-	table := &gear
-	for ; at+4 <= len(block); at += 4 {
-		b := block[at : at+4 : at+4]
-		if hash = hash<<2 + table[b[0]]; hash < bar {
-			return at, hash
-		}
-		if hash = hash<<2 + table[b[1]]; hash < bar {
-			return at + 1, hash
-		}
-		if hash = hash<<2 + table[b[2]]; hash < bar {
-			return at + 2, hash
-		}
-		if hash = hash<<2 + table[b[3]]; hash < bar {
-			return at + 3, hash
+const maxCandidates = BlockSize / 8
+
+// candidates picks about one offset in 64, by a test on a few of the bytes that
+// follow it. Testing eight offsets at once, with no branch, is several times as
+// fast as a rolling hash. Zeros never pass.
+func candidates(offsets *[maxCandidates]uint16, block *[BlockSize]byte) []uint16 {
+	n := 0
+	for group := 0; group < BlockSize-64; group += 64 {
+		b := (*[80]byte)(block[group:])
+		hits := passes(b[0:]) | passes(b[8:])<<1 | passes(b[16:])<<2 | passes(b[24:])<<3 |
+			passes(b[32:])<<4 | passes(b[40:])<<5 | passes(b[48:])<<6 | passes(b[56:])<<7
+		for ; hits != 0 && n < maxCandidates; hits &= hits - 1 {
+			bit := bits.TrailingZeros64(hits)
+			offsets[n] = uint16(group + bit%8*8 + bit/8)
+			n++
 		}
 	}
-	return len(block), hash
+	return offsets[:n]
+}
+
+// passes sets the low bit of its i-th byte if offset i of b is a candidate: if six
+// bits mixed from four of the bytes there have one particular value.
+func passes(b []byte) uint64 {
+	mix := load(b) ^ load(b[3:]) ^ load(b[5:])>>2 ^ load(b[6:])<<2&(0x3c*everyByte)
+	return (0x40*everyByte - (mix^0x2b*everyByte)&(0x3f*everyByte)) >> 6 & everyByte
 }

@@ -15,7 +15,8 @@ type syntax struct {
 	window *Window
 	recent [recentDiagonals]diagonal // most recently used first
 	last   instruction
-	way    way
+	way    way    // of naming the last diagonal
+	runEnd int    // of the run of blocks that holds the last copy
 	far    uint64 // the last file to be named in full
 	odds
 }
@@ -26,11 +27,13 @@ type odds struct {
 	newFile, adjacent                     flag
 
 	literals                      [2]number
-	way                           [ways][ways]flag
+	wayAfter                      [4][ways]flag
 	rank                          [2][recentDiagonals]flag
 	nudge, distance               number
 	file, block, offset           number
 	sameFile, aligned             flag
+	isSeries, inLine              flag
+	fields, difference, wild      number
 	stepped, bigEndian            flag
 	stride, amount                number
 	toEnd, toBlockEnd, sameLength [ways]flag
@@ -38,6 +41,8 @@ type odds struct {
 }
 
 const recentDiagonals = 8
+
+const ways = 8 // a power of two, for choose
 
 // way is how a diagonal is named.
 type way int
@@ -49,7 +54,6 @@ const (
 	wayInPlace            // the bytes that are being overwritten
 	wayOutput             // a distance back in the window
 	wayFar                // a full address
-	ways       = 8
 )
 
 func (s *syntax) start(c coder, w *Window) {
@@ -99,9 +103,15 @@ func (s *syntax) instruction(in instruction, at int) (_ instruction, valid bool)
 	}
 	in.literals = int(literals)
 	at += in.literals
+	if in.series = s.isSeries.code(&s.coder, in.series); in.series {
+		return s.series(in, at)
+	}
 	in.from = s.diagonal(in.from, at, in.literals > 0)
 	in.step = s.step(in.step)
-	room := s.window.runEnd(at) - at
+	if at >= s.runEnd {
+		s.runEnd = s.window.runEnd(at)
+	}
+	room := s.runEnd - at
 	in.length = s.copyLength(in.length, at, room)
 	s.last = in
 	return in, in.length > 0 && in.length <= room && in.step.stride >= 0 && in.step.stride != 1
@@ -136,7 +146,7 @@ func (s *syntax) diagonal(d diagonal, at int, afterLiterals bool) diagonal {
 	if !s.reading {
 		w, rank, _ = s.name(d, at)
 	}
-	s.way = way(choose(&s.coder, s.odds.way[one(afterLiterals)+2*one(at%BlockSize == 0)][:], int(w)))
+	s.way = way(choose(&s.coder, s.wayAfter[one(afterLiterals)+2*one(at%BlockSize == 0)][:], int(w)))
 	switch s.way {
 	case wayLast:
 		d = s.recent[0]

@@ -102,8 +102,10 @@ func (a *Applier) begin(parent id.Version) error {
 func (u *unfinished) add(part []byte) error {
 	ws := workspaces.Get().(*workspace)
 	defer workspaces.Put(ws)
-	w, base := &ws.decoded, baseOf(u.builder.Base())
-	meta, err := unpack(w, part, base)
+	ws.source.Reset(baseOf(u.builder.Base()))
+	defer ws.source.Reset(nil)
+	w := &ws.decoded
+	meta, err := unpack(w, part, &ws.source)
 	if err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (u *unfinished) add(part []byte) error {
 		}
 	}
 	if u.index != nil {
-		changes, err := delta.Changes(w, base)
+		changes, err := delta.Changes(w, &ws.source)
 		u.changes = append(u.changes, changes)
 		return err
 	}

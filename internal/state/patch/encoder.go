@@ -175,6 +175,7 @@ type encoded struct {
 // workspace is the memory in which one part is made or applied.
 type workspace struct {
 	window, decoded delta.Window
+	source          delta.Source
 	body            wire.Writer
 }
 
@@ -207,7 +208,7 @@ var errWrongDelta = errors.New("part does not decode to what it was made from")
 func (e *Encoder) encodeWindow(ws *workspace, j job, base delta.Base, index *delta.Index) (result encoded, err error) {
 	if e.options.Codec != Plain {
 		result.part, err = ws.checkedPart(j, base, func(dst []byte) (_ []byte, err error) {
-			dst, result.changes, err = delta.Encode(dst, &ws.window, base, index)
+			dst, result.changes, err = delta.Encode(dst, &ws.window, &ws.source, index)
 			return dst, err
 		})
 		if !errors.Is(err, errWrongDelta) {
@@ -228,13 +229,16 @@ func (ws *workspace) checkedPart(j job, base delta.Base, appendDelta func([]byte
 			err = fmt.Errorf("%w: panic: %v", errWrongDelta, cause)
 		}
 	}()
+	ws.source.Reset(base)
+	defer ws.source.Reset(nil)
 	ws.body = ws.body[:0]
 	ws.body.Bytes(j.meta)
 	if ws.body, err = appendDelta(ws.body); err != nil {
 		return nil, err
 	}
 	part = pack(j.Header, ws.body)
-	meta, err := unpack(&ws.decoded, part, base)
+	ws.source.Reset(base) // trust nothing that the search left behind
+	meta, err := unpack(&ws.decoded, part, &ws.source)
 	if err != nil && !errors.Is(err, ErrMalformed) {
 		return nil, err
 	}

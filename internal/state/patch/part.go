@@ -75,7 +75,7 @@ const zstdMagic = "\x28\xb5\x2f\xfd"
 
 // The options are constant and valid, so neither constructor can fail.
 var (
-	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20),
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
 		zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(16))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(16))
 )
@@ -99,7 +99,7 @@ func pack(h Header, body []byte) []byte {
 }
 
 // unpack decodes a part's blocks into w, and returns its piece of the metadata.
-func unpack(w *delta.Window, part []byte, base delta.Base) (meta []byte, err error) {
+func unpack(w *delta.Window, part []byte, source *delta.Source) (meta []byte, err error) {
 	_, body, compressed, err := split(part)
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func unpack(w *delta.Window, part []byte, base delta.Base) (meta []byte, err err
 	}
 	r := wire.NewReader(body)
 	meta = r.Bytes()
-	if err = delta.Decode(w, r.Raw(r.Len()), base); errors.Is(err, delta.ErrMalformed) {
+	if err = delta.Decode(w, r.Raw(r.Len()), source); errors.Is(err, delta.ErrMalformed) {
 		err = fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return meta, err

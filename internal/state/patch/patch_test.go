@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -176,6 +178,29 @@ func TestANewPrimaryFindsOldSources(t *testing.T) {
 	}
 }
 
+func TestEncodingGoesOnWhileTheIndexIsBuiltAndWatched(t *testing.T) {
+	primary, backup := newMember(t, Options{}), newMember(t, Options{})
+	data := noise(1, 8<<20)
+	primary.write("db", 0, data)
+	backup.apply(primary.cut())
+	primary.encoder = NewEncoder(primary.volume, Options{})
+	var group errgroup.Group
+	group.Go(func() error { return primary.encoder.BuildIndex(t.Context()) })
+	group.Go(func() error {
+		for !primary.encoder.Stats().IndexReady && t.Context().Err() == nil {
+			runtime.Gosched()
+		}
+		return nil
+	})
+	for i := range 100 {
+		primary.write("log", int64(i)*5000, data[i*70_000:][:5000])
+		backup.apply(primary.cut())
+	}
+	if check(t, group.Wait()); primary.digest() != backup.digest() {
+		t.Error("the copies differ")
+	}
+}
+
 func TestIndexOfRolledBackCutsDoesNoHarm(t *testing.T) {
 	primary, backup := newMember(t, Options{}), newMember(t, Options{})
 	data := noise(1, 64<<10)
@@ -244,7 +269,8 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 		result, err := e.encodeWindow(ws, job{}, base, nil)
 		check(t, err)
 		var got delta.Window
-		if _, err := unpack(&got, result.part, base); err != nil || !bytes.Equal(got.Data, data) || e.Stats().Fallbacks != 1 {
+		ws.source.Reset(base)
+		if _, err := unpack(&got, result.part, &ws.source); err != nil || !bytes.Equal(got.Data, data) || e.Stats().Fallbacks != 1 {
 			t.Errorf("%s: %d fallbacks, and decoding gave %v", name, e.Stats().Fallbacks, err)
 		}
 	}

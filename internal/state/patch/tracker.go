@@ -16,7 +16,7 @@ import (
 type tracker struct {
 	volume *volume.Volume
 
-	mu        sync.Mutex
+	mu        sync.Mutex // never held while calling the index, which calls fileBlocks
 	index     *delta.Index
 	version   id.Version // the newest that index has been told of
 	ready     bool
@@ -105,11 +105,12 @@ func (t *tracker) build(ctx context.Context) error {
 
 func (t *tracker) status() (bytes int64, ready bool) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.index == nil {
+	index, ready := t.index, t.ready
+	t.mu.Unlock()
+	if index == nil {
 		return 0, false
 	}
-	return t.index.Bytes(), t.ready
+	return index.Bytes(), ready
 }
 
 func (t *tracker) disable() {
