@@ -48,3 +48,5 @@ All four nodes were also restarted with the catalog stopped, and served from the
   field, so the flag did nothing and was removed.
 - The first mirror answered 404 whenever it had a whole catalog. A node that is cut off may have missed a deploy, so one
   that hears no peer now answers 503 for hosts that it does not know.
+- Choosing a node that says it is in touch is not enough for `status`. Run straight after `dev isolate`, it chose the
+  isolated primary, which did not know yet, and showed that node's view. A status with a problem is now asked for again.

@@ -60,6 +60,12 @@ func (c *Client) Events(ctx context.Context, name string, limit int) ([]event.Ev
 
 // Status returns how a service's group stands.
 func (c *Client) Status(ctx context.Context, name string) (replica.Status, error) {
+	status, err := ask[replica.Status](ctx, c, "GET", servicePath(name), nil)
+	if err != nil || status.Problem == "" {
+		return status, err
+	}
+	// The problem may be that the node was cut off a moment before it was chosen.
+	// By now it knows, and will be passed over.
 	return ask[replica.Status](ctx, c, "GET", servicePath(name), nil)
 }
 
