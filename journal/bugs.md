@@ -51,3 +51,9 @@ To save reads, the check decoded against the blocks that the search had cached, 
 
 When a table of the index grew, it dropped blocks past the end of their file as committed, which included all that an
 uncommitted cut had appended. A copy of a fresh 12 MiB file took 1.9 MB. Found and covered by `TestLargeCuts`.
+
+## volume: a resumed copy kept blocks that were not on the disk
+
+After a failed sync the next attempt read the blocks back from the kernel's cache, found them good, and finished. The next
+loss of power left a damaged volume (reported as such, never served). Found by `TestCopyResumes`, on a run in which the
+disk failed during a sync. Regression test: `TestRestoreSavesBlocksThatOnlyTheKernelHas`. See [copies.md](copies.md).

@@ -105,7 +105,7 @@ func expectSameTree(t *testing.T, w *View, dir Inode, realDir string) {
 				t.Fatalf("%s has parent %d, want %d", name, attr.Parent, dir)
 			}
 			expectSameTree(t, w, e.Inode, name)
-		case uint64(attr.Nlink) != uint64(stat.Nlink):
+		case int(attr.Nlink) != int(stat.Nlink):
 			t.Fatalf("%s has %d links, want %d", name, attr.Nlink, stat.Nlink)
 		case attr.IsRegular() && !bytes.Equal(must(readFile(w, e.Inode)), must(os.ReadFile(name))):
 			t.Fatalf("%s has the wrong bytes", name)

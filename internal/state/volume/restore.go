@@ -1,12 +1,10 @@
 package volume
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -59,7 +57,7 @@ func NewRestorer(ctx context.Context, fsys disk.FS, dir string, o Options) (*Res
 	if err != nil {
 		return nil, fmt.Errorf("restore volume %s: %w", dir, err)
 	}
-	found, err := findSalvage(ctx, file)
+	found, err := findSalvage(ctx, file, checkpointedSlots(&index{fs: fsys, dir: dir}, file))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore volume %s: %w", dir, err), file.Close())
 	}
@@ -209,10 +207,7 @@ func (r *Restorer) Sync() error {
 	if err != nil {
 		return err
 	}
-	if err = r.file.Sync(); err != nil {
-		// The kernel may go on showing blocks that will never reach the disk, and
-		// the next restorer would take them for good.
-		err = errors.Join(unsure("sync blocks", err), r.file.Truncate(0))
+	if err = unsure("sync blocks", r.file.Sync()); err != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.err = err
@@ -260,57 +255,4 @@ func (r *Restorer) Close() error {
 	}
 	r.err = ErrClosed
 	return r.file.Close()
-}
-
-// salvage is what a block file holds, by content.
-type salvage struct {
-	last    slot
-	empty   slotSet  // zeros, or unreadable
-	blocks  []ref    // all others, sorted by checksum
-	claimed []uint32 // at the first of equal blocks, how many of them are taken
-}
-
-func findSalvage(ctx context.Context, file disk.File) (*salvage, error) {
-	last, err := slotsIn(file)
-	if err != nil {
-		return nil, err
-	}
-	s := &salvage{last: last}
-	buffer := make([]byte, min(last, 8*batchBlocks)*BlockSize)
-	for next := slot(1); next <= last; {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		count := min(int(last-next)+1, len(buffer)/BlockSize)
-		if readFull(file, buffer[:count*BlockSize], next.offset()) != nil {
-			clear(buffer) // These blocks will be fetched instead.
-		}
-		for i := range count {
-			if r := (ref{checksumOf(blockAt(buffer, i)), next}); r.isHole() {
-				s.empty.add(next)
-			} else {
-				s.blocks = append(s.blocks, r)
-			}
-			next++
-		}
-	}
-	slices.SortFunc(s.blocks, func(a, b ref) int { return compareChecksum(a, b.checksum) })
-	s.claimed = make([]uint32, len(s.blocks))
-	return s, nil
-}
-
-func compareChecksum(r ref, c checksum) int { return bytes.Compare(r.checksum[:], c[:]) }
-
-// claim returns a block with the checksum, each at most once.
-func (s *salvage) claim(c checksum) (r ref, ok bool) {
-	first, ok := slices.BinarySearchFunc(s.blocks, c, compareChecksum)
-	if !ok {
-		return r, false
-	}
-	r = at(s.blocks, first+int(s.claimed[first]))
-	if r.checksum != c {
-		return r, false
-	}
-	s.claimed[first]++
-	return r, true
 }

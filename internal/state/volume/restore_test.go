@@ -96,7 +96,7 @@ func TestRestoreRefusesBlocksOfAnotherVersion(t *testing.T) {
 	}
 }
 
-func TestRestoreDoesNotReuseBlocksWhoseSyncFailed(t *testing.T) {
+func TestRestoreSurvivesAFailedSync(t *testing.T) {
 	source, head := newMemoryHead(t)
 	writeFile(head, RootInode, "file", randomBytes(rand.New(rand.NewPCG(1, 1)), 64*BlockSize))
 	commit(source, head)
@@ -111,4 +111,36 @@ func TestRestoreDoesNotReuseBlocksWhoseSyncFailed(t *testing.T) {
 	must(restore(source, target, Options{}))
 	target.Crash()
 	expectCommitted(t, "after a crash", must(Open(target, testDir, Options{})), must(takePicture(head)))
+}
+
+// After a failed sync the kernel shows blocks that will never reach the disk. The
+// disk may be too far gone for whoever wrote them to leave any warning.
+func TestRestoreSavesBlocksThatOnlyTheKernelHas(t *testing.T) {
+	source, head := newMemoryHead(t)
+	writeFile(head, RootInode, "file", randomBytes(rand.New(rand.NewPCG(1, 1)), 64*BlockSize))
+	cut := must(head.Seal())
+	check(source.Commit(cut.Version(), nil))
+	for name, loseSync := range map[string]func(*crashdisk.Disk) error{
+		"an earlier copy": func(d *crashdisk.Disk) error {
+			r, plan, err := planRestore(source.View(), d, Options{})
+			check(errors.Join(err, putAll(r, plan, head)))
+			d.SetFault(crashdisk.FailAfter(0, syscall.EIO))
+			return r.Sync()
+		},
+		"a checkpoint": func(d *crashdisk.Disk) error {
+			v := must(Create(d, testDir, Options{}))
+			check(errors.Join(replicate(cut, v), v.Commit(cut.Version(), nil)))
+			d.SetFault(failing(crashdisk.Sync))
+			return errorOf(v.Checkpoint())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := crashdisk.New(1)
+			expectError(t, "the sync", loseSync(target), syscall.EIO)
+			target.SetFault(nil)
+			must(restore(source, target, Options{}))
+			target.Crash()
+			expectCommitted(t, "after a crash", must(Open(target, testDir, Options{})), must(takePicture(head)))
+		})
+	}
 }

@@ -134,29 +134,28 @@ func Open(fsys disk.FS, dir string, o Options) (*Volume, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open volume %s: %w", dir, err)
 	}
-	store, err := openStore(file, last.state, o)
+	used, lastSlot, err := slotsOf(last.state, file)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open volume %s: %w", dir, err), file.Close())
 	}
-	return newVolume(x, store, last, o), nil
+	return newVolume(x, newStore(file, lastSlot, used, o.memoryBytes()), last, o), nil
 }
 
-// openStore returns a store in which just the slots of s are taken.
-func openStore(file disk.File, s *state, o Options) (*store, error) {
-	last, err := slotsIn(file)
-	if err != nil {
-		return nil, err
+// slotsOf returns the slots of a checkpoint, and the last one in its block file.
+func slotsOf(s *state, file disk.File) (used *slotSet, last slot, err error) {
+	if last, err = slotsIn(file); err != nil {
+		return nil, 0, err
 	}
-	var used slotSet
+	used = &slotSet{}
 	for _, f := range s.files.from(0) {
 		for _, r := range f.blocks.from(0) {
 			if r.slot == 0 || r.slot > last || used.has(r.slot) {
-				return nil, fmt.Errorf("slot %d is missing or used twice: %w", r.slot, ErrDamaged)
+				return nil, 0, fmt.Errorf("slot %d is missing or used twice: %w", r.slot, ErrDamaged)
 			}
 			used.add(r.slot)
 		}
 	}
-	return newStore(file, last, &used, o.memoryBytes()), nil
+	return used, last, nil
 }
 
 func newVolume(x *index, store *store, c checkpoint, o Options) *Volume {
