@@ -1,0 +1,136 @@
+// Package bench measures Driftwell against its targets, on clusters of real
+// processes. The benchmarks are in its test files, and each has a make target;
+// the other files hold what they share.
+//
+// A benchmark is one long experiment, so run it with -benchtime 1x. It fails if
+// a client saw a broken promise or if a target is missed. Every function fails
+// its benchmark on an error, and none starts a goroutine. To measure what nodes
+// and links take, see [rig.Cluster.Sample].
+package bench
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// Units of size.
+const (
+	KiB = 1 << 10
+	MiB = 1 << 20
+	GiB = 1 << 30
+)
+
+var (
+	stateMiB = flag.Int64("state-mib", 8*GiB/MiB, "the size of the state that a benchmark starts from")
+	length   = flag.Duration("length", 0, "how long a benchmark's main phase lasts (default: its own choice)")
+	seedsDir = flag.String("seeds", "", "where seeded states are kept between runs (default: build/seed)")
+)
+
+// StateBytes is the size that -state-mib asks for.
+func StateBytes() int64 { return *stateMiB * MiB }
+
+// Length is what -length asks for, or else usual.
+func Length(usual time.Duration) time.Duration { return cmp.Or(*length, usual) }
+
+// Seed returns a directory that holds a Quaystall database of that size, for
+// `deploy --import`. It is shared with other runs, so do not change it.
+func Seed(b testing.TB, sizeBytes int64) string {
+	return Cached(b, sizeName(sizeBytes), func(dir string) error {
+		binary, err := images.Quaystall.Binary(b.Context())
+		if err != nil {
+			return err
+		}
+		if out, err := exec.CommandContext(b.Context(), binary, "seed", "--data", dir, "--size", sizeName(sizeBytes)).CombinedOutput(); err != nil {
+			return fmt.Errorf("seed: %w\n%s", err, out)
+		}
+		return nil
+	})
+}
+
+// Cached returns the seed of that name, and first has fill make it if no run has yet.
+func Cached(b testing.TB, name string, fill func(dir string) error) string {
+	b.Helper()
+	root := *seedsDir
+	if root == "" {
+		module, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+		must(b, err)
+		root = filepath.Join(strings.TrimSpace(string(module)), "build", "seed")
+	}
+	must(b, os.MkdirAll(root, 0o755))
+	dir := filepath.Join(root, name)
+	lock, err := os.Create(dir + ".lock")
+	must(b, err)
+	defer func() { must(b, lock.Close()) }()
+	must(b, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	if _, err := os.Stat(dir + ".done"); err != nil {
+		Progressf("making the seed %s", dir)
+		must(b, os.RemoveAll(dir))
+		must(b, os.Mkdir(dir, 0o755))
+		must(b, fill(dir))
+		must(b, os.WriteFile(dir+".done", nil, 0o644))
+	}
+	return dir
+}
+
+func sizeName(bytes int64) string {
+	if bytes%GiB == 0 {
+		return fmt.Sprintf("%dGiB", bytes/GiB)
+	}
+	return fmt.Sprintf("%dMiB", bytes/MiB)
+}
+
+// Up starts a cluster whose disks, which are sparse, have ample room for a state of that size.
+func Up(b testing.TB, topology devcluster.Topology, stateBytes int64) *rig.Cluster {
+	b.Helper()
+	for i := range topology.Sites {
+		topology.Sites[i].Disk = sizeName(2*stateBytes + 16*GiB)
+	}
+	return rig.Up(b, topology)
+}
+
+// Quaystall is the example app as it is meant to be deployed.
+func Quaystall() rig.Spec {
+	return rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live"})
+}
+
+// Deploy deploys spec on the state in seed, with its primary at that site.
+func Deploy(c *rig.Cluster, spec rig.Spec, seed, primary string) *rig.Service {
+	c.T.Helper()
+	began := time.Now()
+	service := c.Deploy(spec, "--import", seed, "--primary", primary)
+	Progressf("deployed %s in %v", service.Name, time.Since(began).Round(time.Second))
+	return service
+}
+
+// Progressf prints at once, which a benchmark's log does not.
+func Progressf(format string, args ...any) {
+	fmt.Printf("%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}
+
+// Hold lets a phase of an experiment last for d.
+func Hold(b testing.TB, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-b.Context().Done():
+	}
+}
+
+func must(b testing.TB, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}

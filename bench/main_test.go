@@ -1,0 +1,9 @@
+package bench
+
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
