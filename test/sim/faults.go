@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"strings"
 	"syscall"
 	"time"
@@ -18,7 +17,7 @@ func (w *world) scheduleFaults() {
 	var faults []func(*node)
 	for _, fault := range []func(*node){
 		w.crash, w.crash, w.crashAll, w.stopCleanly, w.stopAllCleanly, w.restartGroup, w.failDisk, w.slowDisk,
-		w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages,
+		w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages, w.suspect,
 	} {
 		if !w.oneIn(3) {
 			faults = append(faults, fault)
@@ -103,11 +102,7 @@ func (w *world) restartGroup(n *node) {
 	}
 	w.note("restart", "%s", n.name)
 	w.network.send(n, n.group.Absences())
-	n.drop()
-	var err error
-	if n.machine, n.mark, err = w.Open(n.disk, rand.New(rand.NewPCG(w.rng.Uint64(), 0))); n.check(err) {
-		n.start()
-	}
+	n.restart()
 }
 
 // whileDown may tamper with a stopped node's disk, and starts the node again.
@@ -230,6 +225,22 @@ func (w *world) cutLinks(n *node) {
 		if w.oneIn(2) {
 			n = w.anyNode()
 		}
+	}
+}
+
+// suspect makes the others take a node for down at once, while it notices nothing.
+// Only their promises keep its lease safe.
+func (w *world) suspect(n *node) {
+	d := w.outage()
+	w.note("suspect", "%s for %v", n.name, d)
+	for _, other := range w.nodes {
+		if other == n || other.paused {
+			continue
+		}
+		w.cut(other, n, d)
+		w.cut(n, other, d)
+		w.network.link(other, n).alive = false
+		other.step(func(g *group.Group) { g.LivenessChanged(other.now(), n.name) })
 	}
 }
 

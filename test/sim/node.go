@@ -94,10 +94,20 @@ func (n *node) boot() {
 	if n.wal, err = wal.Open(n.disk, walDir, wal.Options{SegmentBytes: 64 << 10, Salt: w.rng.Uint32() | 1}); !n.check(err) {
 		return
 	}
-	if n.machine, n.mark, err = w.Open(n.disk, rand.New(rand.NewPCG(w.rng.Uint64(), 0))); !n.check(err) {
-		return
+	if n.openMachine() && (slices.Contains(w.hints, n.name) || n.log().State() != nil || n.harmed) {
+		n.start()
 	}
-	if slices.Contains(w.hints, n.name) || n.log().State() != nil || n.harmed {
+}
+
+func (n *node) openMachine() bool {
+	var err error
+	n.machine, n.mark, err = n.w.Open(n.disk, rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)))
+	return n.check(err)
+}
+
+// restart replaces the Group and the Machine, but not the process.
+func (n *node) restart() {
+	if n.drop(); n.openMachine() {
 		n.start()
 	}
 }

@@ -34,11 +34,9 @@ func newScene(t *testing.T, f int) *scene {
 	}
 	w := newWorld(config, rand.New(rand.NewPCG(seed, 0)), f)
 	s := &scene{world: w, t: t, primary: w.nodes[0], backup: w.nodes[1], witness: w.nodes[2*f]}
-	for _, a := range w.nodes {
-		for _, b := range w.nodes {
-			w.network.link(a, b).delay = ocean
-		}
-		a.boot()
+	s.setDelays(ocean)
+	for _, n := range w.nodes {
+		n.boot()
 	}
 	s.primary.found()
 	w.hints = []id.Node{s.primary.name, s.backup.name}
@@ -55,6 +53,14 @@ func newScene(t *testing.T, f int) *scene {
 	s.wait(2 * time.Second)
 	clear(w.Counts)
 	return s
+}
+
+func (s *scene) setDelays(delay time.Duration) {
+	for _, a := range s.nodes {
+		for _, b := range s.nodes {
+			s.network.link(a, b).delay = delay
+		}
+	}
 }
 
 func (s *scene) change(c group.Change) {
@@ -230,4 +236,64 @@ func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
 	s.heal()
 	s.wait(10 * time.Second)
 	s.expectWrites()
+}
+
+// Both followers restart within the lease of a primary that is paused.
+func TestARestartedMemberKeepsThePromiseThatItHasForgotten(t *testing.T) {
+	s := newScene(t, 1)
+	s.setDelays(time.Millisecond)
+	s.wait(time.Second)
+	s.primary.step(func(g *group.Group) { g.WantLease(s.primary.now()) })
+	s.wait(20 * time.Millisecond)
+	s.primary.paused = true
+	for _, n := range []*node{s.backup, s.witness} {
+		s.network.link(n, s.primary).alive = false
+	}
+	for _, n := range []*node{s.backup, s.witness} {
+		s.checker.leaving(n)
+		n.whenLeft = n.restart
+		n.step(func(g *group.Group) { g.Leave(n.now()) })
+		s.wait(40 * time.Millisecond)
+	}
+	s.expect("resumed", 2)
+	s.until("get a new primary", func() bool { return s.backup.leading != 0 })
+}
+
+// A lost witness is demoted, and comes back in time to acknowledge that. If this
+// committed the change, it would be on one voter's disk alone.
+func TestALeavingVoterCannotCommitItsOwnDeparture(t *testing.T) {
+	s := newScene(t, 1)
+	s.network.setCut(s.witness, s.primary, true)
+	s.wait(time.Second)
+	s.clients = false
+	s.wait(5 * time.Second)
+	s.network.link(s.primary, s.backup).clearAt = s.now + 2*time.Second
+	s.primary.step(func(g *group.Group) {
+		if _, err := g.Change(s.primary.now(), group.Change{Op: group.Demote, Node: s.witness.name}); err != nil {
+			t.Error(err)
+		}
+	})
+	s.network.setCut(s.witness, s.primary, false)
+	demoted := func() bool { return !s.checker.roster.On(s.witness.name).Voter }
+	s.until("demote it", demoted)
+	if at := s.checker.roster.At.Index; s.backup.log().Last() < at {
+		t.Errorf("entry %d is committed, and only the primary of the two voters has it", at)
+	}
+}
+
+func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
+	s := newScene(t, 1)
+	spare := s.nodes[3]
+	s.change(group.Change{Op: group.Add, Node: spare.name, Site: spare.site, Kind: group.Full})
+	s.clients = false
+	s.until("converge", s.converged)
+	for _, n := range s.nodes {
+		s.network.link(n, spare).cut = true // and nobody notices
+	}
+	s.change(group.Change{Op: group.Remove, Node: spare.name})
+	s.wait(15 * time.Second)
+	for _, n := range s.nodes {
+		s.network.link(n, spare).cut = false
+	}
+	s.until("tell it, and fall silent", func() bool { return s.converged() && s.asleep() })
 }

@@ -224,6 +224,18 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	refused("remove before adding", d.Demote(ctx, "n3"))
 }
 
+func TestAWitnessThatBecomesTheSecondCopyIsKept(t *testing.T) {
+	c := formed(t, 3, 1)
+	d, ctx := c.nodes[0].driver, t.Context()
+	must(t, d.Add(ctx, "n2", "n2", Full))
+	c.whole()
+	c.await("the leader to hear of the copy", func() bool { return d.Status().Members[2].HasCopy })
+	must(t, d.Add(ctx, "n1", "n1", Witness))
+	if err := d.Add(ctx, "n2", "n2", Witness); !errors.Is(err, ErrRefused) {
+		t.Errorf("dropping the second copy: %v", err)
+	}
+}
+
 func TestAMoveLeavesNothingBehind(t *testing.T) {
 	c := formed(t, 4, 1)
 	ctx, from, to := t.Context(), c.nodes[0], c.nodes[3]

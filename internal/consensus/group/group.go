@@ -73,7 +73,8 @@ type Group struct {
 	// that a candidate must reach to get its vote. See rejoin.go.
 	bar Position
 	// absent holds members whose nodes have said that they are not running.
-	absent map[id.Member]bool
+	absent    map[id.Member]bool
+	dismissed []*dismissed
 
 	leader      contact // zero if none is known
 	leaderHeard time.Duration
@@ -179,6 +180,7 @@ func (g *Group) run(now time.Duration, input func()) {
 	}
 	g.tendSurvey()
 	g.tendCopy()
+	g.tendDismissed()
 	if g.lead != nil {
 		g.tendLeadership()
 	}

@@ -90,6 +90,28 @@ func TestAPanicInRaftBecomesAnError(t *testing.T) {
 	}
 }
 
+func TestAClaimIsOffTheDiskBeforeItIsUsed(t *testing.T) {
+	config := configOfB(t)
+	config.Boot = 9
+	stopped := durable{term: 2, roster: threeVoters, claim: claim{boot: 2, member: 2, holders: []id.Node{"a"}}}
+	if err := errors.Join(config.Log.SetState(encode(&stopped)), config.Log.Reset(Origin.Index, Origin.Term)); err != nil {
+		t.Fatal(err)
+	}
+	g, err := Start(config, 0)
+	if err == nil {
+		err = g.Receive(0, "a", fromA(2, &report{answers: hello{boot: 9, round: 1, claim: 2}, vouches: true}))
+	}
+	if err != nil || g.Standing().Self != 0 {
+		t.Fatalf("it resumed before a sync, or failed: %v", err)
+	}
+	point, _ := g.Unsynced()
+	g.Synced(0, point)
+	var saved durable
+	if err := decode(config.Log.State(), &saved); err != nil || saved.claim.boot != 0 || g.Standing().Self != 2 {
+		t.Errorf("it is member %d, and its disk holds %+v: %v", g.Standing().Self, saved.claim, err)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	for _, newBody := range bodies[1:] {
 		f.Add(fromA(2, newBody()), fromA(3, newBody()))

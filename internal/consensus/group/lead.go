@@ -16,16 +16,12 @@ const (
 	// message of its own. Nothing waits for a witness to hear of one.
 	commitNoticeDelay  = time.Millisecond
 	witnessNoticeDelay = 50 * time.Millisecond
-	// A node that has left the roster is told this many times. It also finds out
-	// whenever it next looks for a leader.
-	removalNotices = 4
 )
 
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
 	first     id.Index // of the term's first entry
 	followers map[id.Member]*follower
-	dismissed []dismissal
 	lease     leaseState
 	successor id.Member // nonzero while a handover holds up proposals
 }
@@ -48,12 +44,6 @@ type follower struct {
 	noticeAt   time.Duration // zero unless a commit notice is waiting
 	granted    time.Duration // the latest ask for a lease that it has granted
 	returnedAs Boot          // a run on its node that is asking for an ID
-}
-
-type dismissal struct {
-	node   id.Node
-	resend retry
-	sent   int
 }
 
 func (f *follower) forget() {
@@ -79,9 +69,6 @@ func (g *Group) enrol(old *Roster) {
 		} else if now.Kind != m.Kind {
 			l.followers[m.ID].forget()
 			l.followers[m.ID].since = g.roster.At.Index
-		}
-		if g.roster.On(m.Node) == nil && len(l.dismissed) < maxMembers {
-			l.dismissed = append(l.dismissed, dismissal{node: m.Node})
 		}
 	}
 	for i := range g.roster.Members {
@@ -155,7 +142,6 @@ func (g *Group) tendLeadership() {
 		g.tendNotice(m, f)
 		g.tendPings(m, f)
 	}
-	g.tendDismissed()
 }
 
 func (g *Group) observeFollowers() {
@@ -270,18 +256,4 @@ func (g *Group) onProgress(p *progress) {
 	g.raft.ReportSnapshot(uint64(g.sender.id), raft.SnapshotFailure)
 	g.stepFrom(pb.MsgHeartbeatResp, Position{}, &pb.Message{})
 	f.probe = false
-}
-
-func (g *Group) tendDismissed() {
-	kept := g.lead.dismissed[:0]
-	for _, d := range g.lead.dismissed {
-		if g.retryDue(&d.resend, 0) {
-			d.sent++
-			g.send(contact{node: d.node}, &news{g.roster})
-		}
-		if d.sent < removalNotices {
-			kept = append(kept, d)
-		}
-	}
-	g.lead.dismissed = kept
 }

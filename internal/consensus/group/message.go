@@ -45,6 +45,7 @@ const (
 	tagFarewell
 	tagReceipt
 	tagAbsence
+	tagDismissal
 )
 
 var bodies = [...]func() body{
@@ -65,6 +66,7 @@ var bodies = [...]func() body{
 	tagFarewell:   func() body { return new(farewell) },
 	tagReceipt:    func() body { return new(receipt) },
 	tagAbsence:    func() body { return new(absence) },
+	tagDismissal:  func() body { return new(dismissal) },
 }
 
 func (m *message) code(c codec) {
@@ -89,7 +91,7 @@ func (m *message) code(c codec) {
 // Opens reports whether a message deserves a Group on a node that runs none.
 // Replies do not, or two nodes could keep starting each other.
 func Opens(data []byte) bool {
-	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagCanvass, tagHello}, data[0])
+	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagCanvass, tagHello, tagDismissal}, data[0])
 }
 
 // Absence returns a message that says that no member runs on the node that sends
@@ -249,6 +251,11 @@ type news struct{ roster *Roster }
 func (*news) tag() uint8     { return tagNews }
 func (b *news) code(c codec) { c.roster(&b.roster) }
 
+// dismissal is news of the receiver's removal. It is answered by an absence.
+type dismissal struct{ news }
+
+func (*dismissal) tag() uint8 { return tagDismissal }
+
 // hello asks for a report. From a stranger it also asks for an ID.
 type hello struct {
 	boot  Boot
@@ -291,14 +298,14 @@ func (b *report) code(c codec) {
 // farewell asks the receiver to keep proof that a run has stopped cleanly.
 type farewell struct {
 	boot     Boot
-	roster   Position
+	roster   *Roster
 	resigned id.Term
 }
 
 func (*farewell) tag() uint8 { return tagFarewell }
 func (b *farewell) code(c codec) {
 	number(c, &b.boot)
-	b.roster.code(c)
+	c.roster(&b.roster)
 	number(c, &b.resigned)
 }
 

@@ -46,7 +46,7 @@ func (g *Group) Leave(now time.Duration) {
 			return
 		}
 		d := &departure{claim: claim{boot: g.config.Boot, member: g.self}, deadline: now + farewellTimeout}
-		d.done = g.self == 0 || g.barred() || len(g.pending) > 0 || g.roster.F == 0
+		d.done = g.self == 0 || g.barred() || !g.votersSettled() || g.roster.F == 0
 		g.relinquish()
 		g.leaving = d
 		if d.done {
@@ -79,7 +79,7 @@ func (g *Group) tendDeparture() {
 	if g.retryDue(&d.resend, 0) {
 		for _, to := range g.acquaintances() {
 			g.outbox = append(g.outbox, Packet{to.node, encode(&message{
-				from: d.claim.member, body: &farewell{boot: d.claim.boot, roster: g.roster.At, resigned: g.resigned},
+				from: d.claim.member, body: &farewell{boot: d.claim.boot, roster: g.roster, resigned: g.resigned},
 			})})
 		}
 	}
@@ -90,7 +90,7 @@ func (g *Group) onFarewell(f *farewell) {
 	node := g.sender.node
 	g.markAbsent(node)
 	g.noteResignation(f.resigned)
-	if g.roster == nil || g.roster.At != f.roster || len(g.pending) > 0 || g.roster.On(node) == nil {
+	if g.roster == nil || f.roster == nil || !g.roster.sameVoters(f.roster) || !g.votersSettled() || g.roster.On(node) == nil {
 		return
 	}
 	if !slices.ContainsFunc(g.proofs, func(p proof) bool { return p.boot == f.boot }) {
@@ -130,6 +130,10 @@ func (g *Group) redeemProof(h *hello) bool {
 	return p.boot == h.claim && p.usedBy == h.boot
 }
 
+func (g *Group) votersSettled() bool {
+	return !slices.ContainsFunc(g.pending, func(r *Roster) bool { return !r.sameVoters(g.roster) })
+}
+
 // voidProofs drops all proofs when the voters change. A recovery asks only
 // voters, so it could leave unused the proof of a holder that is no longer one.
 func (g *Group) voidProofs(next *Roster) {
@@ -138,26 +142,40 @@ func (g *Group) voidProofs(next *Roster) {
 	}
 }
 
-// tendClaim resumes under the old ID once all holders vouch for it, and gives up
-// if one cannot.
-func (g *Group) tendClaim() {
+// spendClaim moves the claim from the disk to this run, so that a run which
+// crashes after using it cannot leave it to the next.
+func (g *Group) spendClaim() {
 	if g.claim.boot == 0 {
 		return
 	}
+	if !g.lost {
+		g.survey.claim = g.claim
+	}
+	g.claim = claim{}
+	g.save()
+	g.survey.spentAt = g.written
+}
+
+// tendClaim resumes under the old ID once all holders vouch for it, and gives up
+// if one cannot.
+func (g *Group) tendClaim() {
+	s := &g.survey
+	if s.claim.boot == 0 {
+		return
+	}
 	m := g.roster.On(g.config.Self)
-	hopeless := m == nil || m.ID != g.claim.member || g.due(g.survey.began+claimTimeout)
-	vouched := 0
-	for _, holder := range g.claim.holders {
-		if r := g.survey.reports[holder]; r != nil && r.vouches {
-			vouched++
-		} else if r != nil {
+	hopeless := m == nil || m.ID != s.claim.member || g.due(s.began+claimTimeout)
+	for _, holder := range s.claim.holders {
+		if r := s.reports[holder]; r != nil && !r.vouches {
 			hopeless = true
 		}
 	}
+	waiting := g.synced < s.spentAt ||
+		slices.ContainsFunc(s.claim.holders, func(holder id.Node) bool { return s.reports[holder] == nil })
 	if hopeless {
-		g.claim = claim{}
-		g.survey.resend.reset()
-	} else if vouched == len(g.claim.holders) {
+		s.claim = claim{}
+		s.resend.reset()
+	} else if !waiting {
 		g.assume(m.ID)
 		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.config.Self, m.ID)
 	}

@@ -38,7 +38,10 @@ func (g *Group) receive(node id.Node, m *message) {
 		g.onReceipt(b)
 		return
 	case *absence:
-		g.markAbsent(node)
+		g.onAbsence()
+		return
+	case *dismissal:
+		g.onDismissal(b)
 		return
 	case *news:
 		g.adopt(b.roster)
@@ -164,6 +167,7 @@ func (g *Group) adopt(r *Roster) {
 		}
 	case m.ID == g.self:
 		g.reconfigure(old, r)
+		g.noteDismissed(old, r)
 		g.compact()
 	case m.Boot == g.config.Boot && g.leaving == nil:
 		g.beAdmitted(m.ID)
@@ -176,7 +180,7 @@ func (g *Group) adopt(r *Roster) {
 // assume makes this run the member with the given ID.
 func (g *Group) assume(member id.Member) {
 	g.relinquish()
-	g.self, g.claim = member, claim{}
+	g.self, g.survey.claim = member, claim{}
 	delete(g.absent, member)
 	g.save()
 	g.restartRaft()
@@ -201,7 +205,7 @@ func (g *Group) relinquish() {
 func (g *Group) beRemoved() {
 	g.relinquish()
 	g.dropCopy()
-	g.removed, g.lost, g.claim = true, true, claim{}
+	g.removed, g.lost = true, true
 	g.reset(g.roster.Floor)
 	g.event("removed", "%s is no longer a member", g.config.Self)
 }

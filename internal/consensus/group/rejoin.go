@@ -43,13 +43,14 @@ type survey struct {
 	resend     retry
 	leaderSeen time.Duration
 	problem    string
+
+	claim   claim  // until it is proved or given up
+	spentAt uint64 // the change to the log that took it off the disk
 }
 
 func (g *Group) beginSurvey() {
 	g.survey = survey{began: g.now, leaderSeen: g.now, round: g.survey.round + 1, reports: map[id.Node]*report{}}
-	if g.lost {
-		g.claim = claim{}
-	}
+	g.spendClaim()
 }
 
 // surveying is also true of a barred member without a leader, in case the log
@@ -68,7 +69,7 @@ func (g *Group) liftBar() {
 }
 
 func (g *Group) greet(node id.Node) {
-	g.send(contact{node: node}, &hello{boot: g.config.Boot, round: g.survey.round, claim: g.claim.boot})
+	g.send(contact{node: node}, &hello{boot: g.config.Boot, round: g.survey.round, claim: g.survey.claim.boot})
 }
 
 func (g *Group) onHello(h *hello) {
@@ -165,7 +166,7 @@ func (g *Group) tendSurvey() {
 	s := &g.survey
 	s.reports[g.config.Self] = g.report()
 	complete := g.judge()
-	if complete && g.claim.boot == 0 && g.recoveryNeeded() {
+	if complete && s.claim.boot == 0 && g.recoveryNeeded() {
 		if g.roundsAgree() {
 			g.recover()
 		} else {
