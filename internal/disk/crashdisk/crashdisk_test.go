@@ -60,7 +60,7 @@ func TestBehavesLikeTheRealDisk(t *testing.T) {
 			run := func(fs disk.FS) string {
 				failed := operate(fs, op, name, path.Join(root, "b"), offset, length) != nil
 				list, _ := fs.List(root)
-				return fmt.Sprint(failed, list, contents(fs, name))
+				return fmt.Sprintf("%v %v %x", failed, list, contents(fs, name))
 			}
 			if want, got := run(disk.OS{}), run(fake); got != want {
 				rt.Fatalf("got %.80s, want %.80s", got, want)

@@ -6,10 +6,10 @@ import (
 )
 
 // strides are the sizes of element for which arrays are looked for.
-var strides = [...]int{2, 4, 8, 12, 16, 24, 32}
+var strides = [...]int{2, 4, 8, 16}
 
 const (
-	maxStride = 32
+	maxStride = 16
 	// A copy shorter than this may be no more than the unchanged part of one element.
 	elementMatch = 18
 

@@ -49,7 +49,7 @@ func (f *fragments) add(b []byte, region uint32, offset int) {
 // addBlock adds every few fragments of a block. A longer match holds one of them.
 func (f *fragments) addBlock(data []byte, region uint32) {
 	block := (*[BlockSize]byte)(data)
-	for offset := 0; offset <= BlockSize-8; offset += 4 {
+	for offset := 0; offset <= BlockSize-8; offset += 6 {
 		f.add(block[offset:offset+8], region, offset)
 	}
 }

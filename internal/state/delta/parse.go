@@ -17,8 +17,8 @@ const (
 	stuckBytes    = 32 // literals in a row after which any source may be read
 
 	// As a block's delta grows past these, more sources are searched for fragments.
-	ownFragmentsBytes   = 40
-	otherFragmentsBytes = 100
+	ownFragmentsBytes   = 64
+	otherFragmentsBytes = 128
 
 	// A block whose delta has passed the search's patience, and is not this many
 	// times smaller than what it covers, is only skimmed. So are the next ones,

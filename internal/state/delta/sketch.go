@@ -30,27 +30,33 @@ func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
 func sketchOf(block []byte) (s sketch) {
 	var offsets [maxCandidates]uint16
-	var best [sketchAnchors]uint64
+	var best [sketchAnchors]uint64 // hashes, with their offsets in the low bits
 	for _, offset := range candidates(&offsets, (*[BlockSize]byte)(block)) {
 		b := block[offset:][:anchorBytes]
 		high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
-		hash := high ^ low
-		if hash <= best[sketchAnchors-1] {
-			continue
+		hash := (high^low)<<16 | uint64(offset)
+		if hash > best[sketchAnchors-1] {
+			keep(&best, hash)
 		}
-		rank := sketchAnchors - 1
-		for rank > 0 && best[rank-1] < hash {
-			rank--
+	}
+	for i, hash := range best {
+		if hash != 0 {
+			s[i] = anchor{uint32(hash>>16) | 1<<keyBits, uint16(hash)}
 		}
-		if rank > 0 && best[rank-1] == hash {
-			continue
-		}
-		for i := sketchAnchors - 1; i > rank; i-- {
-			best[i], s[i] = best[i-1], s[i-1]
-		}
-		best[rank], s[rank] = hash, anchor{uint32(hash) | 1<<keyBits, offset}
 	}
 	return s
+}
+
+// keep sorts a hash into the best, unless it is there already at another offset.
+func keep(best *[sketchAnchors]uint64, hash uint64) {
+	for _, other := range best {
+		if (other^hash)>>16 == 0 {
+			return
+		}
+	}
+	for i, other := range best {
+		best[i], hash = max(other, hash), min(other, hash)
+	}
 }
 
 const maxCandidates = BlockSize / 8

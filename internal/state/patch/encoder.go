@@ -236,7 +236,7 @@ func (ws *workspace) checkedPart(j job, base delta.Base, appendDelta func([]byte
 	if ws.body, err = appendDelta(ws.body); err != nil {
 		return nil, err
 	}
-	part = pack(j.Header, ws.body)
+	part = pack(j.Header, ws.body, len(ws.window.Data))
 	ws.source.Reset(base) // trust nothing that the search left behind
 	meta, err := unpack(&ws.decoded, part, &ws.source)
 	if err != nil && !errors.Is(err, ErrMalformed) {

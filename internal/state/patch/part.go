@@ -80,8 +80,8 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(16))
 )
 
-// pack returns the part with a header and a body.
-func pack(h Header, body []byte) []byte {
+// pack returns the part with a header and a body that stands for so many bytes.
+func pack(h Header, body []byte, blockBytes int) []byte {
 	w := wire.Writer{0}
 	if h.First {
 		w[0] |= flagFirst
@@ -91,9 +91,12 @@ func pack(h Header, body []byte) []byte {
 		w[0] |= flagLast
 		w.Fixed64(uint64(h.Sum))
 	}
-	if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
-		w[0] |= flagCompressed
-		body = frame
+	// What is left after a good delta is short, and nearly random.
+	if len(body) > min(blockBytes/32, volume.BlockSize) {
+		if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
+			w[0] |= flagCompressed
+			body = frame
+		}
 	}
 	return slices.Concat(w, body)
 }

@@ -291,3 +291,16 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkRandomCut encodes and checks 4 MiB of random bytes on one CPU.
+func BenchmarkRandomCut(b *testing.B) {
+	m := newMember(b, Options{Workers: 1})
+	data := noise(1, 4<<20)
+	m.write("a", 0, data)
+	cut, err := m.head.Seal()
+	check(b, err)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		check(b, NewEncoder(m.volume, Options{Workers: 1}).Encode(cut, func([]byte, bool) error { return nil }))
+	}
+}
