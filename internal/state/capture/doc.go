@@ -37,6 +37,8 @@
 // short, just as kill -9 would have it. The count must include writes that
 // change no byte: a page that was dirty at t may have been changed back since.
 //
+// A pass costs about a microsecond for each open file that is clean, so a cut
+// is usually two passes and a few round trips for each file that is not.
 // An app that never pauses keeps every pass from being empty, so after a few
 // the cut freezes it. The proof does not rest on the freezer, only progress does.
 //
@@ -55,6 +57,7 @@
 // # Goroutines
 //
 // A Mount owns the FUSE server's goroutines and one that probes for background
-// writes; Close ends them. The process that serves a mount must not use it, and
-// must not change the app's files except through it: see package flusher.
+// writes; Close ends them. The process that serves a mount must not make calls
+// on it (package flusher says why), nor change the app's files through the view,
+// which the kernel's caches would not show.
 package capture

@@ -105,12 +105,17 @@ func TestBurstOfLocksHidesNone(t *testing.T) {
 	p.must(create(0, "f"))
 	file, err := p.head.Lookup(volume.RootInode, "f")
 	check(t, err)
-	for last, burst := range []int{100_000, 700, 1, 700} { // overflows the kernel's ring, then wraps around it
+	byteAt := func(offset int) locks.Lock {
+		return locks.Lock{Inode: uint64(file.Inode), Start: uint64(offset), End: uint64(offset)}
+	}
+	const fits = 400 // in the kernel's ring, which several such bursts wrap around
+	for last, burst := range []int{fits, fits, fits, fits, fits, fits, 1000, 1000, 1000, 100_000} {
 		take := lock(unix.F_WRLCK, 100, 1)
 		take.Repeat = burst
 		p.must(take, lock(unix.F_WRLCK, int64(last), 1), lock(unix.F_UNLCK, 0, 0))
-		if r := parseReport(t, p.commit()); !r.Taken.Overlaps(locks.Lock{Inode: uint64(file.Inode), Start: uint64(last), End: uint64(last)}) {
-			t.Errorf("the lock after a burst of %d is not in %+v", burst, r)
+		r := parseReport(t, p.commit())
+		if !r.Taken.Overlaps(byteAt(last)) || burst == fits && r.Taken.Overlaps(byteAt(50)) {
+			t.Errorf("after a burst of %d and byte %d, the report is %+v", burst, last, r)
 		}
 	}
 }

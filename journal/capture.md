@@ -1,0 +1,84 @@
+# Capture: a cut that kill -9 could have left
+
+All figures are from one shared 32-core virtual machine (Linux 7.3) whose speed changed by a factor of two or more
+with its other load. Compare figures only within a table.
+
+## The cut
+
+**Problem.** The kernel's writeback cache makes FUSE fast enough, but then names reach the view at once and data
+only when flushed. A single flush can show a rename without the bytes written before it.
+
+**Choice.** Repeat flush passes until one changes nothing, and seal only if that is still so with changes locked
+out. The proof is in the comment of `internal/state/capture`. After six passes the app is frozen, for progress only:
+an early thaw or a failed freeze cannot spoil a cut, so the container's watchdog need not be able to fail one.
+
+**Evidence.** A child writes a lap number to six files in turn (write, mmap after close, rename, append, truncate,
+write) and never syncs. `go test -v -run 'Atomic' ./internal/state/capture`, one run:
+
+| | Cuts | Impossible states | Freezes |
+|---|---|---|---|
+| one flush, writer never rests | 131 | 100 | |
+| passes, writer never rests | 625 | 0 | 500 |
+| passes, writer rests up to 2 ms after each lap | 5,495 | 0 | 9 |
+
+An app that writes without any pause is frozen for most cuts. One that writes two files every 2 ms (`slow` in
+`test/apps`) was not frozen once in 1,501.
+
+**Rejected on paper.** Holding namespace requests at the server during a cut, to make passes converge: rename,
+unlink and truncate wait with the inode locked, and fsync needs that lock.
+
+## What a pass costs
+
+A round trip to the server cost 88–96 µs here, and a bare pipe between two processes 72–81 µs (17 and 5 µs when
+pinned to one CPU). So the time goes in waking idle CPUs, not in go-fuse, and the thing to save is serial round trips.
+
+Starting every file's writeback with `sync_file_range` before the fsyncs overlaps them. Medians of three
+interleaved runs of `go test -run - -bench Cut ./internal/state/capture`, in µs for a whole cut:
+
+| Open for writing | Dirty | fsync alone | Started first |
+|---|---|---|---|
+| 3 | 0 | 75 | 74 |
+| 3 | 3 | 893 | 564 |
+| 500 | 0 | 472 | 639 |
+| 500 | 3 | 1,898 | 1,806 |
+
+fsync stays because it also delivers the kernel's mtime, and because, going by how older kernels copied pages for
+FUSE writeback, `sync_file_range` would not wait there. No older kernel was tried. Not done: visiting only recently
+dirty files in all but the last pass, which should nearly halve the last row (an estimate).
+
+Quaystall on a new database, eight clients, a cut every 2 ms, with no encoder, ledger or log. Medians of three of
+`go test -tags seccomp -run - -bench Capture -benchtime 3s ./internal/replica/reader`:
+
+| | Bookings/s | Cut p50 | Cut p99 | Passes | Freezes |
+|---|---|---|---|---|---|
+| the container on a plain directory, syncs off (a one-off variant) | 9,239 | | | | |
+| on the mount | 4,126 | 0.54 ms | 3.2 ms | 2.0 | none |
+| beside 4,800 reads/s in the same container | 3,971 | 0.62 ms | 3.5 ms | 2.2 | none |
+
+**A wrong guess.** A writer that streamed into the cache stalled for 344 ms, and not after the mount's
+`strict_limit` was turned off, so dirty-page throttling looked guilty. Four longer runs each of the default,
+`strict_limit=0` and a `min_bytes` floor all showed stalls of 30–90 ms at the same spacing (and the default one of
+246 ms). That fits the probe's fsync holding the inode's lock, which is fair back-pressure. Nothing is tuned.
+
+## The flusher
+
+A node killed while it waits for its own mount never dies, so a second process makes those calls. There is one
+for the node, not for each mount, because each is a copy of the whole binary. It opens files by
+`open_by_handle_at`, with the inode number, so renames do not matter and the app sees no magic names.
+
+Cache notifications for live readers can block in the same way, and need `/dev/fuse`, so they cannot move out.
+The flusher therefore also aborts every mount when the node's first threads die (a parent-death signal; the
+socket stays open while any thread is stuck). Without that signal `TestKilledNodeLeavesNothingHanging` hangs.
+What is left: if node and flusher get SIGKILL together, in the instant of such a wait, the mount has to be aborted
+by hand.
+
+## Errors
+
+The kernel marks a page clean even if its writeback failed. So that failure is kept by the server and fails every
+later cut. The price is that an app which outgrows its quota through the cache is not given ENOSPC by `write`:
+its primary has to start again from the last commit.
+
+## Not supported
+
+Extended attributes, `O_TMPFILE` and device files. `SEEK_HOLE` sees no holes, though they take no space. atime
+changes only when it is set.

@@ -1,0 +1,92 @@
+# Readers: answering from a copy
+
+The rules are in the comment of `internal/replica/reader`. Figures are from one shared virtual machine whose speed
+varied with its other load, so compare them only within a run.
+
+## Locks cannot be served through FUSE
+
+**Problem.** Live readers need to know which locks the primary's app holds and which write locks it took between
+cuts. The first version served all locks in the FUSE server. An earlier experiment had put the cost at a quarter of
+the write rate. It was far more: each lock is a 90 µs round trip here, and SQLite takes several for each transaction.
+
+**Choice.** fcntl locks stay in the kernel.
+
+- Held locks are listed by the flusher with `F_OFD_GETLK`, at the start of each pass.
+- Write locks that come and go are read from the kernel's `posix_lock_inode` tracepoint, through perf rings
+  filtered to the mount. A ring that may have overflowed counts as "every range was locked".
+- On a reader, the flusher holds the primary's read locks as its own.
+- flock is still served, because the kernel cannot be asked who holds one.
+
+Bookings/s from `go test -tags seccomp -run - -bench Capture ./internal/replica/reader`, with locks reported and
+without. The rows were measured at different times:
+
+| | Alone | Beside 4,800 reads/s |
+|---|---|---|
+| served by FUSE (one run) | 613 against 1,591: 0.39× | 238 against 947: 0.25× |
+| traced (medians of three) | 4,263 against 4,126: 1.03× | 3,689 against 3,971: 0.93× |
+
+**Costs.** Tracing takes 7 ms to start and 135 ms to stop, so it stops in the background. On a kernel without event
+tracing every report says "every range", and a live reader that holds locks restarts at each change: safe, and no
+better than a snapshot reader. Two gaps are known and untested: a CPU brought online after the mount is not traced,
+and somebody else's BPF program on that tracepoint can filter its events.
+
+**Rejected on paper.** Sampling held locks alone misses a lock that is upgraded and downgraded between two cuts.
+eBPF would need either a GPL program or one of 64 slots that the whole machine shares.
+
+## Moving a live reader
+
+It moves when a read needs a later version, and otherwise every 20 ms while it is behind. Moving at each of 500 cuts
+a second would pause it for a fifth of the time (an estimate, from 0.43 ms a move) even when no read cares.
+
+Changed pages are stored into the kernel's cache, up to 4 MiB a move, so the app needs no round trip to read them.
+
+Draining requests does not stop an app's background jobs, and one that read half of a move could cache it. So the
+flusher write-locks all that the reader does not hold for the length of the move, and opens wait.
+
+New reads wait for a running one for four times the usual read, at least 10 ms. Past that they go ahead at the old
+version, and after 500 ms a second container takes over and the first is left to its slow read.
+
+A demotion lasts 10 s, doubling to an hour. A permanent one would follow most failovers: while the primary's app
+restarts it holds no locks, so a new reader is SQLite's first user and truncates the WAL's index. A demotion under
+no locks therefore ends as soon as the primary holds one.
+
+## Snapshot readers
+
+After a start the next waits three times as long as that one took, so restarts take at most a quarter of the time.
+Containers that are replaced without having answered anything back off further, up to 30 s. Stores through mmap do
+not count as changes, since SQLite makes them in order to read; so a read that changes state only in that way is not noticed.
+
+## What a read costs
+
+Quaystall on a new database, 1,200 bookings and 4,800 reads a second, primary and reader on one volume. A fresh
+read needs the newest version and will wait 20 ms. Medians of three of
+`go test -tags seccomp -run - -bench Reads -benchtime 3s ./internal/replica/reader`:
+
+| Reader | Fresh reads | Answered here | p50 | p99 | Containers started |
+|---|---|---|---|---|---|
+| live | none | 100% | 0.21 ms | 2.5 ms | 1 |
+| live | 10% | 100% | 0.23 ms | 1.6 ms | 1 |
+| live | all | 100% | 0.25 ms | 1.4 ms | 1 |
+| snapshot | none | 100% | 0.19 ms | 0.5 ms | 4 |
+| snapshot | 10% | 90% | 0.23 ms | 1.1 ms | 22 |
+| snapshot | all | 0.1% | | | 8 |
+
+Under steady writes a snapshot reader is no use to a read that needs the newest version, and says so at once.
+
+## Can the tests fail?
+
+Each of these was taken out in turn:
+
+| Without | What happened |
+|---|---|
+| refreshing pages | stale answers in `TestSQLiteUnderLoad` |
+| the primary's locks on the reader | the reader was demoted in the same test |
+| hiding unquiet cuts | answers at versions that were cut in mid-write, in the same test |
+| hiding cuts with a write lock | `TestRule2WriteLockHidesACut` |
+| noticing the reader's writes | `TestRule6ReaderThatWrites` |
+| `stat` after a resize | SIGBUS in `TestAdvanceRefreshesMappings` |
+| flushing the reader's mapped pages | the same test; not SQLite's, probably as the primary rewrites that page each time |
+| the fence | a torn read in `TestBackgroundJobNeverSeesHalfAnAdvance` |
+| the check for a full ring | `TestBurstOfLocksHidesNone` |
+
+An app that keeps its own cache breaks no rule and answers wrongly from a live reader. Only comparing answers finds that.
