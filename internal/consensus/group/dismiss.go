@@ -2,8 +2,8 @@ package group
 
 // A removed member that missed the news would go on believing in its last leader,
 // and answering from a copy that no longer moves. So every member that sees a node
-// leave the roster tells it, until it says that it has gone. A node that is down
-// needs no telling: it looks for a leader when it comes back.
+// leave the roster tells it, until it says that it has gone. One that is down is
+// told when it comes back, because a node that was paused may have noticed nothing.
 
 import (
 	"slices"
@@ -22,18 +22,19 @@ type dismissed struct {
 
 func (g *Group) noteDismissed(old, next *Roster) {
 	for _, m := range old.Members {
-		if next.On(m.Node) == nil && len(g.dismissed) < maxMembers {
+		if next.On(m.Node) == nil {
 			g.dismissed = append(g.dismissed, &dismissed{node: m.Node})
 		}
 	}
+	g.dismissed = g.dismissed[max(len(g.dismissed)-maxMembers, 0):]
 }
 
 func (g *Group) tendDismissed() {
 	g.dismissed = slices.DeleteFunc(g.dismissed, func(d *dismissed) bool {
-		return d.told == maxDismissals || !g.alive(d.node) || g.roster.On(d.node) != nil
+		return d.told == maxDismissals || g.roster.On(d.node) != nil
 	})
 	for _, d := range g.dismissed {
-		if g.retryDue(&d.resend, g.config.Peers.RTT(d.node)) {
+		if g.alive(d.node) && g.retryDue(&d.resend, g.config.Peers.RTT(d.node)) {
 			d.told++
 			g.send(contact{node: d.node}, &dismissal{news{g.roster}})
 		}

@@ -58,6 +58,9 @@ func (g *Group) load() {
 	if decode(g.log.State(), &g.durable) != nil {
 		g.durable = durable{}
 	}
+	if err := g.log.Damaged(); err != nil {
+		g.event("log-damaged", "%s does not trust its log, and will get another from the group: %v", g.config.Self, err)
+	}
 	g.damaged = g.log.Damaged() != nil || g.roster == nil
 	if g.damaged {
 		g.lost, g.commit, g.pending = true, 0, nil
