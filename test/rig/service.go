@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 
@@ -121,6 +122,11 @@ func (s *Service) Load(config load.Config) *Load {
 	config.Host, config.Path = s.Name, filepath.Join(c.T.TempDir(), s.Name+".record")
 	if level, ok := s.Spec["consistency"].(string); ok && config.Level == "" {
 		config.Level = level
+	}
+	if bound, ok := s.Spec["staleness"].(string); ok && config.Staleness == 0 {
+		var err error
+		config.Staleness, err = time.ParseDuration(bound)
+		c.Must(err)
 	}
 	if config.Gateways == nil {
 		for _, node := range c.Nodes() {
