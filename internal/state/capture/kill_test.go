@@ -115,3 +115,21 @@ func TestKilledNodeLeavesNothingHanging(t *testing.T) {
 		})
 	}
 }
+
+// This test must not run beside others, which share the flusher.
+func TestKilledFlusherFailsCutsAndIsReplaced(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(create(0, "f"), call{Op: "write", Text: "cached"})
+	thread := int(p.link.Thread())
+	check(t, unix.Kill(thread, unix.SIGKILL))
+	eventually(t, "the flusher is gone", func() bool { return unix.Kill(thread, 0) != nil })
+	if p.Cut(t.Context(), p, neverSeal(t)) == nil {
+		t.Fatal("the cut succeeded")
+	}
+	view := p.volume.View()
+	defer view.Close()
+	eventually(t, "a new mount works", func() bool {
+		m, err := New(t.TempDir(), view, Options{})
+		return err == nil && m.Close() == nil
+	})
+}
