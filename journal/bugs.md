@@ -57,3 +57,45 @@ uncommitted cut had appended. A copy of a fresh 12 MiB file took 1.9 MB. Found a
 After a failed sync the next attempt read the blocks back from the kernel's cache, found them good, and finished. The next
 loss of power left a damaged volume (reported as such, never served). Found by `TestCopyResumes`, on a run in which the
 disk failed during a sync. Regression test: `TestRestoreSavesBlocksThatOnlyTheKernelHas`. See [copies.md](copies.md).
+
+## group: a leaving voter committed an entry that one disk could lose
+
+While a change from three voters to two was pending, the leaving voter's acknowledgement still counted. The leader then came
+back with an old disk, and the recovery went on without a committed entry. The first fix missed the case in which the leaving
+voter is the leader. Both were found by `test/sim`, about once in 1,000 seeds. Regression test:
+`TestALeavingVoterCannotCommitItsOwnDeparture`, and the random runs for the leader's case. See [rejoin.md](rejoin.md).
+
+## group: three ways to wait for ever
+
+A recovery took its bar from a learner, which could not stand. A crashed voter waited for a leader that could not commit
+without it. A leader committed its own removal and fell silent, and its followers went on believing in it because its node was
+alive. All were found by the demand in `test/sim` that a healed group takes writes, and are covered by its random runs only.
+
+## group: a witness that had become the second copy could be dropped
+
+It was not marked as needed until the floor next rose. The group was left with one copy, and lost it. Found by `test/sim`.
+Regression test: `TestAWitnessThatBecomesTheSecondCopyIsKept`.
+
+## group: a removed member that missed four notices went on answering
+
+It kept its last leader and a copy that no longer moved. Now every member tells it until it replies. Found by `test/sim`, once
+in 12,000 seeds. Regression test: `TestARemovedMemberIsToldUntilItHears`. The first fix skipped nodes that were down, and the
+random runs then found a paused one that never noticed that it had been.
+
+## group: one clean stop was proved twice
+
+A run resumed by proof and crashed before its first sync, and the proof's holder came back with an old disk. Nothing was lost,
+but a crashed member had its old ID. Found by `test/sim`, once in 12,000 seeds. Regression test:
+`TestAClaimIsOffTheDiskBeforeItIsUsed`.
+
+## gateway: a node with an empty disk answered without a session token
+
+Until it has read the catalog, a node has no key to sign with, and handed back only the header that it was sent. A new
+client or a browser got no token at all. It now hands back cookies too, or else a token that covers nothing. Found by
+the checker in the first soak (4 rounds of 24). Regression tests: `TestAnAnswerForAnUnknownHostAlwaysCarriesAUsableToken`
+and `TestADiskIsLostInABlackout`.
+
+## consensus: a damaged log was replaced in silence
+
+The member was rebuilt correctly, but no event told the operator that a disk was rotting. Found while looking for a
+sign that flipped bits in the log had bitten. Regression test: `TestEachFaultAlone/rotten_logs`.

@@ -163,7 +163,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	svc, err := g.cfg.Directory.Lookup(r.Host)
 	if err != nil {
-		echoToken(w.Header(), r.Header)
+		echoToken(w.Header(), r)
 		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w)
 		return
 	}

@@ -264,3 +264,17 @@ func FuzzServeHTTP(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAnswerForAnUnknownHostAlwaysCarriesAUsableToken(t *testing.T) {
+	w := newWorld(t)
+	send := listen(t, w)
+	for sent, want := range map[string]string{"": blankToken, "\nCookie: a=b; Driftwell-Session.2.5=" + w.token(2, 5): w.token(2, 5)} {
+		resp, _ := send("GET / HTTP/1.1\nHost: blog" + sent + "\n\n")
+		if got := resp.Header.Get(headerSession); got != want {
+			t.Errorf("the token is %q, want %q", got, want)
+		}
+		if s := readSession(w.svc, &http.Request{Header: resp.Header}); s.problem() != nil {
+			t.Errorf("the token %q is refused", want)
+		}
+	}
+}

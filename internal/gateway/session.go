@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	cookiePrefix = headerSession
 	// maxExpired keeps an answer's head small. Later answers expire the rest.
 	maxExpired = 32
+	// blankToken covers nothing, so it needs no signature and suits every service.
+	blankToken = "new"
 )
 
 // session is what one request says its client has seen.
@@ -53,7 +56,7 @@ func readSession(svc Service, r *http.Request) session {
 }
 
 func (s *session) add(text string) {
-	if text == "" {
+	if text == "" || text == blankToken {
 		return
 	}
 	token, err := consistency.Verify(s.key, s.service.Name, text)
@@ -97,12 +100,16 @@ func (s *session) write(h http.Header) {
 	}
 }
 
-// echoToken hands a token back when there is no service to check it against, so
-// that a client which keeps the latest answer's token does not lose its session.
-func echoToken(answer, request http.Header) {
-	if text := request.Get(headerSession); text != "" {
-		answer.Set(headerSession, text)
+// echoToken hands back all the tokens that were sent, when there is no service to
+// check them against. A client that keeps the latest answer's then keeps its session.
+func echoToken(answer http.Header, r *http.Request) {
+	tokens := slices.Clone(r.Header[headerSession])
+	for _, cookie := range r.Cookies() {
+		if isSessionCookie(cookie.Name) {
+			tokens = append(tokens, cookie.Value)
+		}
 	}
+	answer.Set(headerSession, cmp.Or(strings.Join(tokens, ","), blankToken))
 }
 
 // isSessionCookie takes a pair from a Cookie field, or a whole Set-Cookie field.
