@@ -99,3 +99,14 @@ and `TestADiskIsLostInABlackout`.
 
 The member was rebuilt correctly, but no event told the operator that a disk was rotting. Found while looking for a
 sign that flipped bits in the log had bitten. Regression test: `TestEachFaultAlone/rotten_logs`.
+
+## reader: one refusal sent every session read overseas for 100 ms
+
+A reader that was behind did not say which version it had, so the gateway took it to have none, and passed it by with
+every read that carried a token. Found by reading the two halves together. Regression test:
+`TestARefusalSaysHowFarTheReaderIs`.
+
+## replica: a deposed primary refused bounded-staleness reads at once
+
+As primary it had answered them under its lease and kept no record of that, so once cut off it knew of no moment at
+which it had been current. Found by review. Regression test: `TestACutOffSiteServesWithinItsStalenessBound`.

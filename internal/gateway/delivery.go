@@ -104,8 +104,11 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 		return settled(final.Code, d.req.Key)
 	}
 	d.obstacle = fmt.Sprintf("node %s: %v", t.node, err)
-	d.choice.detoured = d.choice.detoured || t.nearby
-	if refused, ok := errors.AsType[*exchange.Refused](err); ok {
+	refused, isRefusal := errors.AsType[*exchange.Refused](err)
+	// Learning that this node is only a witness has cost the read nothing.
+	free := isRefusal && t.node == d.cfg.Self && refused.Code == exchange.NoReader
+	d.choice.detoured = d.choice.detoured || t.nearby && !free
+	if isRefusal {
 		d.route.refused(t, refused)
 		return d.judgeRefusal(ctx, t, refused)
 	}

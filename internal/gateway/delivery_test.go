@@ -278,6 +278,18 @@ func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
 	})
 }
 
+func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, read := readers(t)
+		w.svc.Members = []id.Node{"a", "b", "self"}
+		w.set("b", copyAt(30))
+		w.set("self", refusing(exchange.NoReader))
+		read("/session", 30, "self b")
+		time.Sleep(maxAvoid)
+		read("/session", 30, "self b")
+	})
+}
+
 func TestFewReadsPayForADetour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, _ := readers(t)

@@ -30,6 +30,11 @@ var (
 	cuts          = describe("cuts_total", "Cuts that this primary took.", "service")
 	unquietCuts   = describe("unquiet_cuts_total", "Cuts that were taken while a write was running.", "service")
 
+	readerStarts   = describe("reader_starts_total", "Containers that this node started to answer reads.", "service")
+	readerAdvances = describe("reader_advances_total", "Times that a live reader moved on to a later version.", "service")
+	readerServed   = describe("reader_served_total", "Reads that this node's reader answered.", "service")
+	readerRefused  = describe("reader_refused_total", "Reads that this node's reader had to pass on.", "service")
+
 	peerUp       = describe("peer_up", "1 if a peer answers heartbeats.", "peer")
 	peerRTT      = describe("peer_rtt_seconds", "The last round trip to a peer.", "peer")
 	peerDowns    = describe("peer_downs_total", "Times that a peer stopped answering.", "peer")
@@ -106,6 +111,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		counter(unquietCuts, float64(member.UnquietCuts), service)
 		counter(writtenBytes, float64(member.BytesWritten), service)
 		counter(shippedBytes, float64(member.BytesShipped), service)
+		counter(readerStarts, float64(member.Reader.Starts), service)
+		counter(readerAdvances, float64(member.Reader.Advances), service)
+		counter(readerServed, float64(member.Reader.Served), service)
+		counter(readerRefused, float64(member.Reader.Refused), service)
 		for other, lag := range member.Lag {
 			gauge(memberLag, float64(lag), service, string(other))
 		}

@@ -2,26 +2,20 @@ package replica
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // minLocalWait is the least that a read on the primary's node waits for the
 // reader. The alternative, the primary's own container, costs a cut and a commit.
 const minLocalWait = 5 * time.Millisecond
 
-var (
-	errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this member has no copy that may answer the read"}
-	errStale    = &exchange.Refused{Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound"}
-)
+var errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this member has no copy that may answer the read"}
 
 // readCopy answers a read from the reader on this member's committed state, or refuses.
 func (s *stay) readCopy(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -31,33 +25,40 @@ func (s *stay) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {
-		version, ok := s.freshness.within(ctx, bound, req.MaxWait, s.askCommitted)
+		version, ok := s.freshness.within(bootclock.Now(), bound, s.askCommitted)
 		if !ok {
-			return nil, errStale
+			return nil, &exchange.Refused{
+				Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound", Version: store.version(),
+			}
 		}
 		atLeast = max(atLeast, version)
 	}
 	return store.reader.Serve(ctx, req, atLeast)
 }
 
-// readBeside answers a read on the primary's node from its live reader, so that
-// it does not wait for other people's writes to commit.
+// readBeside answers a read on the primary's node from its reader, so that it
+// does not wait for other people's writes to commit.
 func (t *tenure) readBeside(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
-	if t.member.spec.Readers != spec.ReadersLive || t.store.demoted() {
-		return nil, errNoReader
-	}
-	current := req.Need.Linearizable || req.Need.MaxStaleness > 0
-	atLeast := req.Need.MinVersion
-	if current {
-		atLeast = max(atLeast, t.store.version())
-	}
+	commitTime, committing := p.CommitTime()
+	live := t.store.reader.Live()
 	local := *req
-	local.MaxWait = max(minLocalWait, p.CommitTime())
-	answer, err := t.store.reader.Serve(ctx, &local, atLeast)
-	if err != nil || !current {
-		return answer, err
+	local.MaxWait = max(minLocalWait, commitTime)
+	switch {
+	case req.Need.Linearizable && live:
+		return t.readLeased(ctx, &local)
+	case live || committing || req.Nearby || req.Need.MaxStaleness > 0:
+		return t.stay.readCopy(ctx, &local)
 	}
-	// The lease is checked after the read that it covers (I9).
+	// The primary has no commit to wait for, so a snapshot would only cost memory.
+	return nil, errNoReader
+}
+
+// readLeased shows all that is committed, and checks the lease after the read that it covers (I9).
+func (t *tenure) readLeased(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	answer, err := t.store.reader.Serve(ctx, req, max(req.Need.MinVersion, t.store.version()))
+	if err != nil {
+		return nil, err
+	}
 	began := time.Now()
 	if err := t.Confirm(ctx); err != nil {
 		answer.Body.Close()
@@ -85,51 +86,4 @@ func (s *stay) askCommitted() (id.Version, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
 	return peer.CallJSON[id.Version](ctx, s.member.host.Peers, leader, methodCommitted, s.member.id)
-}
-
-// freshness is a copy's last word from its primary: version held every write
-// acknowledged before askedAt. It asks only while bounded-staleness reads arrive.
-type freshness struct {
-	mu       sync.Mutex
-	known    bool
-	askedAt  time.Duration
-	version  id.Version
-	asking   bool
-	answered notify.Signal
-}
-
-// within returns a version that was current no longer than bound before the call.
-func (f *freshness) within(ctx context.Context, bound, maxWait time.Duration, ask func() (id.Version, error)) (id.Version, bool) {
-	arrived := bootclock.Now()
-	// The primary's clock and the client's may run a little faster than ours.
-	bound -= bound / 100
-	for waited := false; ; waited = true {
-		answered := f.answered.Wait()
-		f.mu.Lock()
-		age, version, known := arrived-f.askedAt, f.version, f.known
-		if !f.asking && !waited && (!known || age > bound/4) {
-			f.asking = true
-			go f.refresh(ask)
-		}
-		f.mu.Unlock()
-		if fresh := known && age <= bound; fresh || waited {
-			return version, fresh
-		}
-		select {
-		case <-answered:
-		case <-time.After(maxWait):
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (f *freshness) refresh(ask func() (id.Version, error)) {
-	askedAt := bootclock.Now()
-	version, err := ask()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.asking = false; err == nil {
-		f.known, f.askedAt, f.version = true, askedAt, version
-	}
-	f.answered.Broadcast()
 }

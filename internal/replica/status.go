@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader"
 )
 
 // reportTimeout is how long a node that seems to be up may take to describe itself.
@@ -86,6 +87,12 @@ type MemberStats struct {
 	DiskBytes  int64 `json:"disk_bytes"`
 	LogBytes   int64 `json:"log_bytes"`
 	IndexBytes int64 `json:"index_bytes"`
+	// IndexReady is set once the delta index covers the whole state.
+	IndexReady bool `json:"index_ready"`
+	// DeltaFallbacks counts the deltas that did not decode, and were sent as plain bytes instead.
+	DeltaFallbacks uint64 `json:"delta_fallbacks"`
+	// Reader counts from when the copy was opened.
+	Reader reader.Stats `json:"reader,omitzero"`
 
 	// The rest is known only to a primary, and counts from its start.
 	BytesWritten uint64             `json:"bytes_written"`
@@ -142,7 +149,9 @@ func (m *member) report() (r report) {
 	if store := s.machine.store.Load(); store != nil {
 		stats := store.volume.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
-		r.IndexBytes = int64(store.encoder.Stats().IndexBytes)
+		codec := store.encoder.Stats()
+		r.IndexBytes, r.IndexReady, r.DeltaFallbacks = codec.IndexBytes, codec.IndexReady, codec.Fallbacks
+		r.Reader = store.reader.Stats()
 	}
 	if p := s.machine.progress.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes

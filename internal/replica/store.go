@@ -97,8 +97,6 @@ func (s *store) show() {
 // version returns the committed version. No answer shows a later one.
 func (s *store) version() id.Version { return id.Version(s.shown.Load()) }
 
-func (s *store) demoted() bool { return s.reader.Stats().Kind != s.launcher.Spec.Readers }
-
 func (s *store) watch(ctx context.Context) error {
 	select {
 	case <-s.volume.Failed():

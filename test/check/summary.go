@@ -24,6 +24,7 @@ const gapsKept = 3
 // A Wait is what one ordinary request cost its client.
 type Wait struct {
 	Site              string // where it arose
+	Client            uint32
 	Kind              load.Kind
 	Due               time.Duration
 	Late              time.Duration // from Due to the first attempt: the generator's fault
@@ -44,7 +45,7 @@ func waits(header load.Header, requests []request) []Wait {
 		if first == nil {
 			continue
 		}
-		w := Wait{Site: header.Gateways[first.Home].Site, Kind: first.Kind, Due: first.Due, Late: first.Sent - first.Due, Wait: Forever}
+		w := Wait{Site: header.Gateways[first.Home].Site, Client: first.Client, Kind: first.Kind, Due: first.Due, Late: first.Sent - first.Due, Wait: Forever}
 		if a := q.earliest(func(a *load.Attempt) bool { return timed(a) && a.Succeeded() }); a != nil {
 			w.Wait, w.ServedBy, w.Primary = a.Done-a.Due, a.ServedBy, a.Primary
 		}

@@ -142,11 +142,11 @@ func (p *Primary) Committed(entryBytes int, version id.Version) {
 	p.batches.commit(entryBytes, version)
 }
 
-// CommitTime returns how long cuts have lately taken to commit.
-func (p *Primary) CommitTime() time.Duration {
+// CommitTime returns how long cuts have lately taken to commit, and whether any is waiting to.
+func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 	p.batches.mu.Lock()
 	defer p.batches.mu.Unlock()
-	return p.batches.commitTime
+	return p.batches.commitTime, len(p.batches.pending) > 0
 }
 
 // Drain holds new writes, and returns once those under way have finished and

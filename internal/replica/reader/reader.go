@@ -205,6 +205,13 @@ func (r *Reader) Stats() Stats {
 	return stats
 }
 
+// Live reports whether the spec asks for a live reader, and it is not demoted.
+func (r *Reader) Live() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.kind(time.Now()) == spec.ReadersLive
+}
+
 func (r *Reader) kind(now time.Time) spec.Readers {
 	if now.Before(r.pace.demotedUntil) {
 		return spec.ReadersSnapshot

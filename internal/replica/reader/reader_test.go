@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -224,5 +225,16 @@ func TestRule6DemotionEndsWhenThePrimaryIsBack(t *testing.T) {
 	g.wantRead(count, g.write("/sql", insert), "3")
 	if after := g.Stats(); after.Starts != before.Starts || after.Advances == before.Advances {
 		t.Error("the reader is not live again")
+	}
+}
+
+// A gateway goes on sending the reads that this version satisfies.
+func TestARefusalSaysHowFarTheReaderIs(t *testing.T) {
+	g := startSQL(t, spec.ReadersSnapshot)
+	_, shown, err := g.read(count, 0, patience)
+	check(t, err)
+	_, _, err = g.read(count, shown+1, 0)
+	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Behind || refused.Version != shown {
+		t.Errorf("got %#v, want a refusal at version %d", err, shown)
 	}
 }

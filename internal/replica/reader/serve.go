@@ -170,7 +170,7 @@ func (r *Reader) refusal(atLeast id.Version) error {
 	if r.current.at.version >= atLeast {
 		reason = "the reader at this site is busy"
 	}
-	return &exchange.Refused{Code: exchange.Behind, Reason: reason}
+	return &exchange.Refused{Code: exchange.Behind, Reason: reason, Version: r.current.at.version}
 }
 
 // Wait estimates how long a read that needs atLeast would wait for its turn,

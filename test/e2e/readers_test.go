@@ -1,0 +1,114 @@
+package e2e_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// visits has the request that changes a file be a write as GET, and pass for a read as HEAD.
+var visits = rig.Spec{"reads": []any{"GET /", "HEAD /visit"}, "writes": []any{"GET /visit"}}
+
+// awaitToldWhy repeats a read until the tenant has had an event of that kind, with those words.
+func awaitToldWhy(s *rig.Service, node, request, token, kind, words string) {
+	c := s.Cluster
+	c.T.Helper()
+	c.Eventually("an event "+kind, func() error {
+		s.Send(node, request, "", tokenHeader, token)
+		events := c.Events(s.Name)
+		if slices.ContainsFunc(events, func(e event.Event) bool { return e.Kind == kind && strings.Contains(e.Message, words) }) {
+			return nil
+		}
+		return fmt.Errorf("the events are %+v", events)
+	})
+}
+
+func TestSnapshotReadersFollowDemand(t *testing.T) {
+	t.Parallel()
+	const node = "tokyo-1"
+	c := rig.Up(t, rig.Sites(60*time.Millisecond, "london", "newyork", "tokyo"))
+	s := deployEverywhere(c, rig.Hostile("cached").With(rig.Spec{"consistency": "session"}).With(visits))
+	token := bookOnce(s, node, "first")
+	awaitCopiesLevel(s)
+	if starts := readerCount(s, node, "starts"); starts != 0 {
+		t.Errorf("%d readers were started before any read", starts)
+	}
+
+	awaitLocalRead(s, node, token, 1)
+	// This outlasts the age at which a snapshot that has fallen behind is replaced.
+	for began := time.Now(); time.Since(began) < 3*time.Second; {
+		s.Expect("200", node, readStall, "", tokenHeader, token)
+	}
+	if starts := readerCount(s, node, "starts"); starts != 1 {
+		t.Errorf("%d readers were started while nothing changed", starts)
+	}
+
+	clients := s.Load(load.Config{Rate: 400, Mix: load.Mix{Writes: 0.05, ReadAfterWrite: 0.5, Hops: 0.2}})
+	c.Eventually("ten swaps under load", func() error {
+		if starts := readerCount(s, node, "starts"); starts <= 10 {
+			return fmt.Errorf("there have been %d starts", starts)
+		}
+		return nil
+	})
+	clients.Writes(max(0, 100-clients.Run.Writes()))
+	clients.Check(check.Options{})
+	record, err := load.ReadFile(clients.Path)
+	c.Must(err)
+	for _, a := range record.Attempts {
+		if a.Kind == load.Read && !a.Succeeded() {
+			t.Fatalf("a read failed: %v", &a)
+		}
+	}
+
+	token = s.Expect("200", "london-1", "GET /visit", "").Header.Get(tokenHeader)
+	awaitToldWhy(s, node, "HEAD /visit", token, "reader-restarted", `"last-visitor"`)
+}
+
+func TestLiveReadersTellTheTenantWhenARuleBreaks(t *testing.T) {
+	t.Parallel()
+	const node = "tokyo-1"
+	c := rig.Up(t, rig.Sites(60*time.Millisecond, "london", "newyork", "tokyo"))
+	live := rig.Spec{"consistency": "session", "readers": "live"}
+
+	// A new primary's SQLite recovers, under a lock that the reader shares.
+	s := deployEverywhere(c, rig.Quaystall().With(live))
+	awaitLocalRead(s, node, bookOnce(s, node, "first"), 1)
+	awaitLocalRead(s, node, bookOnce(s, node, "second"), 2)
+	if starts := readerCount(s, node, "starts"); starts != 1 {
+		t.Errorf("a live reader was started %d times to follow two writes", starts)
+	}
+	c.Run("move", s.Name, "--primary", "newyork")
+	token := bookOnce(s, node, "third")
+	awaitToldWhy(s, node, readStall, token, "reader-restarted", "write lock")
+	awaitLocalRead(s, node, token, 3)
+
+	s = deployEverywhere(c, rig.Hostile("journal").With(live).With(visits))
+	token = s.Expect("200", node, "GET /visit", "").Header.Get(tokenHeader)
+	awaitToldWhy(s, node, "HEAD /visit", token, "reader-demoted", `"last-visitor"`)
+	awaitLocalRead(s, node, bookOnce(s, node, "first"), 1)
+}
+
+func TestAReadThatNeverEndsHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	const node = "tokyo-1"
+	c := rig.Up(t, rig.Sites(60*time.Millisecond, "london", "newyork", "tokyo"))
+	s := deployEverywhere(c, rig.Hostile("journal").With(rig.Spec{
+		"consistency": "session", "readers": "live", "reads": []any{"GET /", "POST /faults/hang"},
+		"limits": rig.Spec{"request_timeout": "10m"},
+	}))
+	awaitLocalRead(s, node, "", 0)
+	sendAhead(s, node, "POST /faults/hang", "")
+	for i := 1; i <= 20; i++ {
+		awaitLocalRead(s, node, bookOnce(s, node, fmt.Sprint(i)), i)
+	}
+	if starts := readerCount(s, node, "starts"); starts < 2 {
+		t.Error("the reader was not left to its slow read, or never had it")
+	}
+}
