@@ -3,8 +3,10 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +33,38 @@ type display struct {
 type phase struct {
 	bar       *mpb.Bar
 	mentioned time.Time
+	speed     speed
+	detail    atomic.Value // a string, which the bar reads when it is drawn
+}
+
+// speedWindow is the least that a rate is averaged over, once there is that much.
+const speedWindow = 5 * time.Second
+
+// speed measures how fast a phase has lately been going.
+type speed struct{ older, newer reading }
+
+type reading struct {
+	at   time.Time
+	done int64
+}
+
+// describe takes a reading, and returns the amount with its rate and the time left.
+func (s *speed) describe(now reading, total int64) string {
+	if s.older.done == 0 || now.done < s.older.done {
+		s.older, s.newer = now, now
+	} else if now.at.Sub(s.newer.at) >= speedWindow {
+		s.older, s.newer = s.newer, now
+	}
+	text, elapsed := amount(now.done, total), now.at.Sub(s.older.at)
+	if elapsed < time.Second || now.done == s.older.done {
+		return text
+	}
+	rate := float64(now.done-s.older.done) / elapsed.Seconds()
+	text += fmt.Sprintf(", %s/s", spec.FormatSize(int64(rate)))
+	if total > now.done {
+		text += fmt.Sprintf(", %v left", time.Duration(math.Ceil(float64(total-now.done)/rate))*time.Second)
+	}
+	return text
 }
 
 func newDisplay(cmd *cobra.Command) *display {
@@ -56,25 +90,27 @@ func (d *display) show(p replica.Progress) {
 		state = new(phase)
 		d.phases[title] = state
 	}
+	detail := state.speed.describe(reading{time.Now(), p.Done}, p.Total)
 	if d.bars == nil {
 		if time.Since(state.mentioned) >= plainInterval {
 			if !state.mentioned.IsZero() {
-				title += amount(p.Done, p.Total)
+				title += detail
 			}
 			state.mentioned = time.Now()
 			note(d.cmd, "%s", title)
 		}
 		return
 	}
+	state.detail.Store(detail)
 	if state.bar == nil {
-		state.bar = d.addBar(title)
+		state.bar = d.addBar(title, &state.detail)
 	}
 	state.bar.SetTotal(p.Total, false)
 	state.bar.SetCurrent(p.Done)
 }
 
 // addBar adds a line that shows a bar for as long as its total is known.
-func (d *display) addBar(title string) *mpb.Bar {
+func (d *display) addBar(title string, detail *atomic.Value) *mpb.Bar {
 	onlyWithTotal := func(bar mpb.BarFiller) mpb.BarFiller {
 		return mpb.BarFillerFunc(func(w io.Writer, s decor.Statistics) error {
 			if s.Total <= 0 {
@@ -85,7 +121,7 @@ func (d *display) addBar(title string) *mpb.Bar {
 	}
 	return d.bars.AddBar(0, mpb.BarFillerMiddleware(onlyWithTotal),
 		mpb.PrependDecorators(decor.Name(title, decor.WCSyncSpaceR)),
-		mpb.AppendDecorators(decor.Any(func(s decor.Statistics) string { return amount(s.Current, s.Total) })))
+		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return detail.Load().(string) })))
 }
 
 func amount(done, total int64) string {

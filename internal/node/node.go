@@ -215,7 +215,9 @@ func (n *node) serve(stop context.Context) error {
 	case <-stop.Done():
 		n.events.Record("", "node-stopping", "it was asked to stop")
 		n.gateway.Drain()
-		time.Sleep(n.Drain)
+		drained := time.After(n.Drain)
+		n.host.StepDown()
+		<-drained
 	case <-failed.Done():
 		n.events.Record("", "node-stopping", context.Cause(failed).Error())
 	}

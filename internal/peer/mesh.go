@@ -169,6 +169,15 @@ func (m *Mesh) RTT(node id.Node) time.Duration {
 	return 0
 }
 
+// LatestRTT is like [Mesh.RTT], but looks only at the last two round trips, and
+// so shows a queue on the link.
+func (m *Mesh) LatestRTT(node id.Node) time.Duration {
+	if r := m.remote(node); r != nil {
+		return time.Duration(r.latest.Load())
+	}
+	return 0
+}
+
 // Boot returns a number that differs for each start of node's process, as last
 // heard, or zero if it was never heard.
 func (m *Mesh) Boot(node id.Node) uint64 {

@@ -33,6 +33,7 @@ type remote struct {
 	session atomic.Pointer[session] // nil while the peer is down
 	problem atomic.Pointer[string]  // why the last session or attempt ended
 	rtt     atomic.Int64
+	latest  atomic.Int64
 	boot    atomic.Uint64
 	downs   atomic.Uint64
 }

@@ -77,7 +77,8 @@ type Config struct {
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	Config
-	logs logKeeper
+	logs   logKeeper
+	spares spares
 
 	mu      sync.RWMutex
 	members map[id.Service]*member
@@ -90,7 +91,7 @@ type Host struct {
 // NewHost returns a Host that answers its peers. It must then be run.
 func NewHost(cfg Config) (*Host, error) {
 	h := &Host{
-		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")},
+		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: spares{dir: filepath.Join(cfg.Dir, "spares")},
 		members: map[id.Service]*member{}, founding: map[string]bool{},
 	}
 	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
@@ -107,6 +108,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var reclaiming sync.WaitGroup
 	reclaiming.Go(func() {
 		for sleep(ctx, reclaimInterval) {
+			h.sweepSpares(spareReserveBytes)
 			if err := h.logs.reclaim(); err != nil {
 				h.Logger.Warn("reclaiming the log's space", "error", err)
 			}
@@ -139,6 +141,18 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	reclaiming.Wait()
 	return h.logs.close()
+}
+
+// StepDown hands over every service whose primary is here, as far as it can. It
+// spares the clients a failover when the node is about to stop.
+func (h *Host) StepDown() {
+	var leaving sync.WaitGroup
+	for _, m := range h.allMembers() {
+		if s := m.stay.Load(); s != nil {
+			leaving.Go(s.leave)
+		}
+	}
+	leaving.Wait()
 }
 
 // reconcile starts the members that this node may have, and ends those whose
@@ -240,7 +254,7 @@ func (h *Host) start(m *member, found bool) *member {
 		defer close(m.done)
 		if err := m.run(ctx, found); errors.Is(err, errRemoved) && ctx.Err() == nil {
 			// The log stays: its last roster keeps former members from reviving an old group.
-			if err := os.RemoveAll(m.dir()); err != nil {
+			if err := errors.Join(h.spares.keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
 				m.logger.Warn("erasing a copy that left its group", "error", err)
 			}
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -90,7 +88,8 @@ func (m *machine) erase() error {
 	if m.stay.driver.Status().Kind != driver.Witness {
 		return nil
 	}
-	return errors.Join(m.drop(false), disk.OS{}.RemoveAll(m.stay.member.volumeDir()))
+	member := m.stay.member
+	return errors.Join(m.drop(false), member.host.spares.keep(member.id, member.volumeDir()))
 }
 
 // Apply implements [driver.Machine].
@@ -176,49 +175,4 @@ func (m *machine) Follow() {
 		t.end()
 		m.tenure.Store(nil)
 	}
-}
-
-// Fetch implements [driver.Machine]. Whatever the old volume holds that verifies is reused.
-func (m *machine) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error) {
-	m.replacing.Lock()
-	defer m.replacing.Unlock()
-	member := m.stay.member
-	if err := m.drop(false); err != nil {
-		member.logger.Warn("closing a copy that is to be replaced", "error", err)
-	}
-	defer m.progress.Store(nil)
-	err = errors.New("no member with a full copy is reachable")
-	for _, source := range from {
-		var v *volume.Volume
-		if v, err = m.receive(ctx, source); err == nil {
-			return m.adopt(ctx, v)
-		}
-		if ctx.Err() != nil {
-			break
-		}
-		member.logger.Warn("copy failed", "from", source, "error", err)
-	}
-	return nil, err
-}
-
-func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, error) {
-	member := m.stay.member
-	v, err := transfer.Receive(ctx, disk.OS{}, member.volumeDir(), transfer.Options{Volume: member.volumeOptions()},
-		func(ctx context.Context) (io.ReadWriteCloser, error) {
-			return member.host.openStream(ctx, source, methodCopy, member.id.String())
-		},
-		func(p transfer.Progress) { m.progress.Store(&p) })
-	if err != nil {
-		return nil, fmt.Errorf("copy from %s: %w", source, err)
-	}
-	if err := member.trust(); err != nil {
-		return nil, errors.Join(err, v.Close())
-	}
-	var p transfer.Progress
-	if last := m.progress.Load(); last != nil {
-		p = *last
-	}
-	version, _, _ := v.Committed()
-	member.record("copied", fmt.Sprintf("built a full copy at version %d from %s: %d bytes received, %d reused", version, source, p.WireBytes, p.ReusedBytes))
-	return v, nil
 }

@@ -169,11 +169,15 @@ func isDamage(err error) bool {
 func (m *member) damageMarker() string { return filepath.Join(m.dir(), "damaged") }
 
 func (m *member) distrust(why error) {
-	m.damaged.Store(true)
 	m.record("copy-damaged", fmt.Sprintf("stopped answering, and will rebuild its copy from another: %v", why))
-	if err := os.WriteFile(m.damageMarker(), nil, 0o600); err != nil {
+	if err := m.markUntrusted(); err != nil {
 		m.logger.Warn("marking the volume as damaged", "error", err) // its checksums will tell again
 	}
+}
+
+func (m *member) markUntrusted() error {
+	m.damaged.Store(true)
+	return os.WriteFile(m.damageMarker(), nil, 0o600)
 }
 
 func (m *member) distrusted() bool {

@@ -89,7 +89,11 @@ func (s *stay) serveNearby(ctx context.Context, req *exchange.Request) (*exchang
 func (s *stay) redirect(req *exchange.Request) *exchange.Refused {
 	h, status := s.member.host, s.driver.Status()
 	refusal := &exchange.Refused{Members: nodesOf(status)}
-	switch leader := status.Leader; {
+	leader := status.Leader
+	if heir := s.heir.Load(); heir != nil && leader == "" && heir.term == status.Term && h.Peers.Alive(heir.node) {
+		leader = heir.node // it will have been elected by the time that the request reaches it
+	}
+	switch {
 	case leader == h.Self:
 		refusal.Code, refusal.Reason = exchange.Starting, "the primary is starting"
 	case leader != "" && leader != req.Unreachable:

@@ -112,7 +112,9 @@ type report struct {
 	Problem                 string
 	Serving                 bool
 	CopiedBytes, TotalBytes int64
-	FreeBytes               int64
+	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
+	FreeBytes, RoomBytes int64
+	RTTs                 map[id.Node]time.Duration
 }
 
 // Stats returns the figures of this node's members.
@@ -130,7 +132,10 @@ func (h *Host) report(_ context.Context, service id.Service) (r report, err erro
 	if m := h.member(service); m != nil {
 		r = m.report()
 	}
-	r.FreeBytes = h.freeBytes()
+	r.FreeBytes, r.RoomBytes, r.RTTs = h.freeBytes(), h.roomFor(service), map[id.Node]time.Duration{}
+	for _, n := range h.Catalog.Nodes() {
+		r.RTTs[n.Name] = h.Peers.RTT(n.Name)
+	}
 	return r, nil
 }
 

@@ -45,7 +45,9 @@ type stay struct {
 	// admitted is set once the member has caught up, and so may answer (I8).
 	admitted atomic.Bool
 	// leader is the last that the member knew of.
-	leader    atomic.Pointer[Place]
+	leader atomic.Pointer[Place]
+	// heir is from the last handover that this member tried, if any.
+	heir      atomic.Pointer[offer]
 	freshness freshness
 
 	retainBytes int64
@@ -145,7 +147,7 @@ func (s *stay) watch(ctx context.Context) error {
 	}
 }
 
-// leave spares the clients a failover when a primary's node is told to stop.
+// leave hands over, if the member leads.
 func (s *stay) leave() {
 	t := s.machine.tenure.Load()
 	if t == nil {

@@ -21,8 +21,8 @@ const (
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after stepRetry, and so is the catalog.
 	stepRetry = time.Second
-	// roomTTL is how long another node's word on its free disk is believed.
-	roomTTL = 5 * time.Second
+	// undrainableFor is the pause after running writes have foiled every try at a handover.
+	undrainableFor = 30 * time.Second
 )
 
 // steward keeps a primary's group in shape, by taking the mover's steps.
@@ -32,21 +32,15 @@ type steward struct {
 	host   *Host
 
 	// mu is held for each step, so that an operator's plan never lands in the middle of one.
-	mu        sync.Mutex
-	downSince map[id.Node]time.Time
-	free      map[id.Node]freeDisk
-}
-
-type freeDisk struct {
-	bytes int64
-	at    time.Time
+	mu       sync.Mutex
+	surveyor surveyor
+	// undrained counts the handovers in a row that running writes have foiled.
+	undrained   int
+	undrainedAt time.Time
 }
 
 func newSteward(t *tenure) *steward {
-	return &steward{
-		tenure: t, member: t.member, host: t.member.host,
-		downSince: map[id.Node]time.Time{}, free: map[id.Node]freeDisk{},
-	}
+	return &steward{tenure: t, member: t.member, host: t.member.host, surveyor: newSurveyor(t)}
 }
 
 func (s *steward) run(ctx context.Context) {
@@ -54,6 +48,8 @@ func (s *steward) run(ctx context.Context) {
 		groupChanged, catalogChanged := s.member.changed.Wait(), s.host.Catalog.Changed()
 		var poll <-chan time.Time
 		switch action, err := s.step(ctx); {
+		case ctx.Err() != nil:
+			return
 		case err != nil:
 			s.member.logger.Info("a change to the group did not succeed", "error", err)
 			sleep(ctx, stepRetry)
@@ -78,19 +74,28 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if errors.Is(s.tenure.stay.room(), errDiskFull) {
-		roomy := func(node id.Node) bool { return s.freeBytes(ctx, node) >= 2*writeReserveBytes }
+		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*writeReserveBytes }
 		if s.tenure.stepDown(ctx, errDiskFull, roomy) == nil {
 			return mover.Wait, nil
 		}
 	}
 
-	// Disks are asked about only when it matters, and an answer may change the step.
-	step, before := mover.Next(s.survey()), mover.Step{}
-	for step.Action == mover.Wait && before.Action != mover.Wait || step.Action == mover.AddCopy && step.Node.Name != before.Node.Name {
-		s.askDisks(ctx, func(n mover.Node) bool { return n.Name == step.Node.Name || n.Full && !n.HasCopy })
-		step, before = mover.Next(s.survey()), step
+	// Nodes are asked about themselves only when it matters, and an answer may change the step.
+	for {
+		g := s.survey()
+		step := mover.Next(g)
+		if !s.surveyor.refresh(ctx, g, step) {
+			return step.Action, s.take(ctx, step)
+		}
 	}
-	return step.Action, s.take(ctx, step)
+}
+
+// survey describes the group to the mover. The caller holds mu.
+func (s *steward) survey() mover.Group {
+	if time.Since(s.undrainedAt) >= undrainableFor {
+		s.undrained = 0
+	}
+	return s.surveyor.survey(s.undrained >= len(drainTimeouts))
 }
 
 func (s *steward) take(ctx context.Context, step mover.Step) error {
@@ -109,11 +114,15 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 	case mover.Demote:
 		kind, did, err = "demoted", "took the vote from "+string(node), group.Demote(ctx, node)
 	case mover.Remove:
+		s.surveyor.removing(step.Node)
 		kind, did, err = "removed", "removed "+string(node), group.Remove(ctx, node)
 	case mover.HandOver:
 		// A handover that succeeds ends the tenure, and with it ctx.
-		s.member.record("handover", fmt.Sprintf("handing over to %s: %s", node, step.Reason))
-		return s.tenure.handOver(ctx, node)
+		err = s.tenure.handOver(ctx, node, step.Reason, drainTimeouts[s.undrained])
+		if errors.Is(err, errUndrained) {
+			s.undrained, s.undrainedAt = s.undrained+1, time.Now()
+		}
+		return err
 	case mover.Finish:
 		return s.commitPlan(ctx, step.Plan)
 	case mover.Abandon:
@@ -125,67 +134,6 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 	return err
 }
 
-// survey describes the group to the mover. The caller holds mu.
-func (s *steward) survey() mover.Group {
-	h, spec := s.host, s.member.spec
-	members := s.tenure.stay.group().Status().Members
-	g := mover.Group{F: spec.F, MaxCopies: spec.Copies, Primary: h.Self, Plan: s.tenure.machine.plan()}
-	for _, m := range members {
-		g.Nodes = append(g.Nodes, mover.Node{
-			Name: m.Node, Site: m.Site, Down: s.downFor(m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
-			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
-		})
-	}
-	for _, n := range h.Catalog.Nodes() {
-		i := slices.IndexFunc(g.Nodes, func(known mover.Node) bool { return known.Name == n.Name })
-		if i < 0 && spec.AllowsSite(n.Site) {
-			g.Nodes = append(g.Nodes, mover.Node{Name: n.Name, Site: n.Site, Down: s.downFor(n.Name, h.Peers.Alive(n.Name)), Draining: n.Draining})
-		} else if i >= 0 {
-			g.Nodes[i].Draining = n.Draining
-		}
-	}
-	stats := s.tenure.store.volume.Stats()
-	needed := (stats.StateBytes+stats.SystemBytes)*5/4 + writeReserveBytes
-	for i := range g.Nodes {
-		n := &g.Nodes[i]
-		n.RTT = h.Peers.RTT(n.Name)
-		if free, ok := s.free[n.Name]; ok && time.Since(free.at) < mover.ReplaceCopyAfter {
-			// A copy under way has already taken some of what it needs.
-			n.NoRoom = n.Full && free.bytes < startReserveBytes || !n.Full && free.bytes < needed
-		}
-	}
-	return g
-}
-
-func (s *steward) downFor(node id.Node, up bool) time.Duration {
-	if up {
-		delete(s.downSince, node)
-		return 0
-	}
-	if _, known := s.downSince[node]; !known {
-		s.downSince[node] = time.Now()
-	}
-	return max(time.Since(s.downSince[node]), 1)
-}
-
-func (s *steward) askDisks(ctx context.Context, matters func(mover.Node) bool) {
-	for _, n := range s.survey().Nodes {
-		if n.Down == 0 && matters(n) {
-			s.freeBytes(ctx, n.Name)
-		}
-	}
-}
-
-// freeBytes returns zero for a node that has never said.
-func (s *steward) freeBytes(ctx context.Context, node id.Node) int64 {
-	if time.Since(s.free[node].at) >= roomTTL {
-		if r, err := s.host.askReport(ctx, node, s.member.id); err == nil {
-			s.free[node] = freeDisk{r.FreeBytes, time.Now()}
-		}
-	}
-	return s.free[node].bytes
-}
-
 // request commits the plan that grants r, in place of any other.
 func (s *steward) request(ctx context.Context, r mover.Request) (planReply, error) {
 	if spec := s.member.spec; !spec.AllowsSite(r.Site) {
@@ -193,8 +141,13 @@ func (s *steward) request(ctx context.Context, r mover.Request) (planReply, erro
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	clear(s.free)
-	s.askDisks(ctx, func(n mover.Node) bool { return n.Site == r.Site })
+	s.undrained = 0
+	s.surveyor.forget()
+	for _, n := range s.survey().Nodes {
+		if n.Site == r.Site {
+			s.surveyor.ask(ctx, n.Name)
+		}
+	}
 	plan, refusal := s.survey().Resolve(r)
 	if refusal != nil {
 		return planReply{Refusal: refusal.Error()}, nil

@@ -1,17 +1,14 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
@@ -24,8 +21,6 @@ import (
 const (
 	// primaryRestartDelay keeps a primary that fails at once from spinning.
 	primaryRestartDelay = 200 * time.Millisecond
-	// drainTimeout is how long a handover waits for running writes before it is abandoned.
-	drainTimeout = 3 * time.Second
 )
 
 // tenure is one term in which a full copy leads its group. It keeps a primary
@@ -41,6 +36,8 @@ type tenure struct {
 	// barrier is broadcast when one is applied.
 	barrier notify.Signal
 	steward *steward
+	// handingOver is held for each attempt at a handover.
+	handingOver sync.Mutex
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -164,35 +161,6 @@ func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
 		return nil, nil, errors.Join(err, mount.Close())
 	}
 	return p, mount, nil
-}
-
-// handOver makes another full copy the primary. The log is the fence (I10): the
-// last write here commits before the other member is asked to lead.
-func (t *tenure) handOver(ctx context.Context, to id.Node) error {
-	if p := t.current(); p != nil {
-		draining, cancel := context.WithTimeout(ctx, drainTimeout)
-		defer cancel()
-		resume, err := p.Drain(draining)
-		defer resume()
-		if err != nil {
-			return fmt.Errorf("the running writes did not finish: %w", err)
-		}
-	}
-	return t.stay.group().Handover(ctx, to)
-}
-
-// stepDown hands over to the nearest full copy that can lead now and that fits.
-func (t *tenure) stepDown(ctx context.Context, why error, fits func(id.Node) bool) error {
-	h := t.member.host
-	members := t.stay.group().Status().Members
-	slices.SortFunc(members, func(a, b driver.MemberStatus) int { return cmp.Compare(h.Peers.RTT(a.Node), h.Peers.RTT(b.Node)) })
-	for _, m := range members {
-		if m.Node != h.Self && m.Voter && m.Up && m.HasCopy && m.CaughtUp && fits(m.Node) {
-			t.member.record("handover", fmt.Sprintf("handing over to %s: %v", m.Node, why))
-			return t.handOver(ctx, m.Node)
-		}
-	}
-	return errors.New("no other full copy is ready to lead")
 }
 
 // view returns the committed state, with every write acknowledged so far.

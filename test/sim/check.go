@@ -108,7 +108,9 @@ func (c *checker) checkLeader(n *node, s group.Status) {
 
 // leads holds I6.
 func (c *checker) leads(n *node, term id.Term) {
-	if c.leaders[term] != n || n.leading != 0 || n.applied > c.commit() || c.terms[n.applied] != term {
+	// Either the state has reached the term, or the term's first entry comes next.
+	next, _ := n.log().Term(n.applied + 1)
+	if c.leaders[term] != n || n.leading != 0 || n.applied > c.commit() || c.terms[n.applied] != term && next != term {
 		c.w.failf("I6: %s is told to lead in term %d with a state at entry %d", n.name, term, n.applied)
 	}
 }

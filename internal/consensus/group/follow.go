@@ -50,6 +50,7 @@ func (g *Group) onPing(p *ping) {
 		return
 	}
 	if p.offer && g.holds(p.commit) && !g.barred() {
+		g.offered = p.commit
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
 		return
 	}

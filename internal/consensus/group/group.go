@@ -81,6 +81,7 @@ type Group struct {
 	sender      contact     // of the message in hand, who may not be in the roster yet
 	lead        *leadership // nil unless leading
 	resigned    id.Term
+	offered     Position // where the log ended of the last leader to offer a handover
 	promise     promise
 	election    election
 	survey      survey

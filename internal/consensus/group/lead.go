@@ -21,6 +21,7 @@ const (
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
 	first     id.Index // of the term's first entry
+	inherited bool     // the last leader handed over, with all its entries committed
 	followers map[id.Member]*follower
 	lease     leaseState
 	successor id.Member // nonzero while a handover holds up proposals
@@ -53,7 +54,7 @@ func (f *follower) forget() {
 
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
-	g.lead = &leadership{first: g.log.Last() + 1, followers: map[id.Member]*follower{}}
+	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.offered == g.last(), followers: map[id.Member]*follower{}}
 	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
 	g.follow(contact{g.self, g.config.Self})
 	g.enrol(g.roster)

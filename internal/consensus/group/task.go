@@ -84,12 +84,19 @@ func (g *Group) nextTask() Task {
 		if sources := g.sources(); len(sources) > 0 && g.now >= c.fetchAt {
 			return Task{Kind: Fetch, Sources: sources}
 		}
-	case c.led == 0 && g.established() && next > g.lead.first && next <= g.commit+1 && g.lead.successor == 0:
+	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.successor == 0:
 		return Task{Kind: Lead, Term: g.term}
 	case next <= g.commit:
 		return Task{Kind: Apply, From: next, Through: g.commit}
 	}
 	return Task{}
+}
+
+// holdsEarlierTerms reports whether a copy that has applied all before next has
+// every entry that earlier terms will ever commit (I6). A leader usually knows so
+// from the commit of its own first entry. An heir was told, which saves a round trip.
+func (g *Group) holdsEarlierTerms(next id.Index) bool {
+	return next <= g.commit+1 && (next > g.lead.first || next == g.lead.first && g.lead.inherited)
 }
 
 // sources lists where a copy may be had, nearest first. Each attempt begins with

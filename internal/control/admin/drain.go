@@ -32,15 +32,16 @@ func (s *Server) drain(r *http.Request, progress func(replica.Progress)) (done s
 	canLeave := func(service catalog.Service) bool {
 		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
 	}
-	held := s.heldBy(ctx, node, s.Catalog.Services())
+	held, copying := s.heldBy(ctx, node, s.Catalog.Services())
 	for slices.ContainsFunc(held, canLeave) {
-		progress(replica.Progress{Phase: "waiting for " + names(held) + " to leave", Node: node})
+		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
+		progress(copying)
 		select {
 		case <-ctx.Done():
 			return done, ctx.Err()
 		case <-time.After(drainPoll):
 		}
-		held = s.heldBy(ctx, node, held)
+		held, copying = s.heldBy(ctx, node, held)
 	}
 	if len(held) > 0 {
 		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
@@ -65,39 +66,42 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 	return node, nil
 }
 
-// heldBy returns those of the services that have a member at node.
-func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) []catalog.Service {
+// heldBy returns those of the services that have a member at node, and how
+// far their new copies have come.
+func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying replica.Progress) {
 	var asking sync.WaitGroup
 	slots := make(chan struct{}, maxStatusCalls)
-	holds := make([]bool, len(services))
+	holds, statuses := make([]bool, len(services)), make([]replica.Status, len(services))
 	for i, service := range services {
 		slots <- struct{}{}
 		asking.Go(func() {
-			holds[i] = s.holds(ctx, node, service.ID.Name)
+			holds[i], statuses[i] = s.holds(ctx, node, service.ID.Name)
 			<-slots
 		})
 	}
 	asking.Wait()
-	var held []catalog.Service
 	for i, service := range services {
 		if holds[i] {
 			held = append(held, service)
+			for _, m := range statuses[i].Members {
+				copying.Done, copying.Total = copying.Done+m.CopiedBytes, copying.Total+m.TotalBytes
+			}
 		}
 	}
-	return held
+	return held, copying
 }
 
 // holds goes by the primary's word, or by the catalog's hint if there is none.
-func (s *Server) holds(ctx context.Context, node id.Node, name string) bool {
+func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, replica.Status) {
 	record, _ := s.Catalog.Service(name)
 	if record.State == catalog.Deleted {
-		return false
+		return false, replica.Status{}
 	}
 	status, err := s.Host.Status(ctx, name)
 	if err != nil || status.Primary.Node == "" {
-		return slices.Contains(record.Members, node)
+		return slices.Contains(record.Members, node), status
 	}
-	return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Node == node })
+	return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Node == node }), status
 }
 
 func names(services []catalog.Service) string {

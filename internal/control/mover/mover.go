@@ -9,7 +9,9 @@
 //
 // The shape that it aims for is 2f+1 voters at different sites: the primary, the
 // f nearest full copies as standbys, and the f nearest sites left, which need only
-// be witnesses. Any further copies do not vote.
+// be witnesses. Any further copies do not vote. Just before a handover it takes
+// the shape that the next primary will want, so that its election and its first
+// commits need no distant voter.
 package mover
 
 import (
@@ -30,6 +32,9 @@ const (
 	ForgetCopyAfter     = time.Hour
 )
 
+// ArrangeFor is how long a handover waits for voters near the next primary.
+const ArrangeFor = 15 * time.Second
+
 // Plan is a change that an operator asked for. It is kept in the group's log
 // until it is done or abandoned. The zero Plan asks for nothing.
 type Plan struct {
@@ -44,8 +49,8 @@ type Plan struct {
 type Node struct {
 	Name id.Node
 	Site id.Site
-	// RTT is measured from the primary.
-	RTT time.Duration
+	// RTT is measured from the primary, and HeirRTT from [Group.Heir] if there is one.
+	RTT, HeirRTT time.Duration
 	// Down is how long the node has been unreachable, or zero.
 	Down time.Duration
 	// Draining marks a node that is to hold nothing, and NoRoom one whose disk cannot take a copy.
@@ -62,6 +67,10 @@ type Group struct {
 	Primary      id.Node
 	Nodes        []Node
 	Plan         Plan
+	// HeirWaited is how long there has been a [Group.Heir].
+	HeirWaited time.Duration
+	// Undrainable says that handovers keep failing, because writes run for too long.
+	Undrainable bool
 }
 
 // Action is a kind of step.
@@ -94,9 +103,7 @@ type Step struct {
 
 // Next returns the step to take now.
 func Next(g Group) Step {
-	g.Nodes = slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(a.Name, b.Name))
-	})
+	g.Nodes = g.nearestFirst(fromPrimary)
 	voters := g.wantedVoters()
 	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
 		if step, ok := rule(voters); ok {
@@ -115,12 +122,38 @@ func (g Group) Redundant() bool {
 		g.count(func(n Node) bool { return n.Voter && n.readyCopy() }) >= g.F+1
 }
 
-// distance favours a member a little, so that noise in round trips moves nothing.
-func (n Node) distance() time.Duration {
-	if n.Voter {
-		return n.RTT*4/5 - 2*time.Millisecond
+// Heir returns the member that is to become the primary, once it is ready to.
+func (g Group) Heir() (Node, bool) {
+	g.Nodes = g.nearestFirst(fromPrimary)
+	self, _ := g.node(g.Primary)
+	heir, _ := g.node(g.Plan.Primary)
+	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
+		heir, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
 	}
-	return n.RTT
+	return heir, heir.Name != g.Primary && heir.readyCopy() && !g.Undrainable
+}
+
+// arranging returns the heir, if the voters are to be the ones that it wants.
+func (g Group) arranging() (Node, bool) {
+	heir, ok := g.Heir()
+	self, _ := g.node(g.Primary)
+	return heir, ok && g.F > 0 && !heir.sharesSite(self) && g.HeirWaited < ArrangeFor
+}
+
+func fromPrimary(n Node) time.Duration { return n.RTT }
+func fromHeir(n Node) time.Duration    { return n.HeirRTT }
+
+// nearestFirst favours a voter a little, so that noise in round trips moves nothing.
+func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {
+	distance := func(n Node) time.Duration {
+		if n.Voter {
+			return rtt(n)*4/5 - 2*time.Millisecond
+		}
+		return rtt(n)
+	}
+	return slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.Name, b.Name))
+	})
 }
 
 func (n Node) isVoter() bool   { return n.Voter }
@@ -138,6 +171,10 @@ func (g Group) leaving(n Node) bool {
 
 // wantedVoters returns who should vote: 2f+1 nodes, if there are sites enough.
 func (g Group) wantedVoters() []Node {
+	heir, arranging := g.arranging()
+	if arranging {
+		g.Nodes = g.nearestFirst(fromHeir)
+	}
 	var wanted []Node
 	take := func(limit int, fits func(Node) bool) {
 		for _, n := range g.Nodes {
@@ -151,6 +188,7 @@ func (g Group) wantedVoters() []Node {
 		return !n.Draining && (n.Down == 0 || n.Member && n.Down < ReplaceLearnerAfter || n.Voter && n.Down < ReplaceVoterAfter)
 	}
 	take(1, func(n Node) bool { return n.Name == g.Primary })
+	take(2, func(n Node) bool { return arranging && n.Name == heir.Name })
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
 	take(2*g.F+1, func(n Node) bool {
@@ -181,6 +219,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			return Step{Abandon, n, undo, fmt.Sprintf("%s has been unreachable for %v", name, ReplaceCopyAfter)}, true
 		case n.NoRoom && !n.HasCopy:
 			return Step{Abandon, n, undo, fmt.Sprintf("the disk of %s has no room for a copy", name)}, true
+		case g.Undrainable && name == g.Plan.Primary:
+			return Step{Abandon, n, undo, "the app's running writes never finished in time for a handover"}, true
 		case !n.Full && !g.roomForCopy():
 			return Step{Abandon, n, undo, fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)}, true
 		case !n.Full && name != g.Plan.Add:
@@ -190,21 +230,19 @@ func (g Group) abandon([]Node) (Step, bool) {
 	return Step{}, false
 }
 
-func (g Group) handOver([]Node) (Step, bool) {
-	self, _ := g.node(g.Primary)
-	target, _ := g.node(g.Plan.Primary)
-	reason := "an operator asked for the move"
-	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
-		target, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
-		reason = fmt.Sprintf("%s is giving up its copy", self.Name)
-	}
+func (g Group) handOver(wanted []Node) (Step, bool) {
+	heir, ready := g.Heir()
+	_, arranging := g.arranging()
+	unarranged := slices.ContainsFunc(wanted, not(Node.isVoter)) || g.count(Node.isVoter) > 2*g.F+1
 	switch {
-	case target.Name == g.Primary || !target.readyCopy():
+	case !ready || arranging && unarranged:
 		return Step{}, false
-	case target.Voter:
-		return Step{Action: HandOver, Node: target, Reason: reason}, true
+	case !heir.Voter:
+		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, g.count(Node.isVoter) <= 2*g.F+1
+	case heir.Name == g.Plan.Primary:
+		return Step{Action: HandOver, Node: heir, Reason: "an operator asked for the move"}, true
 	}
-	return Step{Action: Promote, Node: target, Reason: "it is to become the primary"}, g.count(Node.isVoter) <= 2*g.F+1
+	return Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}, true
 }
 
 func (g Group) changeVoters(wanted []Node) (Step, bool) {
@@ -213,8 +251,11 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 		n, ok := g.worstVoter(wanted)
 		return Step{Action: Demote, Node: n, Reason: "another votes in its place"}, ok
 	}
+	// From the first of these promotions until the handover, commits may be slow.
+	_, arranging := g.arranging()
+	early := arranging && voters > 2*g.F && slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() })
 	for _, n := range wanted {
-		if !n.Voter && n.current() && (!n.Full || n.HasCopy) {
+		if !early && !n.Voter && n.current() && (!n.Full || n.HasCopy) {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
 		}
 	}
@@ -257,6 +298,9 @@ func (g Group) whyVoter(wanted []Node) string {
 		return fmt.Sprintf("%s has been unreachable for %v", old.Name, old.Down.Round(time.Second))
 	case old.Draining:
 		return fmt.Sprintf("%s is being drained", old.Name)
+	}
+	if heir, arranging := g.arranging(); arranging {
+		return fmt.Sprintf("it is nearer than %s to %s, which is to become the primary", old.Name, heir.Name)
 	}
 	return fmt.Sprintf("it is nearer to the primary than %s", old.Name)
 }

@@ -43,6 +43,11 @@ func (w *world) step() Action {
 	for i := range w.Nodes {
 		w.Nodes[i].RTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(w.Primary[0])).Abs() * 20 * time.Millisecond
 	}
+	if heir, ok := w.Heir(); ok {
+		for i := range w.Nodes {
+			w.Nodes[i].HeirRTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(heir.Name[0])).Abs() * 20 * time.Millisecond
+		}
+	}
 	step := Next(w.Group)
 	if step.Action == Rest || step.Action == Wait {
 		return step.Action
@@ -156,9 +161,46 @@ func TestTheQuorumFollowsThePrimary(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
 	w.settle()
 	w.ask(MovePrimary, "y")
-	w.expect("a1:C b1:V x1:W y1:P")
+	w.expect("a1:V b1:C x1:W y1:P")
 	w.ask(DropCopyAt, "a")
 	w.expect("b1:V x1:W y1:P")
+}
+
+func TestTheQuorumGoesAheadOfThePrimary(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+	w.settle()
+	w.ask(MovePrimary, "y")
+	for w.step() != HandOver {
+		w.catchUp()
+	}
+	if got, want := w.shape(), "a1:V b1:C c1:w x1:W y1:P"; got != want {
+		t.Errorf("at the handover the group is %q, want %q", got, want)
+	}
+}
+
+func TestAWitnessThatNeverCatchesUpOnlyDelaysAHandover(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+	w.settle()
+	w.ask(MovePrimary, "y")
+	w.step()
+	w.catchUp()
+	for w.step() != Wait {
+	}
+	if w.at("y1").Voter {
+		t.Errorf("the voters changed before all were ready: %s", w.shape())
+	}
+	w.HeirWaited = ArrangeFor
+	if w.step() != Promote || w.step() != HandOver {
+		t.Errorf("no handover in:\n%s", strings.Join(w.steps, "\n"))
+	}
+}
+
+func TestAMoveIsAbandonedIfWritesNeverDrain(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1")
+	w.settle()
+	w.ask(MovePrimary, "b")
+	w.Undrainable = true
+	w.expect("a1:P b1:V c1:W")
 }
 
 func TestDrainingThePrimarysNode(t *testing.T) {

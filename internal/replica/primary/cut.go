@@ -23,12 +23,18 @@ const (
 type sealedCut struct {
 	cut    *volume.Cut
 	moment entry.Moment
+	// halt, if set, stands in place of a cut.
+	halt *halt
 }
+
+// halt asks for one more cut, and then for none until resumed is closed.
+type halt struct{ proposed, resumed chan struct{} }
 
 func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 	var last time.Time
 	for {
-		if err := p.waitForWork(); err != nil {
+		h, err := p.waitForWork()
+		if err != nil {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
@@ -36,23 +42,33 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 		if err := p.cut(sealed); err != nil {
 			return err
 		}
+		if h != nil {
+			sealed <- sealedCut{halt: h}
+			select {
+			case <-h.resumed:
+			case <-p.ctx.Done():
+				return context.Cause(p.ctx)
+			}
+		}
 	}
 }
 
 // waitForWork returns when an answer waits for a cut, or a background write has waited long enough.
-func (p *Primary) waitForWork() error {
+func (p *Primary) waitForWork() (*halt, error) {
 	activity := p.cfg.Mount.Activity()
 	var due <-chan time.Time
 	for {
 		select {
+		case h := <-p.halts:
+			return h, nil
 		case <-p.batches.wanted:
-			return nil
+			return nil, nil
 		case <-due:
-			return nil
+			return nil, nil
 		case <-activity:
 			activity, due = nil, time.After(backgroundDelay)
 		case <-p.ctx.Done():
-			return context.Cause(p.ctx)
+			return nil, context.Cause(p.ctx)
 		}
 	}
 }
@@ -77,7 +93,7 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 	b.results, b.version, b.empty = nil, p.cfg.Head.Version(), s.cut == nil
 	if s.cut != nil {
 		b.writtenBytes = int64(s.cut.Len()) * volume.BlockSize
-		p.bytesWritten.Add(uint64(b.writtenBytes))
+		p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
 		p.cuts.Add(1)
 		if !quiet {
 			p.unquietCuts.Add(1)
@@ -134,7 +150,9 @@ func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
 // because no later cut may follow a gap (I6).
 func (p *Primary) shipLoop(sealed <-chan sealedCut) {
 	for s := range sealed {
-		if p.ctx.Err() == nil {
+		if s.halt != nil {
+			close(s.halt.proposed)
+		} else if p.ctx.Err() == nil {
 			if err := p.ship(s); err != nil {
 				p.fail(fmt.Errorf("propose a cut: %w", err))
 			}

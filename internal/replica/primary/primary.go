@@ -104,6 +104,7 @@ type Primary struct {
 	gate    gate
 	claims  claims
 	batches *batches
+	halts   chan *halt
 	// readSlots bounds the reads inside the app, so that a backlog queues here.
 	readSlots chan struct{}
 
@@ -126,6 +127,7 @@ func Start(cfg Config) (*Primary, error) {
 		cfg: cfg, ledger: book, started: time.Now(),
 		runner:    newRunner(cfg.Launch, cfg.Report),
 		batches:   newBatches(cfg.Head.Version()),
+		halts:     make(chan *halt),
 		readSlots: make(chan struct{}, maxRunningReads),
 	}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
@@ -150,13 +152,29 @@ func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 }
 
 // Drain holds new writes, and returns once those under way have finished and
-// are committed. Whether or not it succeeds, writes stay held until resume is called.
+// their cut is proposed. No cut follows it, so the log can come to rest even if
+// the app does not. Whether or not Drain succeeds, the caller must call resume
+// for the Primary to go on.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
-	resume = p.gate.shut()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(p.ctx, func() { cancel(p.Err()) })()
+
+	open := p.gate.shut()
 	if err := p.gate.waitIdle(ctx); err != nil {
-		return resume, err
+		return open, err
 	}
-	return resume, p.await(ctx, p.batches.join(nil))
+	h := &halt{proposed: make(chan struct{}), resumed: make(chan struct{})}
+	resume = sync.OnceFunc(func() { close(h.resumed); open() })
+	for halts := p.halts; ; halts = nil {
+		select {
+		case halts <- h:
+		case <-h.proposed:
+			return resume, p.Err()
+		case <-ctx.Done():
+			return resume, context.Cause(ctx)
+		}
+	}
 }
 
 // Stop kills the app and gives up every answer that is still held.
@@ -180,7 +198,8 @@ type Stats struct {
 	AppFailures int
 	AppError    error
 
-	// BytesWritten counts the changed blocks in all cuts, and BytesShipped their entries.
+	// BytesWritten counts the app's changed blocks in all cuts. BytesShipped counts
+	// their entries, which hold the ledger's changes too.
 	BytesWritten, BytesShipped uint64
 	Cuts, UnquietCuts          uint64
 	LedgerBytes                int64

@@ -44,11 +44,14 @@ type Options struct {
 	// Streams is the most that are opened; zero means 16. Too few leave a long,
 	// fast link idle. Each takes about 1 MiB at either end.
 	Streams int
-	// Pace, if set, is called before each request with the bytes that its answer
-	// should take on the wire, at most MaxPaceBytes. It may block, and it is
-	// called in parallel.
-	Pace func(ctx context.Context, bytes int) error
+	// Pace may be nil.
+	Pace Pace
 }
+
+// Pace is called before each request with the bytes that its answer should take
+// on the wire, at most MaxPaceBytes. It may block, and it is called in parallel.
+// arrived is called when the answer has been read, unless the copy fails first.
+type Pace = func(ctx context.Context, bytes int) (arrived func(), err error)
 
 // MaxPaceBytes is the most that one call of [Options.Pace] asks for.
 const MaxPaceBytes = maxRequestBlocks * volume.BlockSize
@@ -89,7 +92,7 @@ func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial
 type receiver struct {
 	restorer *volume.Restorer
 	dial     Dial
-	pace     func(context.Context, int) error
+	pace     Pace
 	report   func(Progress)
 	links    []*link // opened as needed; the first also carries manifests and the pin
 	syncDue  chan struct{}
@@ -214,7 +217,7 @@ func (r *receiver) fetch(ctx context.Context, requests []request) error {
 	close(queue)
 	var workers sync.WaitGroup
 	for i := range min(len(r.links), (len(requests)+requestsInFlight-1)/requestsInFlight) {
-		asked := make(chan request, requestsInFlight-1) // One more is being received.
+		asked := make(chan pending, requestsInFlight-1) // One more is being received.
 		workers.Go(func() {
 			defer close(asked)
 			r.check(r.askAll(ctx, i, queue, asked))
@@ -225,21 +228,28 @@ func (r *receiver) fetch(ctx context.Context, requests []request) error {
 	return context.Cause(ctx)
 }
 
-func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, asked chan<- request) (err error) {
+// pending is a request whose answer is on its way.
+type pending struct {
+	request
+	arrived func()
+}
+
+func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, asked chan<- pending) (err error) {
 	if r.links[i] == nil {
 		if r.links[i], err = openLink(ctx, r.dial); err != nil {
 			return err
 		}
 	}
 	for q := range queue {
+		arrived := func() {}
 		if r.pace != nil {
-			if err := r.pace(ctx, r.expectedWireBytes(q)); err != nil {
+			if arrived, err = r.pace(ctx, r.expectedWireBytes(q)); err != nil {
 				return err
 			}
 		}
 		// The reader comes first, or a source that is writing an error would block us both.
 		select {
-		case asked <- q:
+		case asked <- pending{q, arrived}:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -256,12 +266,13 @@ func (r *receiver) expectedWireBytes(q request) int {
 	return int(min(r.wireShare, 1) * float64(q.bytes()))
 }
 
-func (r *receiver) storeAll(i int, asked <-chan request) error {
+func (r *receiver) storeAll(i int, asked <-chan pending) error {
 	for q := range asked {
 		data, wireBytes, err := r.links[i].answer()
 		if err != nil {
 			return err
 		}
+		q.arrived()
 		if len(data) != q.bytes() {
 			return fmt.Errorf("%d bytes in answer to a request for %d: %w", len(data), q.bytes(), wire.ErrMalformed)
 		}

@@ -134,7 +134,9 @@ func TestCopyOfAnIdleVolume(t *testing.T) {
 	for _, size := range []int64{0, 5000, 20 * mib} {
 		s, target := newSource(t, crashdisk.New(1), size), crashdisk.New(2)
 		var paced atomic.Int64
-		v, p, err := s.copyTo(target, Options{Pace: func(_ context.Context, n int) error { paced.Add(int64(n)); return nil }})
+		v, p, err := s.copyTo(target, Options{Pace: func(_ context.Context, n int) (func(), error) {
+			return func() { paced.Add(int64(n)) }, nil
+		}})
 		check(err)
 		if p.DoneBytes != p.TotalBytes || p.TotalBytes < size || p.WireBytes > size*101/100+1000 || paced.Load() < size {
 			t.Errorf("%d bytes: paced %d, %+v", size, paced.Load(), p)
@@ -168,11 +170,11 @@ func TestCopyOfABusyVolume(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			s, target := newSource(t, crashdisk.New(1), size), crashdisk.New(2)
 			var diskUse int64
-			_, p, err := s.copyTo(target, Options{Streams: 1, Pace: func(_ context.Context, n int) error {
+			_, p, err := s.copyTo(target, Options{Streams: 1, Pace: func(_ context.Context, n int) (func(), error) {
 				s.churn(n / volume.BlockSize * c.percent / 100)
 				must(s.Checkpoint())
 				diskUse = max(diskUse, s.Stats().DiskBytes)
-				return nil
+				return func() {}, nil
 			}})
 			if check(err); p.WireBytes > c.maxWireBytes || max(diskUse, target.Used()) > c.maxDiskUse {
 				t.Errorf("the source's disk grew to %d and the target's to %d: %+v", diskUse, target.Used(), p)

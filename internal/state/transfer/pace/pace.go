@@ -1,0 +1,138 @@
+// Package pace keeps a bulk transfer from delaying the small messages that share
+// its link.
+//
+// TCP fills a link's queue until packets are lost, and every commit then waits in
+// that queue. A [Pacer] bounds the bytes on their way instead, and sizes that
+// window by the round trip of a small message: as long as that is no slower than
+// it ever was, there is no queue. So nobody has to know the link's rate, and
+// where the network already lets small flows go first, nothing is held back.
+//
+// The package starts no goroutines.
+package pace
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// The least window keeps a copy moving when the delay is somebody else's doing.
+	minWindowBytes   = 1 << 20
+	firstWindowBytes = 4 << 20
+
+	// tolerance is the delay that is put down to noise.
+	tolerance = 4 * time.Millisecond
+	// probeLag is how much more than a round trip a change takes to show in the probe.
+	probeLag = 200 * time.Millisecond
+
+	// The window grows by maxGrowth a step until it first meets a queue. It then
+	// settles at backOff times what the link holds, and each calm step grows it
+	// by growthStep more than the last.
+	maxGrowth  = 0.5
+	growthStep = 0.003
+	backOff    = 0.97
+
+	// Requests are spread a little more tightly than evenly, and may make up for
+	// a late wake-up, so that the window and not the spacing sets the rate.
+	spacingShare = 0.9
+	spacingSlack = 2 * time.Millisecond
+)
+
+// Pacer paces one transfer. It is safe for concurrent use.
+type Pacer struct {
+	probe func() time.Duration
+
+	mu            sync.Mutex
+	inFlightBytes int
+	arrived       notify.Signal
+	nextAt        time.Time // of the next request
+
+	windowBytes float64
+	growth      float64
+	base        time.Duration // the least round trip seen
+	full        bool          // a request has waited for the window since it last changed
+	changedAt   time.Time
+	shrunkAt    time.Time
+}
+
+// New returns a Pacer for the link whose latest round trip probe returns. The
+// probe must be cheap, and must be renewed about ten times a second.
+func New(probe func() time.Duration) *Pacer {
+	return &Pacer{probe: probe, windowBytes: firstWindowBytes, growth: maxGrowth, changedAt: time.Now()}
+}
+
+// Admit returns when that many bytes may be asked for. The caller calls arrived,
+// once, when they have.
+func (p *Pacer) Admit(ctx context.Context, bytes int) (arrived func(), err error) {
+	for {
+		wait, retry := p.reserve(bytes)
+		var due <-chan time.Time
+		if retry == nil {
+			due = time.After(wait)
+		}
+		select {
+		case <-due:
+			return func() { p.release(bytes) }, nil
+		case <-retry:
+		case <-ctx.Done():
+			if retry == nil {
+				p.release(bytes)
+			}
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// reserve takes room in the window and says how long to wait before using it,
+// or else says when to try again.
+func (p *Pacer) reserve(bytes int) (wait time.Duration, retry <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	p.resize(now, bytes)
+	if p.inFlightBytes > 0 && float64(p.inFlightBytes+bytes/2) > p.windowBytes {
+		p.full = true
+		return 0, p.arrived.Wait()
+	}
+	p.inFlightBytes += bytes
+	wait = max(p.nextAt.Sub(now), -spacingSlack)
+	p.nextAt = now.Add(wait + time.Duration(spacingShare*float64(p.timeFor(bytes))))
+	return wait, nil
+}
+
+// timeFor is how long that many bytes take at the window's rate.
+func (p *Pacer) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(p.base) * float64(bytes) / p.windowBytes)
+}
+
+func (p *Pacer) release(bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inFlightBytes -= bytes
+	p.arrived.Broadcast()
+}
+
+func (p *Pacer) resize(now time.Time, requestBytes int) {
+	rtt := p.probe()
+	if p.base == 0 || rtt < p.base {
+		p.base = rtt
+	}
+	// A probe may fall behind one answer even on a link with time to spare.
+	queued := rtt > p.base+max(tolerance, p.timeFor(requestBytes))
+	switch step := rtt + probeLag; {
+	case queued && now.Sub(p.shrunkAt) >= step:
+		// Of what is on its way, the link holds base/rtt and the queue the rest.
+		held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
+		p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
+		p.growth, p.shrunkAt = growthStep, now
+	case !queued && p.full && now.Sub(p.changedAt) >= step:
+		p.windowBytes *= 1 + p.growth
+		p.growth = min(p.growth+growthStep, maxGrowth)
+	default:
+		return
+	}
+	p.changedAt, p.full = now, false
+}
