@@ -5,7 +5,7 @@ SHELL := bash
 TAGS := -tags seccomp
 LINT := .cache/bin/golangci-lint
 
-.PHONY: build demo test lint unit e2e setup can-run clean
+.PHONY: moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -24,11 +24,32 @@ lint: setup $(LINT)
 
 ## unit: every package but the cluster tests, under the race detector
 unit: can-run
-	go test $(TAGS) -race -timeout 15m $$(go list ./... | grep -v /test/e2e)
+	go test $(TAGS) -race -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault
 e2e: can-run
-	go test $(TAGS) -count 1 -timeout 30m ./test/e2e/...
+	go test $(TAGS) -count 1 -timeout 30m ./test/e2e/... ./test/soak
+
+## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
+moves: can-run
+	go test $(TAGS) -count 1 -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves
+
+## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 6 minutes, 30 GB of disk)
+bench-move: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Move$$' -benchtime 1x $(BENCHFLAGS)
+
+## soak: 1,000 faults on real processes (about 20 minutes on 16 cores), and 100,000 simulated seeds
+soak: can-run build
+	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
+	DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
+		go test $(TAGS) -count 1 -v -timeout 0 -parallel $$((($$(nproc) + 1) / 2)) ./test/soak \
+		-rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
+	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
+
+## fuzz: every fuzz test, for FUZZTIME each: a number of inputs, or a duration
+FUZZTIME ?= 10000x
+fuzz: can-run
+	scripts/fuzz $(FUZZTIME)
 
 setup:
 	@scripts/setup

@@ -1,0 +1,100 @@
+package e2e_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/faults"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// coldBlob returns a directory to import, with a blob named "cold" that no app has read yet.
+func coldBlob(t *testing.T) (dir string, blob []byte) {
+	dir, blob = t.TempDir(), make([]byte, 1<<20)
+	_, _ = rand.Read(blob) // never fails
+	sum := sha256.Sum256(blob)
+	path := filepath.Join(dir, "blobs", hex.EncodeToString([]byte("cold")))
+	if err := os.Mkdir(filepath.Dir(path), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, append(blob[:len(blob):len(blob)], sum[:]...), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return dir, blob
+}
+
+// flipOneBitOf damages a node's copy in the middle of blob.
+func flipOneBitOf(c *rig.Cluster, node string, blob []byte) {
+	c.T.Helper()
+	status, err := c.Status(c.T.Context())
+	c.Must(err)
+	paths, _ := filepath.Glob(filepath.Join(status.Node(node).Dir, "services/*/volume/blocks"))
+	if len(paths) != 1 {
+		c.T.Fatalf("the block files of %s are %v", node, paths)
+	}
+	blocks, err := os.ReadFile(paths[0])
+	c.Must(err)
+	at := bytes.Index(blocks, blob[len(blob)/2:][:64])
+	if at < 0 {
+		c.T.Fatalf("%s does not hold the blob", node)
+	}
+	c.Must(faults.FlipBits(paths[0], int64(at)*8))
+}
+
+// awaitRebuild demands the events of damage found and of a new copy that kept the sound blocks.
+func awaitRebuild(s *rig.Service, node string) {
+	s.Cluster.T.Helper()
+	s.Cluster.Eventually("a rebuilt copy", func() error {
+		var story []string
+		damaged := false
+		for _, e := range s.Cluster.Events(s.Name) {
+			if string(e.Node) != node {
+				continue
+			}
+			story, damaged = append(story, e.Message), damaged || e.Kind == "copy-damaged"
+			if damaged && e.Kind == "copied" && !strings.Contains(e.Message, " 0 reused") {
+				return nil
+			}
+		}
+		return fmt.Errorf("the events of %s are %q", node, story)
+	})
+}
+
+func TestAReadNeverShowsAFlippedBit(t *testing.T) {
+	t.Parallel()
+	dir, blob := coldBlob(t)
+	s := besiegeFrom(t, rig.Hostile("blobs"), dir)
+	s.clients.Writes(50)
+	primary := s.Member(replica.RolePrimary)
+	flipOneBitOf(s.cluster, primary, blob)
+	// The app would answer 500 for a failed read or a wrong byte, and no client may see that either.
+	if answer := s.service.Expect("200", primary, "GET /blobs/cold", ""); answer.Body != string(blob) {
+		t.Error("the blob has changed")
+	}
+	awaitRebuild(s.service, primary)
+	s.judge()
+}
+
+func TestTheScrubFindsAFlippedBitThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	dir, blob := coldBlob(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(rig.Hostile("blobs"), "--import", dir)
+	s.Verify()
+	for _, m := range s.AwaitRedundant().Members {
+		if m.Role == replica.RoleBackup {
+			flipOneBitOf(c, string(m.Node), blob)
+			awaitRebuild(s, string(m.Node))
+		}
+	}
+	s.Verify()
+}

@@ -1,0 +1,65 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+const (
+	maxBlowsPerStorm = 8
+	// longCalm outlasts the group's patience with a lost voter, so that some storms meet its replacement.
+	longCalm = 15 * time.Second
+)
+
+// Storm strikes a random mixture of overlapping faults, mends some on the way,
+// and then settles. Whenever at most f nodes are harmed, it may demand writes.
+// It returns how many faults it struck, not counting operations.
+func (n *Nemesis) Storm(faults []Fault) (struck int) {
+	n.cluster.T.Helper()
+	status := n.service.AwaitRedundant()
+	for range 1 + n.random.IntN(maxBlowsPerStorm) {
+		fault, node := pick(n, faults), n.aim(&status)
+		if !n.allows(fault, node) {
+			continue
+		}
+		if n.Strike(fault, node); !fault.Operation {
+			struck++
+		}
+		n.upTo(pick(n, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second, 3 * time.Second}))
+		switch draw := n.random.IntN(30); {
+		case draw < 10:
+			pick(n, n.blows).Mend()
+			n.upTo(time.Second)
+		case draw == 10:
+			n.upTo(longCalm)
+		}
+		if n.heads() && n.survivable() {
+			n.clients.Writes(progressWrites)
+		}
+	}
+	n.Settle()
+	return struck
+}
+
+// aim picks a node, with a liking for the primary and its fellow members.
+func (n *Nemesis) aim(status *replica.Status) string {
+	// Asking takes seconds while nodes are silent, so a storm that has gone too far keeps its old view.
+	var now replica.Status
+	if n.survivable() && n.cluster.TryJSON(&now, "status", n.service.Name) == nil && now.Primary.Node != "" {
+		*status = now
+	}
+	member, node := pick(n, status.Members).Node, pick(n, n.cluster.Nodes()).Name
+	return pick(n, []string{string(status.Primary.Node), string(status.Primary.Node), string(member), string(member), node})
+}
+
+// allows reports whether the fault can strike that node now, within the promises.
+func (n *Nemesis) allows(fault Fault, node string) bool {
+	if destroyed := n.harmed(destroys); fault.harm == destroys && !destroyed[node] && len(destroyed) >= n.f {
+		return false
+	}
+	return !fault.occupies || !slices.ContainsFunc(n.blows, func(b *Blow) bool {
+		return b.mend != nil && (b.fault.everywhere || b.fault.occupies && b.node == node)
+	})
+}
