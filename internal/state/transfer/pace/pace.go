@@ -34,6 +34,10 @@ const (
 	maxGrowth  = 0.5
 	growthStep = 0.003
 	backOff    = 0.97
+	// A queue may have been noise. One calm step regains most of the window that
+	// was calm before it, and well past that point growth doubles each step.
+	regainShare = 0.94
+	mistakenAt  = 1.02
 
 	// Requests are spread a little more tightly than evenly, and may make up for
 	// a late wake-up, so that the window and not the spacing sets the rate.
@@ -51,6 +55,8 @@ type Pacer struct {
 	nextAt        time.Time // of the next request
 
 	windowBytes float64
+	calmBytes   float64 // the largest window that has lately gone a step without a queue
+	queuedBytes float64 // the window that last met one
 	growth      float64
 	base        time.Duration // the least round trip seen
 	full        bool          // a request has waited for the window since it last changed
@@ -124,15 +130,33 @@ func (p *Pacer) resize(now time.Time, requestBytes int) {
 	queued := rtt > p.base+max(tolerance, p.timeFor(requestBytes))
 	switch step := rtt + probeLag; {
 	case queued && now.Sub(p.shrunkAt) >= step:
-		// Of what is on its way, the link holds base/rtt and the queue the rest.
-		held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
-		p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
-		p.growth, p.shrunkAt = growthStep, now
+		p.shrink(rtt)
+		p.shrunkAt = now
 	case !queued && p.full && now.Sub(p.changedAt) >= step:
-		p.windowBytes *= 1 + p.growth
-		p.growth = min(p.growth+growthStep, maxGrowth)
+		p.grow()
 	default:
 		return
 	}
 	p.changedAt, p.full = now, false
+}
+
+func (p *Pacer) shrink(rtt time.Duration) {
+	if p.windowBytes == minWindowBytes {
+		// The delay is not this transfer's doing, so it may be the new normal.
+		p.base += (rtt - p.base) / 2
+	}
+	// Of what is on its way, the link holds base/rtt and the queue the rest.
+	held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
+	p.calmBytes, p.queuedBytes = min(p.calmBytes, p.windowBytes), p.windowBytes
+	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
+	p.growth = growthStep
+}
+
+func (p *Pacer) grow() {
+	p.calmBytes = max(p.calmBytes, p.windowBytes)
+	// A passing delay must not cost more than a moment.
+	p.windowBytes = max(p.windowBytes*(1+p.growth), p.calmBytes*regainShare)
+	if p.growth += growthStep; p.calmBytes > p.queuedBytes*mistakenAt {
+		p.growth = min(2*p.growth, maxGrowth)
+	}
 }

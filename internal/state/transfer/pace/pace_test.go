@@ -3,7 +3,6 @@ package pace
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -50,39 +49,63 @@ func (l *link) latestRTT() time.Duration {
 	return l.rtt + slices.Min(l.delays[len(l.delays)-2:])
 }
 
-func TestATransferFillsTheLinkAndNotItsQueue(t *testing.T) {
+// transfer sends for as long as 8 GiB take at 1 Gbit/s, and returns the share of
+// the link that it used. noise is added to what the pacer is told.
+func (l *link) transfer(t *testing.T, noise func(elapsed time.Duration) time.Duration) (used float64) {
 	const length = 70 * time.Second
-	for _, c := range []struct {
-		mbit float64
-		rtt  time.Duration
-	}{{1000, 200 * time.Millisecond}, {1000, 20 * time.Millisecond}, {400, 100 * time.Millisecond}} {
-		t.Run(fmt.Sprint(c.mbit, "Mbit-", c.rtt), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				l := &link{bytesPerSecond: c.mbit * 1e6 / 8, rtt: c.rtt, delays: []time.Duration{0, 0}}
-				ctx, cancel := context.WithTimeout(t.Context(), length)
-				defer cancel()
-				var running sync.WaitGroup
-				running.Go(func() {
-					for tick := time.Tick(probeInterval); ctx.Err() == nil; <-tick {
-						running.Go(l.sendProbe)
-					}
-				})
-				pacer, sent := New(l.latestRTT), 0.0
-				for ; ctx.Err() == nil; sent += requestBytes {
-					if arrived, err := pacer.Admit(ctx, requestBytes); err == nil {
-						running.Go(func() { l.carry(requestBytes); arrived() })
-					}
-				}
-				running.Wait()
-
-				slices.Sort(l.delays)
-				used, delay := sent/l.bytesPerSecond/length.Seconds(), l.delays[len(l.delays)*98/100]
-				t.Logf("%.0f%% of the link; probes queued for %v at p98, %v at most", 100*used, delay, slices.Max(l.delays))
-				if used < 0.9 || delay > 10*time.Millisecond {
-					t.Error("want 90% of the link, and at most 10 ms at p98")
-				}
-			})
+	l.delays = []time.Duration{0, 0}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() {
+			for tick := time.Tick(probeInterval); ctx.Err() == nil; <-tick {
+				running.Go(l.sendProbe)
+			}
 		})
+		began := time.Now()
+		pacer := New(func() time.Duration { return l.latestRTT() + noise(time.Since(began)) })
+		for ; ctx.Err() == nil; used += requestBytes / l.bytesPerSecond / length.Seconds() {
+			if arrived, err := pacer.Admit(ctx, requestBytes); err == nil {
+				running.Go(func() { l.carry(requestBytes); arrived() })
+			}
+		}
+	})
+	return used
+}
+
+func TestATransferFillsTheLinkAndNotItsQueue(t *testing.T) {
+	for _, l := range []*link{
+		{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond},
+		{bytesPerSecond: 125e6, rtt: 20 * time.Millisecond},
+		{bytesPerSecond: 50e6, rtt: 100 * time.Millisecond},
+	} {
+		used := l.transfer(t, func(time.Duration) time.Duration { return 0 })
+		slices.Sort(l.delays)
+		delay := l.delays[len(l.delays)*98/100]
+		t.Logf("%.0f MB/s, %v: %.0f%% used; probes queued for %v at p98, %v at most", l.bytesPerSecond/1e6, l.rtt, 100*used, delay, slices.Max(l.delays))
+		if used < 0.9 || delay > 10*time.Millisecond {
+			t.Error("want 90% of the link, and at most 10 ms at p98")
+		}
+	}
+}
+
+func TestDelaysFromElsewhereDoNotStarveATransfer(t *testing.T) {
+	for name, noisy := range map[string]func(time.Duration) bool{
+		"a stall every 5 s": func(at time.Duration) bool { return (at+4*time.Second)%(5*time.Second) < 200*time.Millisecond },
+		"a longer route":    func(at time.Duration) bool { return at > 5*time.Second },
+	} {
+		l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
+		used := l.transfer(t, func(at time.Duration) time.Duration {
+			if noisy(at) {
+				return 50 * time.Millisecond
+			}
+			return 0
+		})
+		if t.Logf("%s: %.0f%% used", name, 100*used); used < 0.5 {
+			t.Error("want half of the link")
+		}
 	}
 }
 
