@@ -38,6 +38,8 @@ const (
 	// was calm before it, and well past that point growth doubles each step.
 	regainShare = 0.94
 	mistakenAt  = 1.02
+	// A delay that outlasts maxShrinks is not this transfer's doing, but the link's new round trip.
+	maxShrinks = 3
 
 	// Requests are spread a little more tightly than evenly, and may make up for
 	// a late wake-up, so that the window and not the spacing sets the rate.
@@ -58,7 +60,8 @@ type Pacer struct {
 	calmBytes   float64 // the largest window that has lately gone a step without a queue
 	queuedBytes float64 // the window that last met one
 	growth      float64
-	base        time.Duration // the least round trip seen
+	shrinks     int           // since it last grew
+	base        time.Duration // the round trip with no queue
 	full        bool          // a request has waited for the window since it last changed
 	changedAt   time.Time
 	shrunkAt    time.Time
@@ -141,9 +144,9 @@ func (p *Pacer) resize(now time.Time, requestBytes int) {
 }
 
 func (p *Pacer) shrink(rtt time.Duration) {
-	if p.windowBytes == minWindowBytes {
-		// The delay is not this transfer's doing, so it may be the new normal.
-		p.base += (rtt - p.base) / 2
+	if p.shrinks++; p.shrinks > maxShrinks {
+		p.base, p.shrinks = rtt, 0
+		return
 	}
 	// Of what is on its way, the link holds base/rtt and the queue the rest.
 	held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
@@ -153,7 +156,7 @@ func (p *Pacer) shrink(rtt time.Duration) {
 }
 
 func (p *Pacer) grow() {
-	p.calmBytes = max(p.calmBytes, p.windowBytes)
+	p.calmBytes, p.shrinks = max(p.calmBytes, p.windowBytes), 0
 	// A passing delay must not cost more than a moment.
 	p.windowBytes = max(p.windowBytes*(1+p.growth), p.calmBytes*regainShare)
 	if p.growth += growthStep; p.calmBytes > p.queuedBytes*mistakenAt {
