@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
-	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/follow"
@@ -105,7 +101,7 @@ func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) 
 			return fmt.Errorf("import the state: %w", err)
 		}
 	}
-	if err := furnish(head, m.spec.Scratch, img.User, now); err != nil {
+	if err := archive.Furnish(head, m.spec.Scratch, uint32(img.User.UID), uint32(img.User.GID), now); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
 	cut, err := head.Seal()
@@ -116,38 +112,6 @@ func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) 
 		cut.Release()
 	}
 	return follow.Found(v, driver.FoundingMark())
-}
-
-// furnish gives the state directory to the image's user, and makes the mount
-// points of the scratch directories.
-func furnish(head *volume.View, scratch []string, user image.User, now int64) error {
-	uid, gid := uint32(user.UID), uint32(user.GID)
-	root, err := head.GetAttr(volume.RootInode)
-	if err != nil {
-		return err
-	}
-	if root.UID == 0 {
-		update := volume.Update{Fields: volume.SetUID | volume.SetGID | volume.SetMtime | volume.SetCtime, UID: uid, GID: gid, Mtime: now, Ctime: now}
-		if _, err := head.SetAttr(volume.RootInode, update); err != nil {
-			return err
-		}
-	}
-	for _, path := range scratch {
-		dir := root
-		for name := range strings.SplitSeq(path, "/") {
-			parent := dir.Inode
-			if dir, err = head.Lookup(parent, name); errors.Is(err, fs.ErrNotExist) {
-				dir, err = head.Create(parent, name, volume.NewFile{Mode: syscall.S_IFDIR | 0o755, UID: uid, GID: gid}, now)
-			}
-			if err == nil && !dir.IsDir() {
-				err = syscall.ENOTDIR
-			}
-			if err != nil {
-				return fmt.Errorf("scratch directory %s: %w", path, err)
-			}
-		}
-	}
-	return nil
 }
 
 // awaitHealthy gives a new app one chance.

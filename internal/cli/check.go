@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/trial"
+)
+
+const reportColumns = 100
+
+type checkFlags struct {
+	requests, importDir string
+	strict, asJSON      bool
+}
+
+func newCheckCommand() *cobra.Command {
+	var f checkFlags
+	cmd := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Try an image on this machine: is it safe to replicate, and for live readers?",
+		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
+			"writes before it answers, survives kill -9, changes files on reads, and is fit for `readers: live`.\n" +
+			"It needs root, but no cluster. It exits with 1 if anything that the spec relies on fails.\n\n" +
+			"The samples are a YAML list, with some writes and some reads that show them. {n} is a new number each time:\n\n" +
+			"  - {request: POST /notes, headers: {Content-Type: text/plain}, body: \"note {n}\"}\n" +
+			"  - {request: GET /notes}\n\n" +
+			"Without any, it guesses from the spec's patterns, and most questions stay untested.",
+		Args: exactArgs("FILE"),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	cmd.Flags().StringVar(&f.requests, "requests", "", "the `file` of sample requests (default: NAME.requests.yaml beside NAME.yaml)")
+	cmd.Flags().StringVar(&f.importDir, "import", "", "start from a copy of the files in this `directory`")
+	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on is untested, or has a warning")
+	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func (f *checkFlags) run(cmd *cobra.Command, path string) error {
+	file, err := readSpec(path)
+	if err != nil {
+		return err
+	}
+	samples, advice, err := f.samples(file)
+	if err != nil {
+		return usageError{err}
+	}
+	if info, err := os.Stat(f.importDir); f.importDir != "" && (err != nil || !info.IsDir()) {
+		return usagef("--import: %s is not a directory", f.importDir)
+	}
+	if err := requireHost("check"); err != nil {
+		return err
+	}
+	if err := container.Isolate(); err != nil {
+		return err
+	}
+	note(cmd, "Trying %s with %d sample requests...", file.Name, len(samples))
+	report, err := f.try(cmd.Context(), file, samples)
+	if err != nil {
+		return err
+	}
+	report.Notes = append(report.Notes, advice...)
+	return f.conclude(cmd, file.Name, report)
+}
+
+func (f *checkFlags) samples(file specFile) (samples []trial.Sample, advice []string, err error) {
+	path := f.requests
+	if path == "" {
+		path = strings.TrimSuffix(file.path, filepath.Ext(file.path)) + ".requests.yaml"
+	}
+	text, err := os.ReadFile(path)
+	if f.requests == "" && errors.Is(err, fs.ErrNotExist) {
+		return trial.Derive(file.Spec), []string{fmt.Sprintf(
+			"The requests were guessed from the spec. List real ones in %s, as `driftwell check --help` shows.", path)}, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if samples, err = trial.ParseSamples(text); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return samples, nil, nil
+}
+
+func (f *checkFlags) try(ctx context.Context, file specFile, samples []trial.Sample) (_ *trial.Report, err error) {
+	dir, err := os.MkdirTemp("", "driftwell-check-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	config := trial.Config{Spec: file.Spec, Samples: samples, Dir: filepath.Join(dir, "trial")}
+	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
+		return nil, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
+	}
+	if f.importDir != "" {
+		tar, stop := packDir(ctx, f.importDir)
+		defer stop()
+		config.State = tar
+	}
+	return trial.Run(ctx, config)
+}
+
+func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, error) {
+	ref, err := file.imageRef()
+	if err != nil {
+		return nil, err
+	}
+	store, err := image.OpenStore(filepath.Join(dir, "images"), image.Limits{})
+	if err != nil {
+		return nil, err
+	}
+	packed, err := os.Create(filepath.Join(dir, "pack"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = packed.Close() }() // it has been read back by then
+	digest, err := image.Pack(ctx, ref, packed)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := packed.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	if err := store.Put(digest, packed); err != nil {
+		return nil, err
+	}
+	return store.Get(digest)
+}
+
+func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *trial.Report) (verdict error) {
+	summary := name + " is safe to replicate as its spec says, as far as the samples reach."
+	switch {
+	case report.Any(trial.Failed):
+		verdict = fmt.Errorf("%s is not safe to replicate as its spec says", name)
+	case !report.Any(trial.Untested) && !report.Any(trial.Warned):
+	case f.strict:
+		verdict = fmt.Errorf("%s has not passed all that its spec relies on", name)
+	default:
+		summary = "Nothing failed, but " + name + " has not passed all that its spec relies on."
+	}
+	if f.asJSON {
+		return errors.Join(printJSON(cmd, map[string]any{"ok": verdict == nil, "findings": report.Findings, "notes": report.Notes}), verdict)
+	}
+	var text strings.Builder
+	for _, finding := range report.Findings {
+		answer := map[trial.Outcome]string{trial.Passed: "Yes.", trial.Failed: "NO.", trial.Warned: "Not quite.", trial.Untested: "Untested."}
+		fmt.Fprintf(&text, "%s %s", finding.Title, answer[finding.Outcome])
+		if !finding.Required {
+			text.WriteString(" The spec does not ask for that.")
+		}
+		text.WriteString("\n" + wrap(finding.Detail, "    ") + "\n")
+	}
+	for _, remark := range report.Notes {
+		text.WriteString(wrap(remark, "") + "\n")
+	}
+	if verdict == nil {
+		text.WriteString(summary + "\n")
+	}
+	_, err := io.WriteString(cmd.OutOrStdout(), text.String())
+	return errors.Join(err, verdict)
+}
+
+// wrap returns text as whole lines, each with that indent.
+func wrap(text, indent string) (lines string) {
+	line := indent
+	for word := range strings.FieldsSeq(printable(text)) {
+		if line != indent && len(line)+len(word) > reportColumns {
+			lines, line = lines+strings.TrimRight(line, " ")+"\n", indent
+		}
+		line += word + " "
+	}
+	return lines + strings.TrimRight(line, " ") + "\n"
+}

@@ -1,0 +1,105 @@
+package trial
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+// excerptWords is how much of an answer is quoted on each side of a difference.
+const excerptWords = 6
+
+// word splits JSON, HTML and text so that a time or a random ID stays in one piece.
+var word = regexp.MustCompile(`[^\s"',;<>{}\[\]()]+|(?s:.)`)
+
+// answer is what an app said to a sample. Its status is zero if it said nothing.
+type answer struct {
+	status int
+	words  []string
+}
+
+func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
+	var body []byte
+	if err == nil {
+		body, err = a.Body.Bytes()
+		a.Body.Close()
+	}
+	switch {
+	case err != nil:
+		return &answer{words: []string{err.Error()}}
+	case s.health:
+		return &answer{status: a.Status}
+	}
+	return &answer{a.Status, word.FindAllString(string(body), -1)}
+}
+
+func (a *answer) broken() bool { return a.status == 0 || a.status >= 500 }
+
+func (a *answer) quote(around int) string {
+	if a.status == 0 {
+		return "nothing (" + a.words[0] + ")"
+	}
+	to := min(around+excerptWords, len(a.words))
+	from := min(max(around-excerptWords, 0), to)
+	text := strings.Join(strings.Fields(strings.Join(a.words[from:to], "")), " ")
+	if text == "" {
+		return fmt.Sprint(a.status)
+	}
+	return fmt.Sprintf("%d `%.120s`", a.status, text)
+}
+
+// noise is the part of an answer that changes although the data does not, such as
+// a clock, a counter or a random ID.
+type noise struct {
+	words map[int]bool
+	// shape is set if even the number of words changes, so that only the status counts.
+	shape bool
+}
+
+// learn takes two answers to one read of the same data.
+func (n *noise) learn(a, b *answer) {
+	if len(a.words) != len(b.words) {
+		n.shape = true
+		return
+	}
+	if n.words == nil {
+		n.words = map[int]bool{}
+	}
+	for i := range a.words {
+		if a.words[i] != b.words[i] {
+			n.words[i] = true
+		}
+	}
+}
+
+// difference is where two answers part, beyond noise.
+type difference struct {
+	a, b *answer
+	at   int
+}
+
+// differ returns nil if a and b show the same data.
+func (n noise) differ(a, b *answer) *difference {
+	if a.status != b.status {
+		return &difference{a, b, excerptWords}
+	}
+	if n.shape {
+		return nil
+	}
+	common := min(len(a.words), len(b.words))
+	for i := range common {
+		if a.words[i] != b.words[i] && !n.words[i] {
+			return &difference{a, b, i}
+		}
+	}
+	if len(a.words) != len(b.words) {
+		return &difference{a, b, common}
+	}
+	return nil
+}
+
+func (d *difference) describe(read Sample, first, second string) string {
+	return fmt.Sprintf("%s gave %s from %s, but %s from %s", read.Request, d.a.quote(d.at), first, d.b.quote(d.at), second)
+}

@@ -1,0 +1,150 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+const (
+	// An app may answer a moment before it lets go of its locks.
+	unlockPatience = 2 * time.Second
+	unlockPoll     = 20 * time.Millisecond
+	// eventPatience is how long a reader that has been stopped may take to say why.
+	eventPatience = 10 * time.Second
+
+	useSnapshots = " Use `readers: snapshot`, which is right for any app."
+)
+
+// readLive brings the live reader up to date and asks it the reads. It returns
+// no answers once the app has been found unfit for one.
+func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
+	if t.failed(LiveReaders) {
+		return nil, nil
+	}
+	if unlocked, err := t.awaitUnlocked(ctx); err != nil {
+		return nil, err
+	} else if !unlocked {
+		t.find(LiveReaders, Failed, "The app keeps a write lock on its files between requests, as bbolt and SQLite in exclusive mode do, "+
+			"so no second process can share them."+useSnapshots)
+		return nil, nil
+	}
+	answers := t.askLive(ctx)
+	if stats := t.live.Stats(); stats.Demotions+stats.Failed > 0 {
+		t.find(LiveReaders, Failed, "A live reader could not stay up: "+t.whyLiveEnded(reader.EventDemoted, reader.EventFailed)+".")
+		return nil, nil
+	}
+	return answers, nil
+}
+
+func (t *trial) askLive(ctx context.Context) (answers []*answer) {
+	for _, read := range t.reads {
+		req := read.build(1)
+		req.MaxWait = 2 * t.cfg.Spec.Limits.StartTimeout
+		reply, err := t.live.Serve(ctx, req, t.head.Version())
+		answers = append(answers, newAnswer(read, reply, err))
+	}
+	return answers
+}
+
+// awaitUnlocked cuts until there is a version that a live reader may be shown.
+func (t *trial) awaitUnlocked(ctx context.Context) (bool, error) {
+	for deadline := time.Now().Add(unlockPatience); time.Now().Before(deadline); {
+		now, err := t.cut(ctx, true)
+		if err != nil {
+			return false, err
+		}
+		now.Close()
+		if report, err := locks.ParseReport(t.locks); err != nil || !report.WriteHeld() {
+			return true, err
+		}
+		if err := sleep(ctx, unlockPoll); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (t *trial) whyLiveEnded(kinds ...string) string {
+	for timeout := time.After(eventPatience); ; {
+		select {
+		case e := <-t.liveEvents:
+			if slices.Contains(kinds, e.kind) {
+				return e.message
+			}
+		case <-timeout:
+			return "it gave no reason"
+		}
+	}
+}
+
+func (t *trial) compareLive(write, read Sample, d *difference) {
+	if d != nil {
+		t.find(LiveReaders, Failed, fmt.Sprintf("After %s, %s. The app remembers what it has read, so a live reader would give wrong answers "+
+			"and nothing would notice.%s", write.Request, d.describe(read, "the primary", "a live reader on the same files"), useSnapshots))
+	}
+}
+
+func (t *trial) concludeLive(ctx context.Context) error {
+	switch {
+	case t.Finding(LiveReaders).Outcome != "":
+	case !slices.Contains(t.shown, true):
+		return t.tryBlanking(ctx)
+	case t.live.Stats().Restarts > 0:
+		t.find(LiveReaders, Warned, "Its answers were right, but it may be no faster than a snapshot: "+t.whyLiveEnded(reader.EventRestarted)+".")
+	default:
+		t.find(LiveReaders, Passed, "One reader followed every write, and answered as the primary did.")
+	}
+	return nil
+}
+
+// tryBlanking stands in for sample writes where there are none. It turns every
+// byte of the state to zero, which any read that looks at its files must notice.
+// The primary is of no use afterwards.
+func (t *trial) tryBlanking(ctx context.Context) error {
+	before, err := t.readLive(ctx)
+	if err != nil {
+		return err
+	}
+	again, restarts := t.askLive(ctx), t.live.Stats().Restarts
+	if err := errors.Join(t.primary.Close(), t.mount.Close()); err != nil {
+		return err
+	}
+	if err := t.blank(); err != nil {
+		return err
+	}
+	after := t.askLive(ctx)
+	noticed := len(before) == 0 || t.live.Stats().Restarts > restarts
+	for i := range before {
+		var n noise
+		n.learn(before[i], again[i])
+		noticed = noticed || n.differ(before[i], after[i]) != nil
+	}
+	if noticed {
+		t.find(LiveReaders, Untested, "A live reader ran, and nothing spoke against it, but a cache can be ruled out only with sample writes that the sample reads show.")
+	} else {
+		t.find(LiveReaders, Failed, "When all of its files were blanked beneath a live reader, no answer changed. Either the app keeps a cache, "+
+			"or no sample read shows stored data. Give it sample reads and writes that do."+useSnapshots)
+	}
+	return nil
+}
+
+func (s *stage) blank() error {
+	files, err := listFiles(s.head)
+	if err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	for _, inode := range files {
+		attr, err := s.head.GetAttr(inode)
+		if err := errors.Join(err, s.head.Truncate(inode, 0, now), s.head.Truncate(inode, attr.Size, now)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.seal(), s.commit(true))
+}

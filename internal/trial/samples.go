@@ -1,0 +1,128 @@
+package trial
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// counter stands, anywhere in a sample write, for a number that is new each time.
+const counter = "{n}"
+
+// Sample is a request that the app's clients might make. The spec says whether it is a read.
+type Sample struct {
+	// Request is a method and a path, as in "POST /notes?draft=1".
+	Request string            `yaml:"request"`
+	Headers map[string]string `yaml:"headers"`
+	Body    string            `yaml:"body"`
+
+	// health marks the spec's health path, whose body may well tell the time.
+	health bool
+}
+
+var requestLine = regexp.MustCompile(`^[A-Z]+ /[!-~]*$`)
+
+// ParseSamples reads a YAML list of samples.
+func ParseSamples(text []byte) (samples []Sample, err error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&samples); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if len(samples) == 0 {
+		return nil, errors.New("it lists no requests")
+	}
+	for i, s := range samples {
+		if _, err := s.parse(); err != nil {
+			return nil, fmt.Errorf("request %d: %w", i+1, err)
+		}
+	}
+	return samples, nil
+}
+
+func (s Sample) parse() (*http.Request, error) {
+	if !requestLine.MatchString(s.Request) {
+		return nil, fmt.Errorf(`%q is not a method and a path, such as "GET /notes"`, s.Request)
+	}
+	req := s.build(0)
+	parsed, err := http.NewRequest(req.Method, "http://localhost"+req.URI, nil)
+	if err != nil {
+		return nil, err
+	}
+	parsed.Host = req.Host
+	return parsed, nil
+}
+
+func (s Sample) build(n int) *exchange.Request {
+	fill := strings.NewReplacer(counter, strconv.Itoa(n)).Replace
+	req := &exchange.Request{Host: "localhost", Header: http.Header{}, Body: exchange.NewBody([]byte(fill(s.Body)))}
+	req.Method, req.URI, _ = strings.Cut(fill(s.Request), " ")
+	for name, value := range s.Headers {
+		if req.Header.Set(name, fill(value)); http.CanonicalHeaderKey(name) == "Host" {
+			req.Host = value
+		}
+	}
+	return req
+}
+
+var wildcard = regexp.MustCompile(`\{[^}]*\}`)
+
+// Derive guesses one sample for each of a spec's patterns.
+func Derive(s spec.Spec) (samples []Sample) {
+	for _, read := range s.Reads {
+		samples = append(samples, guess(read.Match, http.MethodGet))
+	}
+	for _, pattern := range s.Writes {
+		samples = append(samples, guess(pattern, http.MethodPost))
+	}
+	return samples
+}
+
+func guess(pattern, method string) Sample {
+	if fields := strings.Fields(pattern); len(fields) == 2 {
+		method, pattern = fields[0], fields[1]
+	}
+	host, path, _ := strings.Cut(strings.TrimSuffix(pattern, "{$}"), "/")
+	s := Sample{Request: method + " /" + wildcard.ReplaceAllString(path, "1"), Headers: map[string]string{}}
+	if host != "" {
+		s.Headers["Host"] = host
+	}
+	if method != http.MethodGet && method != http.MethodHead {
+		s.Headers["Content-Type"], s.Body = "application/json", "{}"
+	}
+	return s
+}
+
+// classify counts the health path as a read, since every reader must answer it.
+func classify(s spec.Spec, samples []Sample) (reads, writes []Sample, err error) {
+	router, err := s.Router()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, sample := range samples {
+		req, err := sample.parse()
+		if err != nil {
+			return nil, nil, err
+		}
+		// An app whose spec has no reads is still asked to show what it has stored.
+		if !router.Route(req).Write || len(s.Reads) == 0 && req.Method == http.MethodGet {
+			reads = append(reads, sample)
+		} else {
+			writes = append(writes, sample)
+		}
+	}
+	if s.Health != "" {
+		reads = append(reads, Sample{Request: "GET " + s.Health, health: true})
+	}
+	return reads, writes, nil
+}

@@ -1,0 +1,248 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// outputLines is how much of an app's output explains why it did not start.
+const outputLines = 5
+
+// stage is a primary and a live reader on one volume, with no group around them.
+type stage struct {
+	cfg      Config
+	launcher app.Launcher
+	volume   *volume.Volume
+	head     *volume.View
+	mount    *capture.Mount
+	primary  *app.App
+
+	live *reader.Reader
+	// liveEvents holds the first few things that the live reader told its tenant.
+	liveEvents chan liveEvent
+	// locks is the last cut's report.
+	locks   []byte
+	closers []func() error
+}
+
+type liveEvent struct{ kind, message string }
+
+func newStage(ctx context.Context, cfg Config) (*stage, error) {
+	s := &stage{cfg: cfg, liveEvents: make(chan liveEvent, 8)}
+	for _, step := range []func(context.Context) error{s.openRuntime, s.openVolume, s.startPrimary} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, s.close())
+		}
+	}
+	return s, nil
+}
+
+func (s *stage) openRuntime(context.Context) error {
+	spool, err := exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(s.cfg.Dir, "spool")})
+	if err != nil {
+		return err
+	}
+	runtime, err := container.NewRuntime(filepath.Join(s.cfg.Dir, "containers"), slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, runtime.Close)
+	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec, Spool: spool}
+	s.launcher.Spec.Readers = spec.ReadersLive
+	return nil
+}
+
+func (s *stage) openVolume(ctx context.Context) (err error) {
+	options := volume.Options{QuotaBytes: s.cfg.Spec.Resources.DiskBytes}
+	if s.volume, err = volume.Create(disk.OS{}, filepath.Join(s.cfg.Dir, "volume"), options); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.volume.Close)
+	if s.head, err = s.volume.Head(); err != nil {
+		return err
+	}
+	now, scratch, user := time.Now().UnixNano(), s.cfg.Spec.Scratch, s.cfg.Image.User
+	if s.cfg.State != nil {
+		if err := archive.Import(ctx, s.head, s.cfg.State, archive.Options{Skip: scratch, Now: now}); err != nil {
+			return fmt.Errorf("import the state: %w", err)
+		}
+	}
+	return archive.Furnish(s.head, scratch, uint32(user.UID), uint32(user.GID), now)
+}
+
+func (s *stage) startPrimary(ctx context.Context) (err error) {
+	if s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, capture.Options{Locks: true}); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.mount.Close)
+	if s.primary, err = s.start(ctx, s.mount); err != nil {
+		return err
+	}
+	s.live = reader.New(reader.Config{
+		Volume: s.volume, Launcher: s.launcher, Dir: filepath.Join(s.cfg.Dir, "readers"),
+		OnEvent: func(kind, message string) {
+			select {
+			case s.liveEvents <- liveEvent{kind, message}:
+			default:
+			}
+		},
+	})
+	s.closers = append(s.closers, s.primary.Close, func() error { s.live.Close(); return nil })
+	return nil
+}
+
+func (s *stage) close() (err error) {
+	for _, closer := range slices.Backward(s.closers) {
+		err = errors.Join(err, closer())
+	}
+	return err
+}
+
+// unhealthyError is an app that was started and never became ready.
+type unhealthyError struct{ error }
+
+func (s *stage) start(ctx context.Context, mount *capture.Mount) (*app.App, error) {
+	launcher, output := s.launcher, &app.Output{}
+	launcher.Output = output
+	started, err := launcher.Start(mount.Dir())
+	if err != nil {
+		return nil, fmt.Errorf("the app could not be started: %w", err)
+	}
+	if err = started.WaitHealthy(ctx); err == nil {
+		return started, nil
+	}
+	err = errors.Join(err, started.Close())
+	var last []string
+	for _, line := range output.Lines() {
+		last = append(last[max(0, len(last)-outputLines+1):], line.Text)
+	}
+	if len(last) > 0 {
+		err = fmt.Errorf("%w, and printed `%s`", err, strings.Join(last, " | "))
+	}
+	return nil, unhealthyError{err}
+}
+
+// cut commits the app's files as kill -9 would leave them now. The caller closes the view.
+func (s *stage) cut(ctx context.Context, quiet bool) (*volume.View, error) {
+	err := s.mount.Cut(ctx, s.primary, func() error {
+		s.locks = s.mount.Locks()
+		return s.seal()
+	})
+	if err == nil {
+		err = s.commit(quiet)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("capture the app's files: %w", err)
+	}
+	return s.volume.View(), nil
+}
+
+func (s *stage) seal() error {
+	cut, err := s.head.Seal()
+	if cut != nil {
+		cut.Release()
+	}
+	return err
+}
+
+func (s *stage) commit(quiet bool) error {
+	if err := s.volume.Commit(s.head.Version(), nil); err != nil {
+		return err
+	}
+	s.live.Committed(s.head.Version(), quiet, s.locks)
+	return nil
+}
+
+// recoveryError is an app that does not start on files that it left itself.
+type recoveryError struct {
+	when string
+	err  error
+}
+
+func (e *recoveryError) Error() string {
+	return fmt.Sprintf("After kill -9 %s, %v", e.when, e.err)
+}
+
+// successor is a fresh process on a private copy of some version's files.
+type successor struct {
+	*app.App
+	mount *capture.Mount
+	view  *volume.View
+}
+
+// withSuccessor starts one at a view's version, which was cut at the moment that when describes.
+func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string, use func(successor) error) (err error) {
+	var next successor
+	if next.view, err = s.volume.ViewAt(at.Version()); err != nil {
+		return err
+	}
+	defer next.view.Close()
+	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, "successor"), next.view, capture.Options{Follow: true}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, next.mount.Close()) }()
+	if next.App, err = s.start(ctx, next.mount); errors.As(err, &unhealthyError{}) {
+		return &recoveryError{when, err}
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(use(next), next.Close())
+}
+
+// listFiles returns the regular files of a view, by path.
+func listFiles(view *volume.View) (map[string]volume.Inode, error) {
+	const page = 1024
+	files := map[string]volume.Inode{}
+	var walk func(dir volume.Inode, prefix string) error
+	walk = func(dir volume.Inode, prefix string) error {
+		for after := ""; ; {
+			entries, err := view.ReadDir(dir, after, page)
+			if err != nil || len(entries) == 0 {
+				return err
+			}
+			for _, e := range entries {
+				switch attr := (volume.Attr{Mode: e.Mode}); {
+				case attr.IsRegular():
+					files[path.Join(prefix, e.Name)] = e.Inode
+				case attr.IsDir():
+					if err := walk(e.Inode, path.Join(prefix, e.Name)); err != nil {
+						return err
+					}
+				}
+				after = e.Name
+			}
+		}
+	}
+	return files, walk(volume.RootInode, "")
+}
+
+func send(a *app.App, s Sample, n int) *answer {
+	reply, err := a.Do(s.build(n))
+	return newAnswer(s, reply, err)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,108 @@
+// Notes keeps a list of lines, with the flaw that its argument names, if any.
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+type notes struct {
+	flaw, path string
+
+	mu       sync.Mutex
+	memory   []byte
+	requests int
+}
+
+func main() {
+	n := &notes{flaw: os.Args[1], path: "/data/notes"}
+	switch n.flaw {
+	case "outside":
+		n.path = "/notes"
+	case "wrong-directory":
+		must(os.WriteFile("/notes.db", []byte("empty"), 0o644))
+	case "lock-file":
+		_, err := os.OpenFile("/data/lock", os.O_CREATE|os.O_EXCL, 0o644)
+		must(err)
+	case "rewrites-and-dies":
+		if text, err := os.ReadFile(n.path); err == nil && len(text) == 0 {
+			log.Fatal("the notes are corrupt")
+		}
+	case "late":
+		n.memory, _ = os.ReadFile(n.path)
+	case "ticks":
+		go func() {
+			for range time.Tick(10 * time.Millisecond) {
+				replace("/data/tick", []byte(rand.Text()))
+			}
+		}()
+	}
+	http.HandleFunc("GET /notes", n.list)
+	http.HandleFunc("POST /notes", n.add)
+	log.Fatal(http.ListenAndServe(":8080", nil))
+}
+
+func (n *notes) load() []byte {
+	if n.flaw == "memory" || n.flaw == "late" {
+		return n.memory
+	}
+	text, _ := os.ReadFile(n.path)
+	return text
+}
+
+func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch n.requests++; n.flaw {
+	case "noisy":
+		_, _ = fmt.Fprintf(w, "request %d, %s, at %s\n", n.requests, rand.Text(), time.Now().Format(time.RFC3339))
+	case "counts-reads":
+		must(os.WriteFile("/data/hits", fmt.Append(nil, n.requests), 0o644))
+	case "makes-sessions":
+		must(os.WriteFile("/data/session-"+rand.Text(), []byte("guest"), 0o644))
+	}
+	_, _ = w.Write(n.load())
+}
+
+func (n *notes) add(w http.ResponseWriter, r *http.Request) {
+	line, _ := io.ReadAll(r.Body)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	text := fmt.Appendf(nil, "%s%s\n", n.load(), line)
+	switch n.memory = text; n.flaw {
+	case "memory":
+	case "late":
+		time.AfterFunc(2*time.Second, func() { replace(n.path, text) })
+	case "rewrites-and-dies", "rewrites-and-forgets":
+		file, err := os.Create(n.path)
+		must(err)
+		time.Sleep(2 * time.Millisecond)
+		_, err = file.Write(text)
+		must(err)
+		must(file.Close())
+		time.Sleep(time.Millisecond)
+	case "side-file":
+		must(os.WriteFile("/uploads", line, 0o644))
+		fallthrough
+	default:
+		replace(n.path, text)
+	}
+	w.WriteHeader(http.StatusCreated)
+}
+
+func replace(path string, text []byte) {
+	must(os.WriteFile(path+".new", text, 0o644))
+	must(os.Rename(path+".new", path))
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}

@@ -1,0 +1,163 @@
+// Package trial tries an app on one machine, and says whether it is safe to
+// replicate and fit for live readers.
+//
+// The app runs as it would on a primary: in a container, on a captured volume.
+// After each sample write its answers to the sample reads are compared with those
+// of a fresh process on the committed files, which is what a failover would
+// leave, and with those of a real live reader.
+//
+// A failure is evidence, and says what was seen. A pass is no proof: it covers
+// only what the samples reach. What they give no way to test is reported as
+// untested, never as passed.
+//
+// [Run] leaves no goroutine, container or mount behind.
+package trial
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Config is what to try.
+type Config struct {
+	Spec  spec.Spec
+	Image *image.Image
+	// Samples are sent in order, the writes among them several times over.
+	Samples []Sample
+	// State, if set, is an archive of the files to start from.
+	State io.Reader
+	// Dir is an empty directory for the trial alone, on a local filesystem.
+	Dir string
+}
+
+// Question is one thing that a trial finds out. Its value is stable.
+type Question string
+
+// The questions, in the order of a report.
+const (
+	StateInside Question = "state-inside"
+	WritesFirst Question = "writes-before-answering"
+	Recovers    Question = "survives-kill"
+	PureReads   Question = "reads-change-nothing"
+	LiveReaders Question = "live-readers"
+)
+
+// Outcome is the answer to a question. Its value is stable.
+type Outcome string
+
+// The outcomes.
+const (
+	Passed   Outcome = "passed"
+	Untested Outcome = "untested"
+	Warned   Outcome = "warning"
+	Failed   Outcome = "failed"
+)
+
+// worseThan lets a failure stand, whatever else is seen before or after it.
+func (o Outcome) worseThan(other Outcome) bool {
+	order := []Outcome{Passed, Untested, Warned, Failed}
+	return slices.Index(order, o) > slices.Index(order, other)
+}
+
+// Finding is the outcome of one question, and what was seen, in plain words.
+type Finding struct {
+	Question Question `json:"question"`
+	Title    string   `json:"title"`
+	Outcome  Outcome  `json:"outcome"`
+	Detail   string   `json:"detail"`
+	// Required is false for live readers, unless the spec asks for them.
+	Required bool `json:"required"`
+}
+
+// Report is what a trial found.
+type Report struct {
+	Findings []Finding `json:"findings"`
+	// Notes are about the samples, not the app.
+	Notes []string `json:"notes"`
+}
+
+// Any reports whether something that the spec relies on had that outcome.
+func (r *Report) Any(outcome Outcome) bool {
+	return slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Required && f.Outcome == outcome })
+}
+
+// Finding returns the answer to a question.
+func (r *Report) Finding(q Question) *Finding {
+	return &r.Findings[slices.IndexFunc(r.Findings, func(f Finding) bool { return f.Question == q })]
+}
+
+func (r *Report) find(q Question, outcome Outcome, detail string) {
+	if f := r.Finding(q); outcome.worseThan(f.Outcome) {
+		f.Outcome, f.Detail = outcome, detail
+	}
+}
+
+func (r *Report) failed(q Question) bool { return r.Finding(q).Outcome == Failed }
+
+func (r *Report) note(text string) {
+	if !slices.Contains(r.Notes, text) {
+		r.Notes = append(r.Notes, text)
+	}
+}
+
+// trial is one run's state.
+type trial struct {
+	*stage
+	Report
+	reads, writes []Sample
+	// round numbers the times that the writes are sent.
+	round int
+	// shown is set for each read that some write is known to have changed.
+	shown []bool
+	// first is what the reads showed before any write. A read is left out once a
+	// write has brought it back to that.
+	first []*answer
+}
+
+// Run tries the app. An error means that the trial could not be held.
+func Run(ctx context.Context, cfg Config) (_ *Report, err error) {
+	t := &trial{Report: Report{Notes: []string{}, Findings: []Finding{
+		{Question: StateInside, Title: "Does it keep its data under `state`?", Required: true},
+		{Question: WritesFirst, Title: "Does it write before it answers?", Required: true},
+		{Question: Recovers, Title: "Does it survive kill -9?", Required: true},
+		{Question: PureReads, Title: "Do its reads leave its files alone?", Required: true},
+		{Question: LiveReaders, Title: "Is it fit for `readers: live`?", Required: cfg.Spec.Readers == spec.ReadersLive},
+	}}}
+	if t.reads, t.writes, err = classify(cfg.Spec, cfg.Samples); err != nil {
+		return nil, err
+	}
+	t.shown = make([]bool, len(t.reads))
+	if t.stage, err = newStage(ctx, cfg); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, t.close()) }()
+
+	for _, step := range []func(context.Context) error{t.tryWrites, t.tryReads, t.tryCrashes, t.concludeLive} {
+		err := step(ctx)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if crash, ok := errors.AsType[*recoveryError](err); ok {
+			t.abandon(crash)
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return &t.Report, nil
+}
+
+// abandon ends a trial whose app cannot be started again, as all else depends on that.
+func (t *trial) abandon(crash *recoveryError) {
+	t.find(Recovers, Failed, crash.Error()+". It must start from whatever kill -9 leaves, such as a lock file or half of a write.")
+	for _, f := range t.Findings {
+		if f.Outcome == "" {
+			t.find(f.Question, Untested, "This needs an app that starts again after kill -9.")
+		}
+	}
+}

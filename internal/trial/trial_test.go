@@ -1,0 +1,157 @@
+package trial_test
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/trial"
+	"github.com/driftwell/driftwell/test/images"
+)
+
+func TestMain(m *testing.M) {
+	container.Init()
+	capture.Init()
+	os.Exit(m.Run())
+}
+
+var notesApp = images.App{Name: "notes", Package: "./internal/trial/testdata/notes"}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// trialsAtOnce keeps the machine from running out of mounts and patience.
+var trialsAtOnce = make(chan struct{}, 6)
+
+var binaries sync.Map
+
+// try derives the samples if there are none.
+func try(t *testing.T, a images.App, argument, health string, samples []trial.Sample) (*trial.Report, error) {
+	t.Parallel()
+	trialsAtOnce <- struct{}{}
+	defer func() { <-trialsAtOnce }()
+	build, _ := binaries.LoadOrStore(a.Name, sync.OnceValues(func() (string, error) { return a.Binary(t.Context()) }))
+	root := t.TempDir()
+	if err := os.WriteFile(filepath.Join(root, "app"), must(os.ReadFile(must(build.(func() (string, error))()))), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	s := spec.Default()
+	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, "/data", health, spec.ReadersLive
+	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
+	if samples == nil {
+		samples = trial.Derive(s)
+	}
+	return trial.Run(t.Context(), trial.Config{
+		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}}, Samples: samples, Dir: t.TempDir(),
+	})
+}
+
+// findings gives "outcome: some words of the detail" for each question that is not to pass.
+type findings map[trial.Question]string
+
+func (want findings) check(t *testing.T, report *trial.Report) {
+	t.Helper()
+	for _, f := range report.Findings {
+		outcome, words, _ := strings.Cut(cmp.Or(want[f.Question], "passed"), ": ")
+		if outcome != "any" && (string(f.Outcome) != outcome || !strings.Contains(f.Detail, words) || f.Detail == "") {
+			t.Errorf("%s: got %s: %s\nwant %s: ...%s...", f.Question, f.Outcome, f.Detail, outcome, words)
+		}
+	}
+}
+
+func TestEachFlawIsFoundAndNoOther(t *testing.T) {
+	t.Parallel()
+	const inside, first, recovers, pure, live = trial.StateInside, trial.WritesFirst, trial.Recovers, trial.PureReads, trial.LiveReaders
+	samples := []trial.Sample{{Request: "POST /notes", Body: "note {n}"}, {Request: "GET /notes"}}
+	for flaw, want := range map[string]findings{
+		"none":                 {},
+		"noisy":                {},
+		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", live: "untested"},
+		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", live: "untested"},
+		"side-file":            {inside: "failed: /uploads"},
+		"late":                 {first: "failed: caught up later", recovers: "untested", live: "untested"},
+		"lock-file":            {recovers: "failed: file exists", inside: "untested", first: "untested", pure: "untested", live: "untested"},
+		"rewrites-and-dies":    {recovers: "failed: the notes are corrupt", live: "any"},
+		"rewrites-and-forgets": {recovers: "failed: as it did before any write", live: "any"},
+		"counts-reads":         {pure: `failed: "hits"`, live: `failed: "hits"`},
+		"makes-sessions":       {pure: `failed: made "session-`},
+		"ticks":                {pure: "warning: no request at all", live: "failed: tick"},
+	} {
+		t.Run(flaw, func(t *testing.T) { want.check(t, must(try(t, notesApp, flaw, "", samples))) })
+	}
+}
+
+func TestStoresAreToldApart(t *testing.T) {
+	t.Parallel()
+	samples := must(trial.ParseSamples(must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
+	t.Run("quaystall", func(t *testing.T) { findings{}.check(t, must(try(t, images.Quaystall, "serve", "/healthz", samples))) })
+	for store, want := range map[string]findings{
+		"journal": {},
+		"mmap":    {},
+		"renames": {},
+		"cached":  {trial.LiveReaders: "failed: remembers what it has read"},
+		"bolt":    {trial.LiveReaders: "failed: keeps a write lock"},
+	} {
+		t.Run(store, func(t *testing.T) { want.check(t, must(try(t, images.Hostile, store, "/healthz", samples))) })
+	}
+}
+
+func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		app                            images.App
+		argument, health, inside, live string
+	}{
+		{images.Quaystall, "serve", "/healthz", "untested", "untested"},
+		{images.Hostile, "cached", "/healthz", "untested", "failed: no answer changed"},
+		{images.Hostile, "bolt", "/healthz", "untested", "failed: keeps a write lock"},
+		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
+	} {
+		want := findings{trial.StateInside: test.inside, trial.WritesFirst: "untested", trial.Recovers: "untested", trial.LiveReaders: test.live}
+		t.Run(test.argument, func(t *testing.T) { want.check(t, must(try(t, test.app, test.argument, test.health, nil))) })
+	}
+}
+
+func TestAnAppThatNeverStartsGetsNoReport(t *testing.T) {
+	if _, err := try(t, images.Hostile, "crashes-at-start", "", nil); err == nil || !strings.Contains(err.Error(), "as asked") {
+		t.Errorf("got %v, want the app's own words", err)
+	}
+}
+
+func TestSamplesAreDerivedFromPatterns(t *testing.T) {
+	got := trial.Derive(spec.Spec{
+		Reads: []spec.Read{{Match: "GET shop.example/items/{id}/{$}"}, {Match: "/files/{path...}"}}, Writes: []string{"/buy"},
+	})
+	if len(got) != 3 || got[0].Request != "GET /items/1/" || got[0].Headers["Host"] != "shop.example" ||
+		got[1].Request != "GET /files/1" || got[2].Request != "POST /buy" {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func FuzzParseSamples(f *testing.F) {
+	for _, text := range []string{"", "- request: GET /", "- {request: GET}", "- {request: \"GET /\\r\\nX: y\"}", "- {requests: GET /}", "- request: GET /%zz"} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		samples, err := trial.ParseSamples(text)
+		if (err == nil) == (len(samples) == 0) {
+			t.Errorf("got %+v, %v", samples, err)
+		}
+		for _, s := range samples {
+			if strings.Count(s.Request, " ") != 1 || strings.ContainsAny(s.Request, "\r\n") {
+				t.Errorf("%q would not be one request line", s.Request)
+			}
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// rounds is how often the writes are sent. A cache may fill only after the first.
+	rounds = 3
+	// An app that saves on a timer is given about latePatience to do so.
+	latePatience = 6 * time.Second
+	latePoll     = 500 * time.Millisecond
+
+	afterAnswer = "between requests"
+	needSamples = "No sample read showed what a sample write had changed. List some that do in the requests file."
+)
+
+// disposable matches the files that every app may lose.
+var disposable = regexp.MustCompile(`^/(var/)?(tmp|run)/|^/var/(log|cache)/|/(__pycache__|\.cache)/|\.(log|pid)$`)
+
+// tryWrites follows each write from its answer to the files, and on to a reader.
+func (t *trial) tryWrites(ctx context.Context) error {
+	t.readAll(t.primary) // an app may open its store only when it is first asked
+	before, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer func() { before.Close() }()
+	if t.first, err = t.readFresh(ctx, before, afterAnswer); err != nil {
+		return err
+	}
+	if _, err := t.readLive(ctx); err != nil {
+		return err
+	}
+	outside, err := t.primary.Written()
+	if err != nil {
+		return err
+	}
+	for t.round < rounds && !t.failed(StateInside) && !t.failed(WritesFirst) {
+		t.round++
+		for _, write := range t.writes {
+			after, err := t.tryWrite(ctx, write, before)
+			if after != nil {
+				before.Close()
+				before = after
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return t.concludeWrites(before, outside)
+}
+
+func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View) (after *volume.View, err error) {
+	reply := send(t.primary, write, t.round)
+	if after, err = t.cut(ctx, true); err != nil {
+		return nil, err
+	}
+	if reply.status == 0 {
+		return after, fmt.Errorf("the app answered %s with %s", write.Request, reply.quote(0))
+	} else if reply.status >= http.StatusBadRequest {
+		t.note(fmt.Sprintf("The app turned down the sample write %s, with status %d.", write.Request, reply.status))
+	}
+	earlier := func() ([]*answer, error) { return t.readFresh(ctx, before, afterAnswer) }
+	seen, err := t.compare(ctx, after, earlier, func() ([]*answer, error) { return t.readLive(ctx) })
+	if err != nil {
+		return after, err
+	}
+	for i, read := range t.reads {
+		r := seen[i]
+		if r.noise.shape {
+			t.note(fmt.Sprintf("The answer to %s is different every time, so only its status was compared.", read.Request))
+		}
+		if t.shown[i] && t.first[i] != nil && r.noise.differ(r.fresh, t.first[i]) == nil {
+			t.first[i] = nil
+		}
+		t.shown[i] = t.shown[i] || r.noise.differ(r.fresh, r.others[0]) != nil
+		if d := r.lost(); d != nil {
+			return after, t.explainLoss(ctx, i, fmt.Sprintf("Straight after %s, %s",
+				write.Request, d.describe(read, "the app", "a fresh process on its files")))
+		}
+		t.compareLive(write, read, r.noise.differ(r.primary, r.others[1]))
+	}
+	return after, nil
+}
+
+// sighting is how various processes answered one read.
+type sighting struct {
+	primary, fresh *answer
+	others         []*answer
+	noise          noise
+}
+
+// lost returns what the running app shows and its files do not hold.
+func (s sighting) lost() *difference { return s.noise.differ(s.primary, s.fresh) }
+
+// compare asks the reads of a fresh process, of the primary, and of others. A
+// source that gives no answers is taken to agree with the primary.
+//
+// The first two are asked again last. So a clock that ticks at any point in
+// between shows as noise, as does whatever varies by process or by request.
+func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() ([]*answer, error)) ([]sighting, error) {
+	fresh := func() ([]*answer, error) { return t.readFresh(ctx, at, afterAnswer) }
+	primary := func() ([]*answer, error) { return t.readAll(t.primary), nil }
+	var all [][]*answer
+	for _, ask := range slices.Concat([]func() ([]*answer, error){fresh, primary}, others, []func() ([]*answer, error){primary, fresh}) {
+		answers, err := ask()
+		if err != nil {
+			return nil, err
+		} else if answers == nil && len(all) > 1 {
+			answers = all[1]
+		}
+		all = append(all, answers)
+	}
+	seen, last := make([]sighting, len(t.reads)), len(all)-1
+	for i := range seen {
+		s := &seen[i]
+		s.fresh, s.primary = all[0][i], all[1][i]
+		s.noise.learn(s.fresh, all[last][i])
+		s.noise.learn(s.primary, all[last-1][i])
+		for _, answers := range all[2 : last-1] {
+			s.others = append(s.others, answers[i])
+		}
+	}
+	return seen, nil
+}
+
+// explainLoss tells data that reaches the files late from data that never does.
+func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
+	t.find(LiveReaders, Untested, "This needs an app whose files hold all that it has answered.")
+	for deadline := time.Now().Add(latePatience); time.Now().Before(deadline); {
+		if err := sleep(ctx, latePoll); err != nil {
+			return err
+		}
+		now, err := t.cut(ctx, true)
+		if err != nil {
+			return err
+		}
+		again, err := t.compare(ctx, now)
+		if now.Close(); err != nil {
+			return err
+		}
+		if again[read].lost() == nil {
+			t.find(WritesFirst, Failed, seen+". The files caught up later, so a failover would lose writes that were answered. "+
+				"Have the app write, with or without fsync, before it answers.")
+			t.find(StateInside, Passed, "The data reached `state` in the end.")
+			return nil
+		}
+	}
+	where := "only in memory or under `scratch`"
+	if files, err := t.primary.Written(); err != nil {
+		return err
+	} else if len(files) > 0 {
+		where += ", or in " + listPaths(slices.Collect(maps.Keys(files)))
+	}
+	t.find(StateInside, Failed, fmt.Sprintf("%s, and they still differed %v later. The data may be %s. A failover keeps only what is under %s.",
+		seen, latePatience, where, t.cfg.Spec.State))
+	t.find(WritesFirst, Untested, "This needs an app whose data reaches `state`.")
+	return nil
+}
+
+// concludeWrites also looks for data that no sample read shows.
+func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]time.Time) error {
+	outside, err := t.primary.Written()
+	if err != nil {
+		return err
+	}
+	inside, err := listFiles(state)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(outside, func(path string, _ time.Time) bool { return disposable.MatchString(path) })
+	all := slices.Collect(maps.Keys(outside))
+	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path].Equal(outsideAtStart[path]) })
+	switch dir := t.cfg.Spec.State; {
+	case len(changed) > 0:
+		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. A failover keeps only what is under %s.", listPaths(changed), dir))
+	case len(all) > 0 && len(inside) == 0:
+		t.find(StateInside, Failed, fmt.Sprintf("The app wrote %s, and nothing under %s. Is `state` the right directory?", listPaths(all), dir))
+	case len(all) > 0:
+		t.find(StateInside, Warned, fmt.Sprintf("At start-up the app wrote %s, which every new container must make again.", listPaths(all)))
+	}
+	if !slices.Contains(t.shown, true) && !t.failed(WritesFirst) {
+		t.find(StateInside, Untested, needSamples)
+		t.find(WritesFirst, Untested, needSamples)
+	}
+	t.find(StateInside, Passed, "A fresh process on its files answered as the app did.")
+	t.find(WritesFirst, Passed, fmt.Sprintf("The files held each of %d writes at the moment of its answer.", rounds*len(t.writes)))
+	return nil
+}
+
+func listPaths(paths []string) string {
+	const most = 3
+	slices.Sort(paths)
+	if len(paths) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(paths[:most], ", "), len(paths)-most)
+	}
+	return strings.Join(paths, ", ")
+}
+
+// readAll asks for 1 where a read has the counter, which the first round of writes makes.
+func (t *trial) readAll(a *app.App) (answers []*answer) {
+	for _, read := range t.reads {
+		answers = append(answers, send(a, read, 1))
+	}
+	return answers
+}
+
+func (t *trial) readFresh(ctx context.Context, at *volume.View, when string) (answers []*answer, err error) {
+	err = t.withSuccessor(ctx, at, when, func(next successor) error {
+		answers = t.readAll(next.App)
+		return nil
+	})
+	return answers, err
+}
