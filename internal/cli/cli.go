@@ -120,8 +120,9 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Services:", newValidateCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
-		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newRecoverCommand(), newDeleteCommand())
+	group("Services:", newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
+		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
+		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand())
 	root.AddCommand(newVersionCommand())
 	return root
