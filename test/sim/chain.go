@@ -18,9 +18,9 @@ import (
 
 const chainFile = "chain"
 
-// Chain is the least [Machine] that can tell a broken promise. Its state is a
+// chain is the least machine that can tell a broken promise. Its state is a
 // hash of all entries, and like a cut each entry names the state that it extends.
-type Chain struct {
+type chain struct {
 	fs   disk.FS
 	rng  *rand.Rand
 	sum  uint64
@@ -28,9 +28,8 @@ type Chain struct {
 	head uint64 // the sum after the leader's proposals
 }
 
-// OpenChain is an [Opener].
-func OpenChain(files disk.FS, rng *rand.Rand) (Machine, []byte, error) {
-	c := &Chain{fs: files, rng: rng}
+func openChain(files disk.FS, rng *rand.Rand) (machine, []byte, error) {
+	c := &chain{fs: files, rng: rng}
 	file, err := files.Open(chainFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil, nil
@@ -43,26 +42,24 @@ func OpenChain(files disk.FS, rng *rand.Rand) (Machine, []byte, error) {
 	return c, c.mark, errors.Join(err, r.Finish(), file.Close())
 }
 
-// Create implements [Machine].
-func (c *Chain) Create(mark []byte) error {
+func (c *chain) create(mark []byte) error {
 	c.sum, c.mark = 0, mark
-	_, err := c.Checkpoint()
+	_, err := c.checkpoint()
 	return err
 }
 
-// CopyFrom implements [Machine].
-func (c *Chain) CopyFrom(source Machine) ([]byte, error) {
-	c.sum, c.mark = source.(*Chain).sum, source.(*Chain).mark
-	return c.Checkpoint()
+func (c *chain) copyFrom(source machine) ([]byte, error) {
+	c.sum, c.mark = source.(*chain).sum, source.(*chain).mark
+	return c.checkpoint()
 }
 
-// Erase implements [Machine].
-func (c *Chain) Erase() error {
+func (c *chain) close() error { return c.erase() }
+
+func (c *chain) erase() error {
 	return errors.Join(c.fs.RemoveAll(chainFile), c.fs.SyncDir("."))
 }
 
-// Apply implements [Machine].
-func (c *Chain) Apply(e group.Entry) error {
+func (c *chain) apply(e group.Entry) error {
 	if c.mark = e.Mark; e.Data == nil {
 		return nil
 	}
@@ -73,14 +70,13 @@ func (c *Chain) Apply(e group.Entry) error {
 	return nil
 }
 
-// Lead implements [Machine].
-func (c *Chain) Lead(id.Term) error {
+func (c *chain) lead(id.Term) error {
 	c.head = c.sum
 	return nil
 }
 
-// Work implements [Machine].
-func (c *Chain) Work(propose func([]byte) error) error {
+// work does what clients would ask of a leader. A refusal is no failure.
+func (c *chain) work(propose func([]byte) error) error {
 	for range 1 + c.rng.IntN(2) {
 		var w wire.Writer
 		w.Fixed64(c.head)
@@ -92,11 +88,9 @@ func (c *Chain) Work(propose func([]byte) error) error {
 	return nil
 }
 
-// Follow implements [Machine].
-func (c *Chain) Follow() error { return nil }
+func (c *chain) follow() error { return nil }
 
-// Checkpoint implements [Machine].
-func (c *Chain) Checkpoint() ([]byte, error) {
+func (c *chain) checkpoint() ([]byte, error) {
 	var w wire.Writer
 	w.Fixed64(c.sum)
 	w.Bytes(c.mark)
@@ -112,5 +106,4 @@ func (c *Chain) Checkpoint() ([]byte, error) {
 	return c.mark, errors.Join(c.fs.Rename(temporary, chainFile), c.fs.SyncDir("."))
 }
 
-// Digest implements [Machine].
-func (c *Chain) Digest() uint64 { return c.sum }
+func (c *chain) digest() uint64 { return c.sum }

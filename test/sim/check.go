@@ -18,6 +18,7 @@ type checker struct {
 	roster  *group.Roster
 	records map[*node]*record
 	reads   []read
+	reached reachInput // when I7 was last checked
 }
 
 // record is what the checker knows of one node.
@@ -27,6 +28,7 @@ type record struct {
 	stoppedCleanly map[int]bool      // by run
 	excused        int               // the last run that had a right to an old ID
 	lease          group.Lease
+	log            durableLog
 }
 
 // read is a linearizable read that waits to be confirmed.
@@ -68,6 +70,7 @@ func (c *checker) observe(n *node) {
 		c.checkLeader(n, s)
 		c.checkTruncation(n)
 	}
+	c.checkReach(n)
 	c.checkLeases(n)
 	c.noteRepair(n, s)
 }
@@ -116,7 +119,7 @@ func (c *checker) leads(n *node, term id.Term) {
 }
 
 func (c *checker) applied(n *node, e group.Entry) {
-	digest := n.machine.Digest()
+	digest := n.machine.digest()
 	want, known := c.digests[e.Index]
 	switch {
 	case e.Index != n.applied+1 || e.Index > c.commit() || c.terms[e.Index] != e.Term:
@@ -128,6 +131,20 @@ func (c *checker) applied(n *node, e group.Entry) {
 	}
 	c.digests[e.Index] = digest
 	c.w.Counts["applied"]++
+}
+
+// checkDurable holds I4 for a state that was just saved, opened or copied: it is
+// what the log gave at an entry, and its mark is committed.
+func (c *checker) checkDurable(n *node, index id.Index) {
+	if want, known := c.digests[index]; markIndex(n.mark) > c.commit() || known && n.machine.digest() != want {
+		c.w.failf("I4: the disk of %s holds a state that was not committed at entry %d", n.name, index)
+	}
+}
+
+// markIndex is zero if there is no state.
+func markIndex(mark []byte) id.Index {
+	at, _ := group.ParseMark(mark)
+	return at.Index
 }
 
 func (c *checker) checkpointed(n *node) {
@@ -260,14 +277,13 @@ func (c *checker) checkLeases(n *node) {
 // noteRepair frees the budget for another fault, once the group is as safe as it
 // was before the node lost data.
 func (c *checker) noteRepair(n *node, s group.Status) {
-	if !n.harmed {
+	if !n.harmed || n.disk.rotten {
 		return
 	}
 	_, unsynced := n.group.Unsynced()
 	m := c.roster.On(n.name)
-	at, _ := group.ParseMark(n.mark) // zero if there is no state
 	rejoined := m != nil && m.ID == s.Self && s.Admitted && !m.Returning && s.Commit == c.commit() &&
-		(m.Kind == group.Witness || s.HasCopy && at.Index >= c.roster.Floor.Index)
+		(m.Kind == group.Witness || s.HasCopy && markIndex(n.mark) >= c.roster.Floor.Index)
 	if !unsynced && (rejoined || m == nil && s.Removed) {
 		n.harmed = false
 		c.w.note("repaired", "%s", n.name)

@@ -24,6 +24,15 @@ func (w *world) scheduleFaults() {
 		}
 	}
 	faults = append(faults, w.copyDisk)
+	if w.service != nil {
+		for _, fault := range []func(*node){w.kill, w.failOneSync, w.rotInUse, w.failPrimary} {
+			if !w.oneIn(3) {
+				faults = append(faults, fault)
+			}
+		}
+		w.after(w.upTo(serviceStorm), w.checker.drill)
+	}
+	w.faults = faults
 	w.every([]time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[w.rng.IntN(3)], func() {
 		victim := w.leader()
 		if victim == nil || !w.oneIn(3) {
@@ -31,6 +40,15 @@ func (w *world) scheduleFaults() {
 		}
 		if w.storm {
 			faults[w.rng.IntN(len(faults))](victim)
+		}
+	})
+}
+
+// tempt may aim a fault at a node that is at a delicate point.
+func (w *world) tempt(n *node) {
+	w.after(w.upTo(100*time.Millisecond), func() {
+		if w.storm && w.oneIn(2) {
+			pick(w, w.failPrimary, pick(w, w.faults...))(n)
 		}
 	})
 }
@@ -62,6 +80,21 @@ func (w *world) crash(n *node) {
 		w.note("crash", "%s", n.name)
 		n.powerOff()
 		w.whileDown(n)
+	}
+}
+
+func (w *world) kill(n *node) {
+	if n.up {
+		w.note("kill", "%s", n.name)
+		n.kill()
+		w.after(w.outage(), n.boot)
+	}
+}
+
+// failPrimary is what a broken mount does.
+func (w *world) failPrimary(n *node) {
+	if n.group != nil && !n.paused && n.machine.(*replica).primary != nil {
+		n.machine.(*replica).restartPrimary()
 	}
 }
 
@@ -117,7 +150,7 @@ func (w *world) whileDown(n *node) {
 }
 
 func (w *world) copyDisk(n *node) {
-	n.old = append(n.old, medium{n.disk.Clone(), n.disk.lastMember})
+	n.old = append(n.old, n.disk.clone())
 	if len(n.old) > maxOldDisks {
 		drop := w.rng.IntN(len(n.old))
 		n.old = append(n.old[:drop], n.old[drop+1:]...)
@@ -140,10 +173,12 @@ func (w *world) harm(n *node) {
 	case choice < 3 && len(n.old) > 0:
 		old := n.old[w.rng.IntN(len(n.old))]
 		w.note("old disk", "%s", n.name)
-		n.disk = medium{old.Clone(), old.lastMember}
+		n.disk = old.clone()
 	case choice == 3:
 		w.note("rot", "%s", n.name)
-		w.rot(n)
+		if w.rot(n); w.service != nil && w.oneIn(2) {
+			w.rotVolume(n)
+		}
 	default:
 		w.note("empty disk", "%s", n.name)
 		n.disk = medium{Disk: crashdisk.New(w.rng.Uint64())}
@@ -159,6 +194,46 @@ func (w *world) rot(n *node) {
 			_ = n.disk.FlipBit(path, w.rng.Int64N(8<<10), w.rng.UintN(8))
 		}
 	}
+}
+
+// rotVolume flips a few bits anywhere in the volume's files.
+func (w *world) rotVolume(n *node) {
+	for _, path := range n.disk.Files() {
+		if !strings.Contains(path, volumeDir+"/") || w.oneIn(3) {
+			continue
+		}
+		n.disk.rotten = true
+		for range 3 {
+			// An offset past the end of a short file flips nothing.
+			_ = n.disk.FlipBit(path, w.rng.Int64N(pick[int64](w, 1<<10, 16<<10, 128<<10)), w.rng.UintN(8))
+		}
+	}
+}
+
+func (w *world) rotInUse(n *node) {
+	if n.group != nil && n.mark != nil && w.mayHarm(n) {
+		w.note("rot in use", "%s", n.name)
+		n.harmed = true
+		w.rotVolume(n)
+	}
+}
+
+// failOneSync loses what a sync was to save, on a disk that then works again.
+func (w *world) failOneSync(n *node) {
+	if !n.up {
+		return
+	}
+	w.note("bad sync", "%s", n.name)
+	dir, left := pick(w, walDir, volumeDir), w.rng.IntN(4)
+	n.failing = true
+	n.disk.SetFault(func(op crashdisk.Op, path string) error {
+		if op == crashdisk.Sync && strings.Contains(path, dir) {
+			if left--; left == -1 {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
 }
 
 func (w *world) failDisk(n *node) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
@@ -23,7 +25,16 @@ const (
 type medium struct {
 	*crashdisk.Disk
 	lastMember int
+	// rotten is set while its volume may hold damage, and distrusted once some is found.
+	rotten, distrusted bool
 }
+
+func (m medium) clone() medium {
+	m.Disk = m.Clone()
+	return m
+}
+
+func walOptions(salt uint32) wal.Options { return wal.Options{SegmentBytes: 64 << 10, Salt: salt | 1} }
 
 // node does for its Group what a driver and a replica do in production.
 type node struct {
@@ -44,7 +55,7 @@ type node struct {
 	backlog    []func() // what arrived during a pause
 
 	wal     *wal.WAL
-	machine Machine
+	machine machine
 	mark    []byte // of the machine's checkpoint; nil if it has no state
 
 	run           int // counts Groups
@@ -57,26 +68,50 @@ type node struct {
 }
 
 func newNode(w *world, index int, site id.Site) *node {
-	return &node{
+	n := &node{
 		w: w, index: index, name: id.Node(fmt.Sprintf("n%d", index)), site: site,
 		rate: 1 + maxDrift*float64(w.rng.IntN(3)-1), disk: medium{Disk: crashdisk.New(w.rng.Uint64())},
 	}
+	if w.Bug == DriftsTooFar {
+		n.rate = pick(w, 0.5, 2)
+	}
+	return n
 }
 
 func (n *node) now() time.Duration { return time.Duration(float64(n.w.now) * n.rate) }
 
 func (n *node) log() *wal.Log { return n.wal.Log(logName) }
 
-// check ends the process if its disk has failed, and the run on any other error.
+// check ends the process if its disk has failed, the member if its volume has
+// rotted, and the run on any other error.
 func (n *node) check(err error) bool {
-	if err != nil && n.failing {
+	switch {
+	case err == nil:
+	case n.failing:
 		n.w.note("disk error", "%s: %v", n.name, err)
-		n.powerOff()
+		if n.w.GroupOnly || n.w.oneIn(2) {
+			n.powerOff()
+		} else {
+			n.kill()
+		}
 		n.w.after(n.w.upTo(2*time.Second), n.boot)
-	} else if err != nil {
+	case n.distrusts(err):
+		n.w.network.send(n, n.group.Absences())
+		n.restart()
+	default:
 		n.w.failf("%s: %w", n.name, err)
 	}
 	return err == nil
+}
+
+// distrusts reports whether an error is the finding of damage that was done (I5).
+func (n *node) distrusts(err error) bool {
+	if !n.disk.rotten || !errors.Is(err, volume.ErrDamaged) {
+		return false
+	}
+	n.w.note("damage found", "%s: %v", n.name, err)
+	n.disk.distrusted = true
+	return true
 }
 
 func (n *node) boot() {
@@ -91,9 +126,10 @@ func (n *node) boot() {
 	}
 	w.network.changed(n)
 	var err error
-	if n.wal, err = wal.Open(n.disk, walDir, wal.Options{SegmentBytes: 64 << 10, Salt: w.rng.Uint32() | 1}); !n.check(err) {
+	if n.wal, err = wal.Open(n.disk, walDir, walOptions(w.rng.Uint32())); !n.check(err) {
 		return
 	}
+	w.checker.synced(n)
 	if n.openMachine() && (slices.Contains(w.hints, n.name) || n.log().State() != nil || n.harmed) {
 		n.start()
 	}
@@ -101,11 +137,18 @@ func (n *node) boot() {
 
 func (n *node) openMachine() bool {
 	var err error
-	n.machine, n.mark, err = n.w.Open(n.disk, rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)))
+	if rng := rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)); n.w.GroupOnly {
+		n.machine, n.mark, err = openChain(n.disk, rng)
+	} else {
+		n.machine, n.mark, err = openReplica(n, rng)
+	}
+	if err == nil && n.mark != nil {
+		n.w.checker.checkDurable(n, markIndex(n.mark))
+	}
 	return n.check(err)
 }
 
-// restart replaces the Group and the Machine, but not the process.
+// restart replaces the Group and the machine, but not the process.
 func (n *node) restart() {
 	if n.drop(); n.openMachine() {
 		n.start()
@@ -115,11 +158,17 @@ func (n *node) restart() {
 // powerOff loses the process and all that it had not synced.
 func (n *node) powerOff() {
 	if n.up {
-		n.up, n.paused, n.failing, n.backlog, n.wal, n.machine = false, false, false, nil, nil, nil
-		n.drop()
+		n.kill()
 		n.disk.Crash()
-		n.w.network.changed(n)
 	}
+}
+
+// kill loses the process. What it had not synced can be read, and may yet be lost.
+func (n *node) kill() {
+	n.up, n.paused, n.failing, n.backlog, n.wal, n.machine = false, false, false, nil, nil, nil
+	n.drop()
+	n.disk.SetFault(nil)
+	n.w.network.changed(n)
 }
 
 func (n *node) drop() {
@@ -141,7 +190,7 @@ func (n *node) config() group.Config {
 
 func (n *node) found() {
 	n.mark = group.Origin.Mark()
-	if n.check(n.machine.Create(n.mark)) {
+	if n.check(n.machine.create(n.mark)) {
 		n.w.checker.checkpointed(n)
 		n.attach(group.Found(n.config(), n.site, n.w.f, n.now()))
 	}
@@ -151,8 +200,7 @@ func (n *node) start() { n.attach(group.Start(n.config(), n.now())) }
 
 func (n *node) attach(g *group.Group, err error) {
 	if n.check(err) {
-		at, _ := group.ParseMark(n.mark) // zero if there is no state
-		n.group, n.timerAt, n.applied = g, group.Never, at.Index
+		n.group, n.timerAt, n.applied = g, group.Never, markIndex(n.mark)
 		n.step(func(*group.Group) {})
 	}
 }
@@ -217,6 +265,12 @@ func (n *node) step(input func(*group.Group)) {
 	n.scheduleTask()
 }
 
+// propose returns the group's refusal, if there is one.
+func (n *node) propose(term id.Term, data []byte) (err error) {
+	n.step(func(g *group.Group) { err = g.Propose(n.now(), term, data) })
+	return err
+}
+
 func (n *node) diskDelay() time.Duration {
 	if n.w.now < n.slowUntil {
 		return n.w.upTo(time.Second)
@@ -231,9 +285,13 @@ func (n *node) scheduleSync() {
 	}
 	n.syncing = true
 	n.later(n.diskDelay(), func() {
-		if n.syncing = false; n.check(n.wal.Sync()) {
-			n.step(func(g *group.Group) { g.Synced(n.now(), point) })
+		if n.syncing = false; n.w.Bug != SkipsSyncs || !n.w.formed {
+			if !n.check(n.wal.Sync()) {
+				return
+			}
+			n.w.checker.synced(n)
 		}
+		n.step(func(g *group.Group) { g.Synced(n.now(), point) })
 	})
 }
 
@@ -243,8 +301,8 @@ func (n *node) tidy() {
 		return
 	}
 	s := n.group.Standing()
-	if n.mark != nil && (s.Removed || s.Kind == group.Witness) {
-		if n.mark = nil; !n.check(n.machine.Erase()) {
+	if (n.mark != nil || n.disk.rotten) && (s.Removed || s.Kind == group.Witness) {
+		if n.mark = nil; !n.check(n.machine.erase()) {
 			return
 		}
 	}
@@ -256,9 +314,10 @@ func (n *node) tidy() {
 }
 
 func (n *node) checkpoint() bool {
-	mark, err := n.machine.Checkpoint()
+	mark, err := n.machine.checkpoint()
 	if n.check(err) {
 		n.mark = mark
+		n.w.checker.checkDurable(n, n.applied)
 		n.w.checker.checkpointed(n)
 	}
 	return err == nil

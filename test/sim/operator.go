@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // leader returns the leader of the highest term, or nil.
@@ -35,20 +36,32 @@ func (w *world) operate() {
 			w.hints = append(w.hints, m.Node)
 		}
 	}
+	if w.steward != nil {
+		w.steward.step(leader)
+		return
+	}
 	n := w.anyNode()
 	c := group.Change{Node: n.name, Site: n.site, Kind: []group.Kind{group.Full, group.Witness}[w.rng.IntN(2)]}
 	switch {
 	case w.storm && w.oneIn(25):
-		leader.step(func(g *group.Group) {
-			_, err := g.Handover(leader.now(), n.name)
-			w.expectRefusal(err)
-		})
+		w.handOver(leader, n.name)
 		return
 	case w.storm && w.oneIn(3):
 		c.Op = []group.Op{group.Add, group.Promote, group.Promote, group.Demote, group.Remove}[w.rng.IntN(5)]
 	case !w.repair(roster, &c):
 		return
 	}
+	w.change(leader, c)
+}
+
+func (w *world) handOver(leader *node, to id.Node) {
+	leader.step(func(g *group.Group) {
+		_, err := g.Handover(leader.now(), to)
+		w.expectRefusal(err)
+	})
+}
+
+func (w *world) change(leader *node, c group.Change) {
 	leader.step(func(g *group.Group) {
 		before := g.Status().Last
 		_, err := g.Change(leader.now(), c)
@@ -117,7 +130,7 @@ func (w *world) staffed() bool {
 // converged reports whether all members agree, and all other nodes know that
 // they are not members.
 func (w *world) converged() bool {
-	if !w.staffed() {
+	if !w.staffed() || !w.steward.atRest() {
 		return false
 	}
 	want := w.leader().group.Status()
@@ -128,7 +141,7 @@ func (w *world) converged() bool {
 		}
 		s := n.group.Status()
 		return s.Self != m.ID || !s.Admitted || s.Leader != want.Leader || s.Problem != "" ||
-			s.Commit != want.Commit || m.Kind == group.Full && s.Applied != want.Commit
+			s.Commit != want.Commit || m.Kind == group.Full && (s.Applied != want.Commit || n.disk.rotten)
 	})
 }
 

@@ -23,12 +23,9 @@ type scene struct {
 }
 
 func newScene(t *testing.T, f int) *scene {
-	seed := *firstSeed
-	if seed == 0 {
-		seed = rand.Uint64N(1 << 40)
-	}
+	seed := chosenSeed()
 	t.Logf("-seed %d", seed)
-	config := Config{Seed: seed, Open: OpenChain}
+	config := Config{Seed: seed, GroupOnly: true}
 	if *trace {
 		config.Trace = os.Stdout
 	}
@@ -208,7 +205,7 @@ func TestAProofOfACleanStopWorksOnce(t *testing.T) {
 	s.expect("replaced", 0)
 
 	n.powerOff()
-	n.disk = n.old[0]
+	n.disk, n.harmed = n.old[0], true
 	n.boot()
 	s.until("rejoin", func() bool { return s.Counts["promoted"] == 1 })
 	s.expect("resumed", 1)
@@ -224,7 +221,7 @@ func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
 	s.expectWrites()
 	s.primary.powerOff()
 	s.backup.powerOff()
-	s.backup.disk = s.backup.old[0]
+	s.backup.disk, s.backup.harmed = s.backup.old[0], true
 	s.backup.boot()
 	s.wait(30 * time.Second)
 	s.expect("elected", 0)

@@ -1,12 +1,17 @@
-// Package sim runs one service's real group and log on simulated nodes, with a
-// simulated network, clocks and disks. A run is a function of its seed alone.
+// Package sim runs one service on simulated nodes, with a simulated network,
+// clocks and disks. A run is a function of its seed alone.
+//
+// The group, the log, the volume, the codec, the follower, the ledger and the
+// mover are the real ones. What joins them in production is made of goroutines, so
+// here a model takes its place: node for the driver, replica and primary for
+// their namesakes, and app for a container.
 //
 // A run founds a group, then lets faults, clients and an operator loose on it. It
-// checks I6 to I11 after every step. At the end it heals everything, and demands
-// that the group converges and then falls silent.
+// checks I2 to I11 after every step. At the end it heals everything, and demands
+// that every request is settled, that the copies become identical, and that the
+// group then falls silent.
 //
-// The replicated state is a [Machine], so that a real volume can take the place
-// of the small [Chain]. Everything runs on the caller's goroutine.
+// Everything runs on the caller's goroutine, but for the encoder's workers.
 package sim
 
 import (
@@ -17,42 +22,37 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// Machine is the state on one node during one run of its process. Any error that
-// the simulation did not cause by failing the disk fails the run.
-type Machine interface {
-	// Create makes the founder's state, durable with the given mark.
-	Create(mark []byte) error
-	// CopyFrom durably replaces the state with that of another node's Machine,
-	// and returns its mark.
-	CopyFrom(source Machine) (mark []byte, err error)
-	// Erase drops the state.
-	Erase() error
+// machine is the state on one node during one run of its member. Any error that
+// the simulation did not cause by harming the disk fails the run.
+type machine interface {
+	// create makes the founder's state, durable with the given mark.
+	create(mark []byte) error
+	// close gives up a state that is to be replaced.
+	close() error
+	// copyFrom does some of a copy, and returns a mark once it is whole and durable.
+	copyFrom(source machine) (mark []byte, err error)
+	erase() error
 
-	Apply(group.Entry) error
-	Lead(id.Term) error
-	// Work does what clients would ask of a leader. An error from propose means
-	// that the entry was refused, and is no failure.
-	Work(propose func(data []byte) error) error
-	Follow() error
+	apply(group.Entry) error
+	lead(id.Term) error
+	follow() error
 
-	// Checkpoint makes the state durable, and returns its mark.
-	Checkpoint() (mark []byte, err error)
-	// Digest sums up the state. Copies that have applied the same entry must agree.
-	Digest() uint64
+	// checkpoint makes the state durable, and returns its mark.
+	checkpoint() (mark []byte, err error)
+	// digest sums up the state. Copies that have applied the same entry must agree.
+	digest() uint64
 }
-
-// Opener starts a Machine on a disk, and returns the mark of the state that it
-// finds there, or nil. All that it does at random must come from rng.
-type Opener func(fs disk.FS, rng *rand.Rand) (m Machine, mark []byte, err error)
 
 // Config describes a run. The seed chooses all else.
 type Config struct {
 	Seed uint64
-	Open Opener
+	// GroupOnly replicates a hash in place of a service. Entries then cost so
+	// little that the group gets ten times as many.
+	GroupOnly bool
+	Bug       Bug
 	// Trace, if set, is told each fault and event.
 	Trace io.Writer
 }
@@ -66,7 +66,8 @@ type Result struct {
 }
 
 const (
-	stormDuration = 40 * time.Second
+	groupStorm, serviceStorm = 40 * time.Second, 25 * time.Second
+	maxNodes                 = 7
 	// patience bounds how long a group without faults may take to settle.
 	patience = time.Minute
 )
@@ -81,6 +82,9 @@ type world struct {
 	byName  map[id.Node]*node
 	network network
 	checker checker
+	service *service // nil in a run of the group only
+	steward *steward // nil if changes are asked for at random
+	faults  []func(*node)
 	hints   []id.Node // what the catalog would say of the members
 
 	now     time.Duration
@@ -100,7 +104,11 @@ func Run(config Config) (Result, error) {
 
 	w.storm = true
 	w.scheduleFaults()
-	w.runFor(stormDuration)
+	if config.GroupOnly {
+		w.runFor(groupStorm)
+	} else {
+		w.runFor(serviceStorm)
+	}
 
 	w.heal()
 	w.settle()
@@ -122,6 +130,11 @@ func newWorld(config Config, rng *rand.Rand, f int) *world {
 		w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	}
 	w.network = newNetwork(w)
+	if !config.GroupOnly {
+		if w.service = newService(w); w.oneIn(2) {
+			w.steward = &steward{w: w, maxCopies: f + 1 + rng.IntN(3)}
+		}
+	}
 	return w
 }
 
@@ -133,6 +146,9 @@ func (w *world) form() {
 	w.nodes[0].found()
 	w.every(150*time.Millisecond, w.operate)
 	w.every(40*time.Millisecond, w.serveClients)
+	if w.service != nil {
+		w.every(200*time.Millisecond, w.service.arrive)
+	}
 	w.runUntil("form", w.staffed)
 	w.formed = true
 }
@@ -142,12 +158,16 @@ func (w *world) settle() {
 	committed := w.checker.commit()
 	w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.staffed() })
 	w.clients = false
+	w.runUntil("settle every request", func() bool { return w.service == nil || w.service.unsettled == 0 })
 	w.runUntil("converge", w.converged)
 	w.runUntil("fall silent", func() bool {
 		sent := w.network.sent
 		w.runFor(5 * time.Second)
 		return w.network.sent == sent && w.converged() && w.asleep()
 	})
+	if w.service != nil && w.err == nil {
+		w.service.audit()
+	}
 }
 
 func (w *world) failf(format string, args ...any) {
@@ -168,8 +188,8 @@ func (w *world) describe() {
 	for _, n := range w.nodes {
 		if n.group != nil {
 			s := n.group.Status()
-			w.note("state", "%s: member %d, term %d, leader %q, applied %d, commit %d, last %d, problem %q, roster %v",
-				n.name, s.Self, s.Term, s.Leader, s.Applied, s.Commit, s.Last, s.Problem, s.Roster)
+			w.note("state", "%s: member %d, term %d, leader %q, copy %t, applied %d, commit %d, last %d, problem %q, roster %v",
+				n.name, s.Self, s.Term, s.Leader, s.HasCopy, s.Applied, s.Commit, s.Last, s.Problem, s.Roster)
 		}
 	}
 }
@@ -180,6 +200,8 @@ func (w *world) upTo(limit time.Duration) time.Duration {
 }
 
 func (w *world) oneIn(n int) bool { return w.rng.IntN(n) == 0 }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
 
 func (w *world) after(delay time.Duration, do func()) {
 	w.serial++

@@ -2,27 +2,44 @@ package sim
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"strings"
 	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
 )
 
+const defaultSeeds = 60
+
 var (
-	firstSeed = flag.Uint64("seed", 0, "the first seed; 0 picks one at random")
-	seeds     = flag.Uint64("seeds", 60, "how many seeds to run")
+	firstSeed = flag.Uint64("seed", 1, "the first seed; 0 picks one at random")
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run, in parallel")
 	trace     = flag.Bool("trace", false, "print each fault and event; use with -seeds 1")
 )
 
-// explore runs many seeds in parallel, and returns the sum of their counts.
-func explore(t *testing.T, open Opener) map[string]int {
-	first := *firstSeed
-	if first == 0 {
-		first = rand.Uint64N(1 << 40)
+func TestMain(m *testing.M) {
+	// A run keeps little and allocates much, so by default it mostly collects garbage.
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func chosenSeed() uint64 {
+	if *firstSeed == 0 {
+		return rand.Uint64N(1 << 40)
 	}
+	return *firstSeed
+}
+
+// explore runs a range of seeds, and demands that between them they got as far as each goal.
+func explore(t *testing.T, config Config, goals ...string) {
+	first := chosenSeed()
 	t.Logf("-seed %d -seeds %d", first, *seeds)
 	var (
 		runs   errgroup.Group
@@ -32,8 +49,8 @@ func explore(t *testing.T, open Opener) map[string]int {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+*seeds; seed++ {
 		runs.Go(func() error {
-			config := Config{Seed: seed, Open: open}
-			if *trace {
+			config := config
+			if config.Seed = seed; *trace {
 				config.Trace = os.Stdout
 			}
 			result, err := Run(config)
@@ -50,30 +67,94 @@ func explore(t *testing.T, open Opener) map[string]int {
 	}
 	_ = runs.Wait()
 	t.Log(counts)
-	return counts
-}
-
-func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
-	counts := explore(t, OpenChain)
-	if *seeds < 60 {
-		return
-	}
-	for _, kind := range []string{
-		"applied", "confirmed", "truncated", "replaced", "recovered", "resumed", "handover", "fetching", "removed",
-		"old disk", "empty disk", "disk error",
-	} {
-		if counts[kind] == 0 {
-			t.Errorf("no run got as far as %q", kind)
+	for _, goal := range goals {
+		if *seeds >= defaultSeeds && counts[goal] == 0 {
+			t.Errorf("no run got as far as %q", goal)
 		}
 	}
 }
 
+func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{GroupOnly: true},
+		"applied", "confirmed", "truncated", "replaced", "recovered", "resumed", "handover", "fetching", "removed",
+		"old disk", "empty disk", "disk error")
+}
+
+func TestServiceKeepsItsPromises(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{},
+		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full",
+		"quiet cut", "unquiet cut", "cut of many parts", "unfinished cut", "replayed parts", "primary failed",
+		"truncated", "copied", "drill", "damage found", "old disk", "empty disk", "disk error",
+		"replaced", "recovered", "resumed", "handover", "removed", "plan")
+}
+
 func TestASeedReplays(t *testing.T) {
-	for range 3 {
-		config := Config{Seed: rand.Uint64(), Open: OpenChain}
-		first, _ := Run(config)
-		if second, _ := Run(config); first.Fingerprint != second.Fingerprint {
-			t.Errorf("two runs of seed %d sent different messages", config.Seed)
+	t.Parallel()
+	first := chosenSeed()
+	for seed := first; seed < first+8; seed++ {
+		var traces [2]strings.Builder
+		config := Config{Seed: seed, GroupOnly: seed%4 == 0, Trace: &traces[0]}
+		one, _ := Run(config)
+		config.Trace = &traces[1]
+		two, _ := Run(config)
+		if one.Fingerprint != two.Fingerprint || !maps.Equal(one.Counts, two.Counts) || traces[0].String() != traces[1].String() {
+			t.Errorf("two runs of seed %d differ", seed)
+		}
+	}
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	t.Parallel()
+	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
+	const maxSeeds = 1000
+	for name, c := range map[string]struct {
+		bug  Bug
+		want string
+	}{
+		"AnswersEarly":         {AnswersEarly, "I2: the answer"},
+		"SkipsConfirm":         {SkipsConfirm, "linearizability"},
+		"ForgetsRunningWrites": {ForgetsRunningWrites, "I3"},
+		"IgnoresLedger":        {IgnoresLedger, "at most once"},
+		"CommitsEarly":         {CommitsEarly, "I4"},
+		"SkipsBarrier":         {SkipsBarrier, "diverged"},
+		"SkipsSyncs":           {SkipsSyncs, "I7: entry"},
+		"SkipsCheckpoints":     {SkipsCheckpoints, "cannot be rebuilt"},
+		"DriftsTooFar":         {DriftsTooFar, "I9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(maxSeeds) {
+				if _, err := Run(Config{Seed: seed, Bug: c.bug}); err != nil && strings.Contains(err.Error(), c.want) {
+					t.Log(err)
+					return
+				}
+			}
+			t.Errorf("no run said %q", c.want)
+		})
+	}
+}
+
+// No node can be made to break the rules of membership, so the checker is shown
+// what it would see if one did.
+func TestForgedMembershipIsFound(t *testing.T) {
+	for want, forge := range map[string]func(s *scene, status *group.Status){
+		"I8": func(s *scene, _ *group.Status) { s.primary.run++ },
+		"I10": func(s *scene, status *group.Status) {
+			spare := s.nodes[3]
+			status.Roster.Members = append(status.Roster.Members, group.Member{ID: 99, Node: spare.name, Site: spare.site, Kind: group.Full, Voter: true})
+		},
+		"I11": func(_ *scene, status *group.Status) { status.Roster.Members = status.Roster.Members[:1] },
+	} {
+		s := newScene(t, 1)
+		status := s.primary.group.Status()
+		status.Roster = &group.Roster{At: group.Position{Index: status.Last + 1}, Members: append([]group.Member(nil), status.Roster.Members...)}
+		forge(s, &status)
+		s.checker.checkIdentity(s.primary, status)
+		s.checker.checkRoster(s.primary, status)
+		if s.err == nil || !strings.HasPrefix(s.err.Error(), want+":") {
+			t.Errorf("got %v, want a breach of %s", s.err, want)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -19,14 +20,13 @@ func (n *node) scheduleTask() {
 		return
 	}
 	n.busy = true
-	delay := n.diskDelay() / 4
 	if task.Kind == group.Fetch {
-		delay = n.w.upTo(2 * time.Second)
-		if n.mark = nil; !n.check(n.machine.Erase()) {
-			return
+		if n.mark = nil; n.check(n.machine.close()) {
+			n.fetchLater(task.Sources, 2*time.Second)
 		}
+		return
 	}
-	n.later(delay, func() {
+	n.later(n.diskDelay()/4, func() {
 		n.busy = false
 		n.step(func(g *group.Group) { n.perform(g, task) })
 	})
@@ -39,12 +39,10 @@ func (n *node) perform(g *group.Group, task group.Task) {
 	case group.Lead:
 		n.w.checker.leads(n, task.Term)
 		n.leading = task.Term
-		n.check(n.machine.Lead(task.Term))
+		n.check(n.machine.lead(task.Term))
 	case group.Follow:
 		n.leading = 0
-		n.check(n.machine.Follow())
-	case group.Fetch:
-		n.fetch(g, task.Sources)
+		n.check(n.machine.follow())
 	}
 }
 
@@ -54,7 +52,7 @@ func (n *node) apply(g *group.Group, task group.Task) {
 		return
 	}
 	for _, e := range entries {
-		if !n.check(n.machine.Apply(e)) {
+		if !n.check(n.machine.apply(e)) {
 			return
 		}
 		n.w.checker.applied(n, e)
@@ -63,33 +61,47 @@ func (n *node) apply(g *group.Group, task group.Task) {
 	g.Applied(n.now(), entries[len(entries)-1].Position())
 }
 
+// errSourceFailed ends a copy, and says nothing against the node that makes it.
+var errSourceFailed = errors.New("the source of a copy failed")
+
+func (n *node) fetchLater(sources []id.Node, within time.Duration) {
+	n.later(n.w.upTo(within), func() { n.step(func(g *group.Group) { n.fetch(g, sources) }) })
+}
+
+// fetch does one round of a copy.
 func (n *node) fetch(g *group.Group, sources []id.Node) {
 	i := slices.IndexFunc(sources, func(name id.Node) bool {
 		source := n.w.byName[name]
 		return n.w.network.works(n, source) && source.mark != nil && !source.failing
 	})
 	if i >= 0 && g.Fetching() {
-		mark, err := n.machine.CopyFrom(n.w.byName[sources[i]].machine)
-		if !n.check(err) {
+		switch mark, err := n.machine.copyFrom(n.w.byName[sources[i]].machine); {
+		case errors.Is(err, errSourceFailed):
+		case !n.check(err):
 			return
-		}
-		at, err := group.ParseMark(mark)
-		if !n.check(err) {
+		case mark == nil:
+			n.fetchLater(sources, 300*time.Millisecond)
 			return
+		default:
+			n.mark, n.applied = mark, markIndex(mark)
+			n.w.checker.checkDurable(n, n.applied)
+			n.w.checker.checkpointed(n)
 		}
-		n.mark, n.applied = mark, at.Index
-		n.w.checker.checkpointed(n)
 	}
-	g.Fetched(n.now(), n.mark)
+	if n.mark != nil || n.check(n.machine.close()) {
+		n.busy = false
+		g.Fetched(n.now(), n.mark)
+	}
 }
 
-// serveClients sends work to every node that believes that it leads.
+// serveClients lets nodes do their chores. Without a service, it also sends work to
+// every node that believes that it leads.
 func (w *world) serveClients() {
 	for _, n := range w.nodes {
 		if w.oneIn(30) {
 			n.tidy()
 		}
-		if !w.clients || n.leading == 0 || n.paused {
+		if !w.GroupOnly || !w.clients || n.leading == 0 || n.paused {
 			continue
 		}
 		n.step(func(g *group.Group) {
@@ -99,7 +111,7 @@ func (w *world) serveClients() {
 				return
 			}
 			term := n.leading
-			n.check(n.machine.Work(func(data []byte) error { return g.Propose(n.now(), term, data) }))
+			n.check(n.machine.(*chain).work(func(data []byte) error { return g.Propose(n.now(), term, data) }))
 		})
 	}
 }

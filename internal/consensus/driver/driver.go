@@ -138,6 +138,9 @@ func Start(config Config) (*Driver, error) {
 // Opens reports whether a message deserves a Driver on a node that runs none.
 func Opens(msg []byte) bool { return group.Opens(msg) }
 
+// Appends reports whether a message would add to its receiver's log.
+func Appends(msg []byte) bool { return group.Appends(msg) }
+
 // Absence returns a message that says that no member runs on the sending node.
 // It may be sent at any time while there is no Driver.
 func Absence() []byte { return group.Absence() }
@@ -276,6 +279,11 @@ func (d *Driver) Err() error {
 	return d.err
 }
 
+// Retain replaces [Config.RetainBytes].
+func (d *Driver) Retain(bytes int64) {
+	d.with(func(now time.Duration) { d.group.Retain(now, bytes) })
+}
+
 // Status describes the group as this node sees it.
 func (d *Driver) Status() Status {
 	d.mu.Lock()
@@ -305,11 +313,16 @@ func MarkIndex(mark []byte) (id.Index, error) {
 // Tail visits the entries that follow a mark, whether or not they are committed.
 // It is for an operator's recovery, while the log is not changing.
 func Tail(log *wal.Log, mark []byte, visit func(Entry) error) error {
+	return Replay(log, mark, log.Last(), visit)
+}
+
+// Replay visits the entries that follow a mark, up to last. If those are
+// committed, the end of the log may be replaced meanwhile.
+func Replay(log *wal.Log, mark []byte, last id.Index, visit func(Entry) error) error {
 	at, err := group.ParseMark(mark)
 	if err != nil {
 		return fmt.Errorf("read mark: %w", err)
 	}
-	last := log.Last()
 	if at.Index >= last {
 		return nil
 	}
