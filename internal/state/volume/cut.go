@@ -76,6 +76,16 @@ func (c *Cut) positions() []position {
 // Len returns how many blocks the cut wrote. None of them is all zeros.
 func (c *Cut) Len() int { return len(c.positions()) }
 
+// StateLen returns how many of those blocks are the app's, under RootInode.
+func (c *Cut) StateLen() (blocks int) {
+	for _, p := range c.positions() {
+		if p.ino.tree() == RootInode.tree() {
+			blocks++
+		}
+	}
+	return blocks
+}
+
 // At returns where the cut's i-th block lies. Blocks are sorted by inode, then number.
 func (c *Cut) At(i int) (ino Inode, n int64) {
 	p := c.positions()[i]

@@ -150,7 +150,9 @@ func (p *Pacer) shrink(rtt time.Duration) {
 	}
 	// Of what is on its way, the link holds base/rtt and the queue the rest.
 	held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
-	p.calmBytes, p.queuedBytes = min(p.calmBytes, p.windowBytes), p.windowBytes
+	if p.shrinks == 1 {
+		p.calmBytes, p.queuedBytes = min(p.calmBytes, p.windowBytes), p.windowBytes
+	}
 	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
 	p.growth = growthStep
 }
