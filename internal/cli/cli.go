@@ -121,7 +121,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	group("Services:", newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
-		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(),
+		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand())
 	root.AddCommand(newVersionCommand())

@@ -107,6 +107,8 @@ type Config struct {
 type Observation struct {
 	Service string
 	Write   bool
+	// AnyCopy marks a read that did not need the primary.
+	AnyCopy bool
 	Status  int
 	// Code is the Driftwell-Error, or empty if the answer was the app's.
 	Code     exchange.Code
@@ -234,7 +236,7 @@ func (v *visit) serve() *problem {
 
 	d := newDelivery(v.cfg, v.svc, v.tenant.route, req)
 	answer, p := d.run(v.r.Context())
-	v.seen.Attempts = d.attempts
+	v.seen.Attempts, v.seen.AnyCopy = d.attempts, d.choice.anyCopy
 	v.session.cover(d.shown)
 	if answer == nil {
 		return p

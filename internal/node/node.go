@@ -163,7 +163,7 @@ func (n *node) openHost() error {
 	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}
-	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool")}); err != nil {
+	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: replica.SpoolReserveBytes}); err != nil {
 		return fmt.Errorf("open the spool: %w", err)
 	}
 	n.host, err = replica.NewHost(replica.Config{
@@ -184,7 +184,13 @@ func (n *node) openFrontDoors() {
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},
-		Deadline: n.RequestDeadline, Logger: n.Logger, Observe: metrics.observe,
+		Deadline: n.RequestDeadline, Logger: n.Logger,
+		Observe: func(o gateway.Observation) {
+			metrics.observe(o)
+			if o.Attempts > 0 {
+				n.host.CountRequest(o.Service, o.Write, o.AnyCopy)
+			}
+		},
 	})
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images,

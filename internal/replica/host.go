@@ -28,6 +28,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -36,17 +37,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
-const (
-	// With less free disk than writeReserveBytes a primary refuses writes, and
-	// with less than startReserveBytes a member does not try to join its group.
-	writeReserveBytes = 96 << 20
-	startReserveBytes = 32 << 20
-	// logSlackBytes is how far a log may outgrow its limit, while it waits for
-	// checkpoints (I7), before writes are refused.
-	logSlackBytes = 1 << 30
-
-	reclaimInterval = time.Second
-)
+const reclaimInterval = time.Second
 
 // Catalog is the node's mirror of the catalog. Its reads never block.
 type Catalog interface {
@@ -57,6 +48,9 @@ type Catalog interface {
 	Changed() <-chan struct{}
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
+	Connected() bool
+	Grant(ctx context.Context, permit placement.Permit) error
+	Release(ctx context.Context, permit placement.Permit) error
 }
 
 // Config is what a Host works with.
@@ -79,6 +73,8 @@ type Host struct {
 	Config
 	logs   logKeeper
 	spares spares
+	tally  tally
+	atlas  atlas
 
 	mu      sync.RWMutex
 	members map[id.Service]*member
@@ -105,10 +101,16 @@ func NewHost(cfg Config) (*Host, error) {
 
 // Run follows the catalog until ctx ends, and then stops every member cleanly.
 func (h *Host) Run(ctx context.Context) error {
-	var reclaiming sync.WaitGroup
-	reclaiming.Go(func() {
+	var chores sync.WaitGroup
+	chores.Go(func() { h.reportDemand(ctx) })
+	chores.Go(func() {
 		for sleep(ctx, reclaimInterval) {
 			h.sweepSpares(spareReserveBytes)
+			for _, m := range h.allMembers() {
+				if s := m.stay.Load(); s != nil {
+					s.tendRoom()
+				}
+			}
 			if err := h.logs.reclaim(); err != nil {
 				h.Logger.Warn("reclaiming the log's space", "error", err)
 			}
@@ -139,7 +141,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, m := range members {
 		<-m.done
 	}
-	reclaiming.Wait()
+	chores.Wait()
 	return h.logs.close()
 }
 
@@ -276,7 +278,7 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 	}
 	if m != nil {
 		if s := m.stay.Load(); s != nil {
-			s.driver.Receive(from, msg)
+			s.receive(from, msg)
 			return
 		}
 	}

@@ -118,7 +118,7 @@ func (m *machine) Apply(committed driver.Entry) error {
 		if t != nil && committed.Data != nil {
 			t.barrier.Broadcast()
 		}
-	case entry.Plan:
+	case entry.Plan, entry.Placement:
 		m.stay.member.changed.Broadcast()
 	case entry.Verify:
 		s.pins.add(string(e.Payload), s.volume)

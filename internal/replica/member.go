@@ -53,6 +53,7 @@ type member struct {
 	roster atomic.Pointer[[]id.Node]
 	// changed is broadcast when the stay, the leader or the primary changes.
 	changed notify.Signal
+	demand  demand
 
 	stop context.CancelCauseFunc
 	done chan struct{}
@@ -152,7 +153,10 @@ func (m *member) makeDir() error {
 }
 
 func (m *member) volumeOptions() volume.Options {
-	return volume.Options{QuotaBytes: m.spec.Resources.DiskBytes}
+	return volume.Options{
+		QuotaBytes: m.spec.Resources.DiskBytes,
+		MaySpill:   func() bool { return m.host.freeBytes() >= floorBytes },
+	}
 }
 
 func (m *member) launcher(ctx context.Context) (app.Launcher, error) {

@@ -25,6 +25,9 @@ const (
 	methodDigest    = "replica.digest"
 	methodPlan      = "replica.plan"
 	methodCommitted = "replica.committed"
+	methodDemand    = "replica.demand"
+	methodVitals    = "replica.vitals"
+	methodPlacement = "replica.placement"
 	methodRetire    = "replica.retire"
 	methodSurvey    = "replica.survey"
 	methodRecover   = "replica.recover"
@@ -48,6 +51,9 @@ func (h *Host) handlePeers() {
 	handle(h, methodDigest, h.digest)
 	handle(h, methodPlan, h.commitRequest)
 	handle(h, methodCommitted, h.committed)
+	handle(h, methodDemand, h.hearDemand)
+	handle(h, methodVitals, h.vitals)
+	handle(h, methodPlacement, h.localPlacement)
 	handle(h, methodRetire, h.commitTombstone)
 	handle(h, methodSurvey, h.surveyRemains)
 	handle(h, methodRecover, h.refound)

@@ -49,7 +49,7 @@ type Status struct {
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
 	Problem string `json:"problem,omitempty"`
-	// Plan is the change that an operator asked for, until it is done.
+	// Plan is the change that an operator or the planner asked for, until it is done.
 	Plan mover.Plan `json:"plan,omitzero"`
 
 	StateBytes int64 `json:"state_bytes"`
@@ -180,7 +180,7 @@ func (t *tenure) describe(r *report) {
 	stats := p.Stats()
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Healthy
-	if err := t.stay.room(); err != nil {
+	if err := t.stay.room.forWrite(0); err != nil {
 		r.Problem = "writes are refused: " + err.Error()
 	} else if stats.AppError != nil {
 		r.Problem = stats.AppError.Error()

@@ -27,9 +27,10 @@ const (
 
 // steward keeps a primary's group in shape, by taking the mover's steps.
 type steward struct {
-	tenure *tenure
-	member *member
-	host   *Host
+	tenure  *tenure
+	member  *member
+	host    *Host
+	permits *permits
 
 	// mu is held for each step, so that an operator's plan never lands in the middle of one.
 	mu       sync.Mutex
@@ -40,7 +41,7 @@ type steward struct {
 }
 
 func newSteward(t *tenure) *steward {
-	return &steward{tenure: t, member: t.member, host: t.member.host, surveyor: newSurveyor(t)}
+	return &steward{tenure: t, member: t.member, host: t.member.host, permits: newPermits(t), surveyor: newSurveyor(t)}
 }
 
 func (s *steward) run(ctx context.Context) {
@@ -73,7 +74,7 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if errors.Is(s.tenure.stay.room(), errDiskFull) {
+	if errors.Is(s.tenure.stay.room.forWrite(0), errDiskFull) {
 		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*writeReserveBytes }
 		if s.tenure.stepDown(ctx, errDiskFull, roomy) == nil {
 			return mover.Wait, nil
@@ -108,6 +109,10 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 	case mover.AddWitness:
 		kind, did, err = "witness-added", "made "+string(node)+" a witness", group.Add(ctx, node, step.Node.Site, driver.Witness)
 	case mover.AddCopy:
+		plan := s.tenure.machine.plan()
+		if err := s.permits.obtain(ctx, step.Node, plan.Reason == "" || plan.Add != node); err != nil {
+			return err
+		}
 		kind, did, err = "copy-started", "began a full copy at "+string(node), group.Add(ctx, node, step.Node.Site, driver.Full)
 	case mover.Promote:
 		kind, did, err = "promoted", "gave "+string(node)+" a vote", group.Promote(ctx, node)
@@ -151,6 +156,9 @@ func (s *steward) request(ctx context.Context, r mover.Request) (planReply, erro
 	plan, refusal := s.survey().Resolve(r)
 	if refusal != nil {
 		return planReply{Refusal: refusal.Error()}, nil
+	}
+	if err := s.tenure.placer.yield(ctx, r); err != nil {
+		return planReply{}, err
 	}
 	return planReply{Plan: plan}, s.commitPlan(ctx, plan)
 }

@@ -36,6 +36,7 @@ type tenure struct {
 	// barrier is broadcast when one is applied.
 	barrier notify.Signal
 	steward *steward
+	placer  *placer
 	// handingOver is held for each attempt at a handover.
 	handingOver sync.Mutex
 
@@ -48,6 +49,7 @@ func newTenure(m *machine, s *store, term id.Term) *tenure {
 	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, term: term}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.steward = newSteward(t)
+	t.placer = newPlacer(t)
 	return t
 }
 
@@ -56,6 +58,8 @@ func (t *tenure) begin() {
 	t.goroutines.Go(func() { t.keepPrimary(ctx) })
 	t.goroutines.Go(func() { t.steward.run(ctx) })
 	t.goroutines.Go(func() { t.steward.publish(ctx) })
+	t.goroutines.Go(func() { t.steward.permits.keep(ctx) })
+	t.goroutines.Go(func() { t.placer.run(ctx) })
 }
 
 // end returns when the app is dead and the volume is back at its committed version.
@@ -151,11 +155,13 @@ func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	launcher := t.store.launcher
+	launcher.HeldFor = mount.HeldFor
 	p, err := primary.Start(primary.Config{
 		Service: t.member.id, Spec: t.member.spec, Group: t,
 		Head: head, Mount: mount, Encoder: t.store.encoder,
-		Launch: func() (primary.App, error) { return t.store.launcher.Start(mount.Dir()) },
-		Room:   t.stay.room, Report: t.member.record,
+		Launch:       func() (primary.App, error) { return launcher.Start(mount.Dir()) },
+		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.member.record,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, mount.Close())

@@ -90,6 +90,7 @@ func (s *Spec) read(root value) {
 		"health":      scalar(&s.Health, parseHealth),
 		"hosts":       set(&s.Hosts, parseHost),
 		"sites":       set(&s.Sites, parseSite),
+		"placement":   scalar(&s.Placement, parsePlacement),
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
@@ -224,6 +225,10 @@ func parseLevel(text string) (consistency.Level, error) {
 
 func parseReaders(text string) (Readers, error) {
 	return oneOf(text, "a kind of reader", ReadersNone, ReadersSnapshot, ReadersLive)
+}
+
+func parsePlacement(text string) (Placement, error) {
+	return oneOf(text, "a kind of placement", PlacementAuto, PlacementManual)
 }
 
 func parseHealth(text string) (string, error) {

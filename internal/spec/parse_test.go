@@ -25,6 +25,7 @@ consistency: session
 f: 1
 copies: 4
 readers: live
+placement: manual
 staleness: 500ms
 scratch: [logs, cache/]
 command: [/shop, serve, 1]
@@ -66,7 +67,7 @@ func TestEveryField(t *testing.T) {
 		Name: "shop", Image: "./shop.tar", Port: 8080, State: "/data", Consistency: session,
 		Reads:  []spec.Read{{Match: "GET /", Consistency: session}, {Match: "GET /search", Consistency: eventual}},
 		Writes: []string{"GET /oauth/callback"},
-		F:      1, Copies: 4, Readers: spec.ReadersLive, Staleness: 500 * time.Millisecond,
+		F:      1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual, Staleness: 500 * time.Millisecond,
 		Scratch:   []string{"logs", "cache"},
 		Command:   []string{"/shop", "serve", "1"},
 		Env:       map[string]string{"TZ": "UTC", "WORKERS": "4", "EMPTY": ""},

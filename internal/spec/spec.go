@@ -49,6 +49,7 @@ type Spec struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// Sites confines data and log. If it is empty, any site will do.
 	Sites       []id.Site   `json:"sites,omitempty"`
+	Placement   Placement   `json:"placement"`
 	Resources   Resources   `json:"resources"`
 	Limits      Limits      `json:"limits"`
 	Idempotency Idempotency `json:"idempotency"`
@@ -68,6 +69,15 @@ const (
 	ReadersNone     Readers = "none"
 	ReadersSnapshot Readers = "snapshot"
 	ReadersLive     Readers = "live"
+)
+
+// Placement says who decides where the primary and the copies are.
+type Placement string
+
+// The kinds of placement. Repairs are automatic under both.
+const (
+	PlacementAuto   Placement = "auto"
+	PlacementManual Placement = "manual"
 )
 
 // Resources bounds each container and copy. Zero means no bound.
@@ -106,6 +116,7 @@ func Default() Spec {
 		F:           1,
 		Copies:      5,
 		Readers:     ReadersSnapshot,
+		Placement:   PlacementAuto,
 		Staleness:   2 * time.Second,
 		Limits: Limits{
 			BodyBytes:        64 << 20,

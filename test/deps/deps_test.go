@@ -20,6 +20,7 @@ var rules = []struct {
 	{"internal/consensus/group", "the group does no I/O and reads no clock, so that it can be simulated", []string{"internal/peer", "internal/bootclock", "internal/consensus/driver"}},
 	{"internal/state/delta", "the codec is pure", []string{"internal/state/volume", "internal/disk"}},
 	{"internal/control/mover", "the mover is pure", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
+	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/gateway", "no request waits for the catalog, and members are only ever asked", []string{"internal/control", "internal/replica", "go.etcd.io/"}},
 	{"internal/", "the product knows no storage format, and no test", []string{"github.com/mattn/go-sqlite3", "test/", "examples/"}},
 	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "test/"}},

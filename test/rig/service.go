@@ -20,10 +20,11 @@ import (
 type Spec map[string]any
 
 // Quaystall returns a spec for the example app, at the default level and reader.
+// It stays where it is put, unless "placement" is changed to "auto".
 func Quaystall() Spec {
 	return Spec{
 		"name": "quaystall", "image": images.Quaystall, "port": 8080, "state": "/data",
-		"health": "/healthz", "reads": []any{"GET /"},
+		"health": "/healthz", "reads": []any{"GET /"}, "placement": "manual",
 	}
 }
 

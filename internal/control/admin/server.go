@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -28,6 +29,7 @@ type Host interface {
 	Verify(ctx context.Context, name string) (replica.Verification, error)
 	Logs(ctx context.Context, name string) ([]replica.LogLine, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(replica.Progress)) error
+	Placement(ctx context.Context, name string, order placement.Order) (replica.Placement, error)
 	Retire(ctx context.Context, name string) error
 	PlanRecovery(ctx context.Context, name string) (replica.Recovery, error)
 	Recover(ctx context.Context, name string, plan replica.Recovery) error
@@ -85,6 +87,9 @@ func NewServer(config Config) *Server {
 		"POST /v1/services/{name}/changes":   stream(s.change),
 		"GET /v1/services/{name}/recovery":   answer(onReady(s, s.Host.PlanRecovery)),
 		"POST /v1/services/{name}/recovery":  answer(s.recover),
+		"GET /v1/services/{name}/placement":  answer(onReady(s, s.placement)),
+		"PUT /v1/services/{name}/placement":  answer(s.orderPlacement),
+		"GET /v1/permits":                    answer(s.permits),
 		"GET /metrics":                       config.Metrics,
 		"/debug/pprof/":                      http.HandlerFunc(pprof.Index),
 		"/debug/pprof/profile":               http.HandlerFunc(pprof.Profile),

@@ -256,6 +256,11 @@ func (c *Catalog) awaitSession(ctx context.Context) (*session, error) {
 
 // do runs op on one session after another, until it succeeds or is refused.
 func (c *Catalog) do(caller context.Context, op func(context.Context, clientv3.KV) error) error {
+	return c.withClient(caller, func(ctx context.Context, client *clientv3.Client) error { return op(ctx, client) })
+}
+
+// withClient is [Catalog.do] for an op that needs leases too.
+func (c *Catalog) withClient(caller context.Context, op func(context.Context, *clientv3.Client) error) error {
 	ctx, cancel := context.WithTimeout(caller, changeTimeout)
 	defer cancel()
 	for {

@@ -35,14 +35,16 @@ const (
 // ArrangeFor is how long a handover waits for voters near the next primary.
 const ArrangeFor = 15 * time.Second
 
-// Plan is a change that an operator asked for. It is kept in the group's log
-// until it is done or abandoned. The zero Plan asks for nothing.
+// Plan is a change that an operator or the planner asked for. It is kept in the
+// group's log until it is done or abandoned. The zero Plan asks for nothing.
 type Plan struct {
 	// Add is to hold a full copy, and Drop is to stop holding one.
 	Add  id.Node `json:"add,omitempty"`
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
 	Primary id.Node `json:"primary,omitempty"`
+	// Reason is the planner's. It is empty if an operator asked.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Node is a node at a site that the service may use, or one that is a member.
@@ -240,7 +242,7 @@ func (g Group) handOver(wanted []Node) (Step, bool) {
 	case !heir.Voter:
 		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, g.count(Node.isVoter) <= 2*g.F+1
 	case heir.Name == g.Plan.Primary:
-		return Step{Action: HandOver, Node: heir, Reason: "an operator asked for the move"}, true
+		return Step{Action: HandOver, Node: heir, Reason: cmp.Or(g.Plan.Reason, "an operator asked for the move")}, true
 	}
 	return Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}, true
 }
@@ -325,7 +327,7 @@ func (g Group) addCopies([]Node) (Step, bool) {
 	reason := fmt.Sprintf("the group needs %d full copies", g.F+1)
 	if !needed {
 		target, needed = g.node(g.Plan.Add)
-		needed, reason = needed && !target.Full && target.Down == 0, "an operator asked for it"
+		needed, reason = needed && !target.Full && target.Down == 0, cmp.Or(g.Plan.Reason, "an operator asked for it")
 	}
 	return Step{Action: AddCopy, Node: target, Reason: reason}, needed && g.roomForCopy()
 }

@@ -26,6 +26,8 @@ const (
 	Plan
 	// Tombstone ends the service. Later entries have no effect.
 	Tombstone
+	// Placement replaces what the planner has learned and been ordered.
+	Placement
 
 	kinds
 )
@@ -44,7 +46,7 @@ type Entry struct {
 	Kind Kind
 	// Moment belongs to a Report, and to the last Part of a cut.
 	Moment Moment
-	// Payload is a Part's patch, the name of a Verify, or a Plan.
+	// Payload is a Part's patch, the name of a Verify, a Plan or a Placement.
 	Payload []byte
 }
 

@@ -74,6 +74,9 @@ func (f *Follower) Moment() entry.Moment { return f.notes.moment }
 // Plan returns the payload of the last plan.
 func (f *Follower) Plan() []byte { return f.notes.plan }
 
+// Placement returns the payload of the last entry of that kind.
+func (f *Follower) Placement() []byte { return f.notes.placement }
+
 // Mark returns the log's mark of the last entry that the volume reflects.
 func (f *Follower) Mark() []byte { return f.mark }
 
@@ -144,6 +147,8 @@ func (f *Follower) apply(term id.Term, e entry.Entry) error {
 		f.notes.moment = e.Moment
 	case entry.Plan:
 		f.notes.plan = e.Payload
+	case entry.Placement:
+		f.notes.placement = e.Payload
 	case entry.Barrier:
 		f.discard()
 	case entry.Tombstone:
@@ -182,16 +187,18 @@ func (f *Follower) discard() {
 // notes are what the log says besides the files. They are stored in the volume's
 // mark, so that a copy which has just been opened or received knows them.
 type notes struct {
-	moment entry.Moment
-	plan   []byte
+	moment    entry.Moment
+	plan      []byte
+	placement []byte
 }
 
 func joinMark(logMark []byte, n notes) []byte {
-	w := make(wire.Writer, 0, len(logMark)+len(n.moment.Locks)+len(n.plan)+8)
+	w := make(wire.Writer, 0, len(logMark)+len(n.moment.Locks)+len(n.plan)+len(n.placement)+10)
 	w.Bytes(logMark)
 	w.Bool(n.moment.Quiet)
 	w.Bytes(n.moment.Locks)
 	w.Bytes(n.plan)
+	w.Bytes(n.placement)
 	return w
 }
 
@@ -199,7 +206,7 @@ func joinMark(logMark []byte, n notes) []byte {
 func splitMark(stored []byte) (logMark []byte, n notes, err error) {
 	r := wire.NewReader(stored)
 	logMark = r.Bytes()
-	n = notes{entry.Moment{Quiet: r.Bool(), Locks: r.Bytes()}, r.Bytes()}
+	n = notes{entry.Moment{Quiet: r.Bool(), Locks: r.Bytes()}, r.Bytes(), r.Bytes()}
 	if err := r.Finish(); err != nil {
 		return nil, n, fmt.Errorf("%w: the volume's mark: %w", ErrDiverged, err)
 	}

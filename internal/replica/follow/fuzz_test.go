@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzSplitMark(f *testing.F) {
-	f.Add(joinMark([]byte("log"), notes{entry.Moment{Quiet: true, Locks: []byte("locks")}, []byte("plan")}))
+	f.Add(joinMark([]byte("log"), notes{entry.Moment{Quiet: true, Locks: []byte("locks")}, []byte("plan"), []byte("placement")}))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		logMark, n, err := splitMark(stored)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
 )
@@ -92,6 +93,11 @@ func (h *Host) Logs(context.Context, string) ([]replica.LogLine, error) {
 func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(replica.Progress)) error {
 	h.Edit(func(s *State) { s.Primary = id.Node(request.Site) })
 	return nil
+}
+
+// Placement shows the order that it was given, and no other.
+func (h *Host) Placement(_ context.Context, name string, order placement.Order) (replica.Placement, error) {
+	return replica.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
 }
 
 // Retire only fails or succeeds.

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+func newPlanCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "plan NAME", Short: "Show a service's demand, and what placement would do now", Args: exactArgs("NAME")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		seen, err := client.Placement(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printPlacement(cmd, seen, *asJSON)
+	})
+	return cmd
+}
+
+func newPlacementCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "placement",
+		Short: "Pin, pause or resume automatic placement",
+		RunE:  func(*cobra.Command, []string) error { return usagef("placement needs pin, pause, resume or permits") },
+	}
+	cmd.AddCommand(
+		newOrderCommand(placement.Pin, "Keep a service's primary at a site, while its copies follow demand"),
+		newOrderCommand(placement.Pause, "Stop a service's planned moves and copies; repairs go on"),
+		newOrderCommand(placement.Resume, "Undo every pin, pause and hold of a service"),
+		newPermitsCommand(),
+	)
+	return cmd
+}
+
+func newOrderCommand(verb placement.Verb, short string) *cobra.Command {
+	cmd := &cobra.Command{Use: string(verb) + " NAME", Short: short, Args: exactArgs("NAME")}
+	var site string
+	if verb == placement.Pin {
+		cmd.Use += " --primary SITE"
+		cmd.Flags().StringVar(&site, "primary", "", "the name of the `site`")
+		requireFlags(cmd, "primary")
+	}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		seen, err := client.OrderPlacement(cmd.Context(), args[0], placement.Order{Verb: verb, Site: id.Site(site)})
+		if err != nil {
+			return err
+		}
+		return printPlacement(cmd, seen, *asJSON)
+	})
+	return cmd
+}
+
+func newPermitsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "permits", Short: "List the copies that hold a permit", Args: exactArgs()}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		permits, err := client.Permits(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, permits)
+		}
+		var rows [][]string
+		for _, p := range permits {
+			rows = append(rows, []string{p.Service.Name, string(p.Node), string(p.From), string(p.To), yesOrNo(p.Urgent)})
+		}
+		return printTable(cmd, []string{"SERVICE", "NODE", "FROM", "TO", "URGENT"}, rows)
+	})
+	return cmd
+}
+
+func printPlacement(cmd *cobra.Command, seen replica.Placement, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd, seen)
+	}
+	var copies []string
+	for _, c := range seen.Copies {
+		copies = append(copies, string(c.Node))
+	}
+	slices.Sort(copies)
+	lines := []string{"Placement:  " + describeOrders(seen), "Primary:    " + place(seen.Primary), "Copies:     " + strings.Join(copies, ", ")}
+	if len(seen.Demand) > 0 {
+		lines = append(lines, fmt.Sprintf("Mean wait:  %v on the network", seen.MeanWait.Round(100*time.Microsecond)))
+	}
+	for _, step := range seen.Steps {
+		lines = append(lines, "Would:      "+step.String(), "            "+cmp.Or(step.Waiting, "it is about to"))
+	}
+	if seen.Automatic && len(seen.Steps) == 0 {
+		lines = append(lines, "Would:      do nothing, since no step would pay")
+	}
+	for _, line := range lines {
+		if err := printLine(cmd, "%s", line); err != nil {
+			return err
+		}
+	}
+	if len(seen.Demand) == 0 {
+		return nil
+	}
+	var rows [][]string
+	for _, site := range slices.Sorted(maps.Keys(seen.Demand)) {
+		d := seen.Demand[site]
+		rows = append(rows, []string{string(site), fmt.Sprintf("%.1f", d.Writes), fmt.Sprintf("%.1f", d.PrimaryReads), fmt.Sprintf("%.1f", d.CopyReads)})
+	}
+	if err := printLine(cmd, ""); err != nil {
+		return err
+	}
+	return printTable(cmd, []string{"SITE", "WRITES/S", "READS/S AT THE PRIMARY", "READS/S AT ANY COPY"}, rows)
+}
+
+func describeOrders(seen replica.Placement) string {
+	if !seen.Automatic {
+		return "manual, by the spec"
+	}
+	parts, orders := []string{"automatic"}, seen.Orders
+	if orders.Paused {
+		parts = append(parts, "paused")
+	}
+	if time.Now().Before(orders.HeldUntil) {
+		parts = append(parts, "held until "+orders.HeldUntil.Local().Format(time.TimeOnly))
+	}
+	if orders.Pin != "" {
+		parts = append(parts, fmt.Sprintf("pinned to %s", orders.Pin))
+	}
+	if len(orders.Keep) > 0 {
+		parts = append(parts, fmt.Sprintf("keeping the copies at %v", orders.Keep))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// HoldFor is how long the planner stands back after an operator's own change.
+const HoldFor = 10 * time.Minute
+
+// Memory is what a planner has learned and been ordered. It is kept in the
+// group's log, so the next primary's planner goes on from it. Its times are from
+// wall clocks, whose skew can only make a step early or late.
+type Memory struct {
+	Orders Orders `json:"orders,omitzero"`
+
+	// Busy is the heart of the region with most demand, since BusySince.
+	Busy      id.Site   `json:"busy,omitempty"`
+	BusySince time.Time `json:"busy_since,omitzero"`
+	// Swung is when a busy spell last ended before it had settled.
+	Swung time.Time `json:"swung,omitzero"`
+
+	LastCopy time.Time `json:"last_copy,omitzero"`
+	LastMove time.Time `json:"last_move,omitzero"`
+	// Regrets counts the moves that were soon undone, the last of them at Regretted.
+	Regrets   int       `json:"regrets,omitempty"`
+	Regretted time.Time `json:"regretted,omitzero"`
+
+	// Paid is, roughly, when each site's copy last paid for its keep.
+	Paid map[id.Site]time.Time `json:"paid,omitempty"`
+}
+
+// Orders are an operator's, and outrank the planner.
+type Orders struct {
+	// Paused stops all planning, and so does HeldUntil until it has passed.
+	Paused    bool      `json:"paused,omitempty"`
+	HeldUntil time.Time `json:"held_until,omitzero"`
+	// Pin is where the primary belongs. Copies still follow demand.
+	Pin id.Site `json:"pin,omitempty"`
+	// Keep lists the copies that are never given back.
+	Keep []id.Site `json:"keep,omitempty"`
+}
+
+// Moved returns the orders after an operator's move, which takes any pin along.
+func (o Orders) Moved(now time.Time, to id.Site) Orders {
+	if o.HeldUntil = now.Add(HoldFor); o.Pin != "" {
+		o.Pin = to
+	}
+	return o
+}
+
+// Copied returns the orders after an operator has added or removed a copy.
+func (o Orders) Copied(now time.Time, site id.Site, added bool) Orders {
+	o.HeldUntil = now.Add(HoldFor)
+	o.Keep = slices.DeleteFunc(slices.Clone(o.Keep), func(kept id.Site) bool { return kept == site })
+	if added {
+		o.Keep = append(o.Keep, site)
+	}
+	return o
+}
+
+// Equal reports whether two sets of orders say the same.
+func (o Orders) Equal(other Orders) bool {
+	return o.Paused == other.Paused && o.HeldUntil.Equal(other.HeldUntil) && o.Pin == other.Pin && slices.Equal(o.Keep, other.Keep)
+}
+
+// Verb is a kind of [Order].
+type Verb string
+
+// The verbs.
+const (
+	Pin    Verb = "pin"
+	Pause  Verb = "pause"
+	Resume Verb = "resume"
+)
+
+// Order is an operator's word to the planner. Only a pin has a site.
+type Order struct {
+	Verb Verb    `json:"verb"`
+	Site id.Site `json:"site,omitempty"`
+}
+
+// Apply returns the orders that are in force after o.
+func (o Order) Apply(before Orders) Orders {
+	switch o.Verb {
+	case Pin:
+		return Orders{Pin: o.Site, Keep: before.Keep}
+	case Pause:
+		before.Paused = true
+	case Resume:
+		return Orders{}
+	}
+	return before
+}
+
+func (o Order) String() string {
+	if o.Verb == Pin {
+		return fmt.Sprintf("an operator pinned the primary to %s", o.Site)
+	}
+	return fmt.Sprintf("an operator %sd placement", o.Verb)
+}
+
+// regrets is the count, less one for each calm spell since the last.
+func (m *Memory) regrets(now time.Time) int {
+	return min(max(0, m.Regrets-int(now.Sub(m.Regretted)/calm)), maxRegrets)
+}

@@ -1,0 +1,144 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Holding is what a node has of a service.
+type Holding int
+
+// The holdings. All from Arriving on count against the spec's limit on copies.
+const (
+	Nothing Holding = iota
+	// Log is a witness's.
+	Log
+	// Arriving is a full copy that is being made, catching up, or briefly away.
+	Arriving
+	Ready
+	// Lost is a full copy that is no longer waited for.
+	Lost
+)
+
+// Resources is what a node has free, or what a copy needs.
+type Resources struct {
+	DiskBytes   int64   `json:"disk_bytes"`
+	MemoryBytes int64   `json:"memory_bytes"`
+	CPUs        float64 `json:"cpus"`
+}
+
+// Node is a member, or a node at a site that the service may use.
+type Node struct {
+	Name  id.Node
+	Site  id.Site
+	Holds Holding
+	// Usable is set if it is up and not being drained.
+	Usable bool
+	Free   Resources
+}
+
+// Situation is all that a planner is told.
+type Situation struct {
+	Now     time.Time
+	Network *Network
+	History *History
+
+	F, MaxCopies int
+	StateBytes   int64
+	Needs        Resources
+
+	Primary id.Node
+	Nodes   []Node
+	// Obstacle says why the group can take no step now, such as a repair (I11).
+	Obstacle string
+}
+
+// survey is a situation by site.
+type survey struct {
+	Situation
+	primary int
+	// ready sites have a copy that answers, and expected ones that or an arriving one.
+	ready, expected []int
+	// holder is the node with a site's copy, and vacancy its best for a new one.
+	holder, vacancy []*Node
+	lost            *Node
+	copies          int
+	commit          []float64
+}
+
+// newSurvey reports false if the primary's site is not in the network yet.
+func newSurvey(situation Situation) (*survey, bool) {
+	sites := len(situation.Network.sites)
+	s := &survey{Situation: situation, holder: make([]*Node, sites), vacancy: make([]*Node, sites)}
+	self := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == s.Primary })
+	if self < 0 {
+		return nil, false
+	}
+	var known bool
+	if s.primary, known = s.Network.index[s.Nodes[self].Site]; !known {
+		return nil, false
+	}
+	mayVote := make([]bool, sites)
+	for i := range s.Nodes {
+		n := &s.Nodes[i]
+		if n.Holds >= Arriving {
+			s.copies++
+		}
+		site, known := s.Network.index[n.Site]
+		switch {
+		case n.Holds == Lost:
+			s.lost = n
+		case !known:
+		case n.Holds >= Arriving:
+			if other := s.holder[site]; other == nil || other.Holds < n.Holds || i == self {
+				s.holder[site] = n
+			}
+		case n.Usable && s.hasRoom(n, s.Nodes[self]) && (s.vacancy[site] == nil || roomier(n, s.vacancy[site])):
+			s.vacancy[site] = n
+		}
+		if known && n.Usable {
+			mayVote[site] = true
+		}
+	}
+	for site, n := range s.holder {
+		if n != nil {
+			s.expected = append(s.expected, site)
+		}
+		if n != nil && n.Holds == Ready && n.Usable || site == s.primary {
+			s.ready = append(s.ready, site)
+		}
+	}
+	s.commit = commitTrips(s.Network, mayVote, s.F)
+	return s, s.holder[s.primary] != nil
+}
+
+// hasRoom lets a busy node do if it is no busier than the primary's.
+func (s *survey) hasRoom(n *Node, primary Node) bool {
+	return n.Free.DiskBytes >= s.Needs.DiskBytes && n.Free.MemoryBytes >= s.Needs.MemoryBytes &&
+		n.Free.CPUs >= min(s.Needs.CPUs, primary.Free.CPUs)
+}
+
+// roomier prefers a witness, which has the log already, and then whole idle CPUs.
+func roomier(a, b *Node) bool {
+	return cmp.Or(cmp.Compare(a.Holds, b.Holds), cmp.Compare(int(a.Free.CPUs), int(b.Free.CPUs)), cmp.Compare(a.Free.DiskBytes, b.Free.DiskBytes)) > 0
+}
+
+// nearest returns the one of sites that is nearest to site, or -1.
+func (s *survey) nearest(site int, sites []int) int {
+	best, rtt := -1, s.Network.rtt[site]
+	for _, other := range sites {
+		if best < 0 || rtt[other] < rtt[best] {
+			best = other
+		}
+	}
+	return best
+}
+
+// copyTime is an estimate, which decides only how far ahead the planner looks.
+func (s *survey) copyTime() time.Duration {
+	const setUp, bytesPerSecond = 10 * time.Second, 64 << 20
+	return setUp + seconds(float64(s.StateBytes)/bytesPerSecond)
+}

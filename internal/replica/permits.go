@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	permitTimeout = 4 * time.Second
+	permitRenewal = catalog.PermitTTL / 4
+	// An urgent copy of less than triflingBytes takes about as long as asking for a permit.
+	triflingBytes = 16 << 20
+)
+
+// permits holds the catalog's leave for each of a group's copies in transit (I11).
+type permits struct {
+	tenure *tenure
+	host   *Host
+
+	mu   sync.Mutex
+	held map[id.Node]heldPermit
+}
+
+type heldPermit struct {
+	placement.Permit
+	// at is when it was last asked for. begun is set once the copy has been seen.
+	at    time.Time
+	begun bool
+}
+
+func newPermits(t *tenure) *permits {
+	return &permits{tenure: t, host: t.member.host, held: map[id.Node]heldPermit{}}
+}
+
+// obtain returns nil if a copy to that node may begin. Only the planner's copies
+// wait for a catalog that cannot be reached.
+func (p *permits) obtain(ctx context.Context, to mover.Node, urgent bool) error {
+	if urgent && p.trifling() {
+		return nil
+	}
+	permit := p.describe(ctx, to.Name, to.Site, urgent)
+	err := p.grant(ctx, permit)
+	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
+		return fmt.Errorf("no permit for a copy at %s: %w", to.Name, err)
+	}
+	p.mu.Lock()
+	p.held[to.Name] = heldPermit{Permit: permit, at: time.Now()}
+	p.mu.Unlock()
+	p.tenure.member.changed.Broadcast()
+	return nil
+}
+
+func (p *permits) trifling() bool { return p.tenure.store.volume.Stats().StateBytes < triflingBytes }
+
+// describe expects the copy to come from the nearest backup, as the member will choose.
+func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urgent bool) placement.Permit {
+	permit := placement.Permit{Service: p.tenure.member.id, Node: node, From: p.host.Site, To: site, Urgent: urgent}
+	var sources []id.Site
+	for _, m := range p.tenure.stay.group().Status().Members {
+		if m.Node != p.host.Self && m.Kind == driver.Full && m.HasCopy && m.Up {
+			sources = append(sources, m.Site)
+		}
+	}
+	if len(sources) > 0 {
+		permit.From = p.host.chart(ctx).network.Nearest(site, sources)
+	}
+	return permit
+}
+
+func (p *permits) grant(ctx context.Context, permit placement.Permit) error {
+	if !p.host.Catalog.Connected() {
+		return catalog.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+	defer cancel()
+	return p.host.Catalog.Grant(ctx, permit)
+}
+
+// keep renews permits while their copies last, and then releases them. It takes
+// over those of an earlier primary. A copy that has begun goes on even if its
+// permit cannot be renewed.
+func (p *permits) keep(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := p.tenure.member.changed.Wait()
+		var poll <-chan time.Time
+		if p.tend(ctx) {
+			poll = time.After(stewardPoll)
+		}
+		select {
+		case <-changed:
+		case <-poll:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tend reports whether any permits were held.
+func (p *permits) tend(ctx context.Context) bool {
+	copying := slices.DeleteFunc(p.tenure.stay.group().Status().Members, func(m driver.MemberStatus) bool {
+		return m.Kind != driver.Full || m.HasCopy
+	})
+	p.mu.Lock()
+	for _, m := range copying {
+		held, known := p.held[m.Node]
+		if !known && (!m.Up || p.trifling()) {
+			continue
+		}
+		if !known {
+			// It is first asked for at the renewal, by when a member that only seemed to lack a copy has said so.
+			held = heldPermit{Permit: placement.Permit{Node: m.Node, To: m.Site}, at: time.Now()}
+		}
+		held.begun = true
+		p.held[m.Node] = held
+	}
+	all := slices.Collect(maps.Values(p.held))
+	p.mu.Unlock()
+
+	for _, held := range all {
+		goesOn := slices.ContainsFunc(copying, func(m driver.MemberStatus) bool { return m.Node == held.Node })
+		switch due := time.Since(held.at) >= permitRenewal; {
+		case goesOn && due:
+			p.renew(ctx, held)
+		case !goesOn && (held.begun || due):
+			p.release(ctx, held)
+		}
+	}
+	return len(all) > 0
+}
+
+func (p *permits) renew(ctx context.Context, held heldPermit) {
+	held.Permit, held.at = p.describe(ctx, held.Node, held.To, true), time.Now()
+	if err := p.grant(ctx, held.Permit); err != nil && ctx.Err() == nil {
+		p.tenure.member.logger.Info("a copy goes on without its permit", "to", held.Node, "error", err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.held[held.Node] = held
+}
+
+func (p *permits) release(ctx context.Context, held heldPermit) {
+	p.mu.Lock()
+	delete(p.held, held.Node)
+	p.mu.Unlock()
+	if held.From != "" && p.host.Catalog.Connected() {
+		ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+		defer cancel()
+		_ = p.host.Catalog.Release(ctx, held.Permit) // it runs out by itself otherwise
+	}
+}
