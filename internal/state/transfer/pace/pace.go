@@ -145,14 +145,15 @@ func (p *Pacer) resize(now time.Time, requestBytes int) {
 
 func (p *Pacer) shrink(rtt time.Duration) {
 	if p.shrinks++; p.shrinks > maxShrinks {
-		p.base, p.shrinks = rtt, 0
+		p.base, p.calmBytes, p.shrinks = rtt, p.queuedBytes, 0
 		return
 	}
 	// Of what is on its way, the link holds base/rtt and the queue the rest.
 	held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
 	if p.shrinks == 1 {
-		p.calmBytes, p.queuedBytes = min(p.calmBytes, p.windowBytes), p.windowBytes
+		p.queuedBytes = p.windowBytes
 	}
+	p.calmBytes = min(p.calmBytes, p.windowBytes)
 	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
 	p.growth = growthStep
 }
