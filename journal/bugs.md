@@ -110,3 +110,14 @@ every read that carried a token. Found by reading the two halves together. Regre
 
 As primary it had answered them under its lease and kept no record of that, so once cut off it knew of no moment at
 which it had been current. Found by review. Regression test: `TestACutOffSiteServesWithinItsStalenessBound`.
+
+## container: the first two containers of a node raced inside the cgroups library
+
+On cgroup v1 the library finds two file names on first use, and keeps them in a global without a lock. A primary and
+a reader that started together both wrote it. The runtime now makes that first use itself. Found by a soak round with
+a `-race` binary (seed 13000); those rounds are its only regression test.
+
+## devcluster: a power loss filled a disk that had been freed
+
+Deleting the ballast was not synced, so a power loss brought it back, and the service rightly waited for room for ever.
+Found by the soak (seed 14008). Regression test: `TestFillAndFree`.

@@ -29,6 +29,8 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/opencontainers/cgroups"
+	cgroupv1 "github.com/opencontainers/cgroups/fs"
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
@@ -51,12 +53,23 @@ type Runtime struct {
 	containers map[*Container]struct{}
 }
 
+// primeCgroups makes the library look up, once, some file names that it keeps in a
+// global without a lock. The first two containers to start would race for them.
+// A manager without paths touches nothing.
+var primeCgroups = sync.OnceFunc(func() {
+	nothing := &cgroups.Resources{SkipDevices: true}
+	if manager, err := cgroupv1.NewManager(&cgroups.Cgroup{Resources: nothing}, map[string]string{}); err == nil {
+		_ = manager.Set(nothing)
+	}
+})
+
 // NewRuntime takes dir for its own, and kills and removes whatever an earlier
 // runtime left there, frozen or not. Only one may use dir at a time.
 func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("running containers needs root")
 	}
+	primeCgroups()
 	dir, err := realDir(dir)
 	if err != nil {
 		return nil, err

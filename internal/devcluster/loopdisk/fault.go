@@ -88,12 +88,12 @@ func (d Disk) Fill(leaveBytes int64) error {
 	})
 }
 
-// Free gives back what [Disk.Fill] took.
+// Free gives back what [Disk.Fill] took, durably.
 func (d Disk) Free() error {
 	if err := os.Remove(filepath.Join(d.Root(), ballastName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	return d.withRoot(func(root int) error { return os.NewSyscallError("fsync", unix.Fsync(root)) })
 }
 
 // Save keeps a copy of the disk as it is at one instant. Writers wait meanwhile.

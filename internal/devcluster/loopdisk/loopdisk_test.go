@@ -110,6 +110,7 @@ func TestFillAndFree(t *testing.T) {
 		t.Errorf("the image takes %d bytes of the host's disk", image.Blocks*512)
 	}
 	check(t, d.Free())
+	check(t, errors.Join(d.CutPower(), d.Remount()))
 	check(t, d.write(t, "second", megabyte, true))
 }
 
