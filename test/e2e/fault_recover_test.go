@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -94,7 +96,7 @@ func TestRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
 	s.Verify()
 	expectBookings(s, map[int]int{1: 1, 9: 0})
 
-	clients := s.Load(load.Config{Rate: 300})
+	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
 	clients.Writes(50)
 	c.Must(c.PowerOff(t.Context(), "paris-1"))
 	clients.Writes(100)
@@ -134,7 +136,7 @@ func TestMembersThatReturnDoNotReviveTheOldHistory(t *testing.T) {
 func TestAServiceWaitsForMoreThanFMembersToReturn(t *testing.T) {
 	t.Parallel()
 	c, s := trio(t)
-	clients := s.Load(load.Config{Rate: 300})
+	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
 	clients.Writes(100)
 	for _, node := range []string{"london-1", "rome-1"} {
 		c.Must(c.PowerOff(t.Context(), node))
@@ -146,4 +148,40 @@ func TestAServiceWaitsForMoreThanFMembersToReturn(t *testing.T) {
 	clients.Writes(100)
 	clients.Check(check.Options{})
 	s.Verify()
+}
+
+// Until others have joined it, nobody can vouch for the disk of the one member of a recovered service.
+func TestARecoveryThatIsCutShortCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c, s := trio(t)
+	book(s, "london-1", 1, "before")
+	s.Verify()
+	for _, node := range []string{"london-1", "rome-1"} {
+		c.Must(c.Wipe(t.Context(), node))
+	}
+	awaitStuck(s, "paris-1")
+	c.Run("recover", s.Name, "--yes")
+	book(s, "paris-1", 2, "between")
+	c.Must(c.PowerOff(t.Context(), "paris-1"))
+	for _, node := range []string{"paris-1", "london-1", "rome-1"} {
+		c.Must(c.Start(t.Context(), node))
+	}
+	awaitStuck(s, "paris-1", "vouch")
+	c.Run("recover", s.Name, "--yes")
+	s.Verify()
+	expectBookings(s, map[int]int{1: 1, 2: 1, 9: 0})
+}
+
+// With f = 0 a lost log is already more than f.
+func TestALoneCopyIsRecoveredWithoutItsLog(t *testing.T) {
+	t.Parallel()
+	c := rig.UpWith(t, devcluster.Options{Topology: rig.Sites(0, "london"), Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"f": 0}))
+	book(s, "london-1", 1, "kept")
+	c.Must(c.Stop(t.Context(), "london-1"))
+	c.Must(os.RemoveAll(filepath.Join(c.Nodes()[0].Dir, "log")))
+	c.Must(c.Start(t.Context(), "london-1"))
+	awaitStuck(s, "london-1")
+	c.Run("recover", s.Name, "--yes")
+	expectBookings(s, map[int]int{1: 1, 9: 0})
 }

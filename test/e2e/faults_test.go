@@ -12,6 +12,9 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
+// maxInFlight keeps the clients of all parallel tests within one process's open files, through an outage.
+const maxInFlight = 400
+
 // siege is a service under load, and the means to break it.
 type siege struct {
 	*faults.Nemesis
@@ -30,7 +33,7 @@ func besiegeFrom(t *testing.T, spec rig.Spec, state string) siege {
 	sites := []string{"london", "paris", "madrid", "oslo", "vienna"}[:max(3, 2*spec["f"].(int)+1)]
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, sites...))
 	service := c.Deploy(spec, "--import", state)
-	clients := service.Load(load.Config{Rate: 300})
+	clients := service.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
 	return siege{faults.New(service, clients, rand.Uint64()), c, service, clients}
 }
 
@@ -65,7 +68,7 @@ func TestEachFaultAlone(t *testing.T) {
 			{faults.AppCrash, primary}, {faults.AppHang, primary}, {faults.PowerLoss, primary},
 		}},
 		{"failing disks", rig.Hostile("journal").With(rig.Spec{"consistency": "bounded-staleness", "staleness": "1s"}), []blow{
-			{faults.FullDisk, primary}, {faults.FailingDisk, primary}, {faults.FailingDisk, witness},
+			{faults.FullDisk, primary}, {faults.FullDiskAtRest, backup}, {faults.FailingDisk, primary}, {faults.FailingDisk, witness},
 		}},
 		{"lost disks", rig.Hostile("renames").With(rig.Spec{"consistency": "causal"}), []blow{
 			{faults.EmptyDisk, primary}, {faults.OldDisk, primary}, {faults.EmptyDisk, witness}, {faults.OldDisk, witness},

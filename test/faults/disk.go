@@ -26,10 +26,10 @@ const (
 var (
 	// FullDisk leaves a node no space at all.
 	FullDisk = Fault{Name: "full-disk", harm: disables, occupies: true, sign: `(disk is full|no space left).* node=NODE |node=NODE .*no space left`,
-		strike: func(b *Blow) func() {
-			b.cluster.Must(b.cluster.FillDisk(b.context(), b.node, 0))
-			return func() { b.do(b.cluster.FreeDisk) }
-		}}
+		strike: fillDisk}
+	// FullDiskAtRest makes it start without any.
+	FullDiskAtRest = Fault{Name: "full-disk-at-rest", harm: disables, occupies: true, sign: FullDisk.sign,
+		strike: func(b *Blow) func() { b.halt(); defer b.start(); return fillDisk(b) }}
 	// FailingDisk makes a node's syncs fail. It is mended by a reboot, which loses what they did not save.
 	FailingDisk = Fault{Name: "failing-disk", harm: disables, occupies: true, sign: `node=NODE event=member-failed`,
 		strike: func(b *Blow) func() { b.do(b.cluster.FailDisk); return b.reboot }}
@@ -71,6 +71,11 @@ func ColdState(t testing.TB, sizeBytes int) (dir string) {
 	return dir
 }
 
+func fillDisk(b *Blow) (mend func()) {
+	b.cluster.Must(b.cluster.FillDisk(b.context(), b.node, 0))
+	return func() { b.do(b.cluster.FreeDisk) }
+}
+
 func (b *Blow) reboot() {
 	b.do(b.cluster.Kill)
 	b.start()
@@ -96,7 +101,7 @@ func oldDisk(b *Blow) (mend func()) {
 		b.saved[b.node] = true
 		b.start()
 		if b.upTo(2 * time.Second); b.survivable() {
-			b.clients.Writes(progressWrites)
+			b.awaitWrites()
 		}
 	}
 	b.halt()

@@ -80,8 +80,8 @@ var (
 var All = []Fault{
 	Kill, PowerLoss, Restart, Pause, Blackout, CatalogGone, AppCrash, AppHang, ClockStep,
 	Isolate, Mute, Deafen, CutLink, SlowLinks,
-	FullDisk, FailingDisk, EmptyDisk, OldDisk, RottenState, RottenStateAtRest, RottenLog, RottenLogAtRest,
-	Move, AddCopy, RemoveCopy,
+	FullDisk, FullDiskAtRest, FailingDisk, EmptyDisk, OldDisk, RottenState, RottenStateAtRest, RottenLog, RottenLogAtRest,
+	Move, AddCopy, RemoveCopy, Drain,
 }
 
 func (n *Nemesis) context() context.Context { return n.cluster.T.Context() }

@@ -36,7 +36,7 @@ func (n *Nemesis) Storm(faults []Fault) (struck int) {
 			n.upTo(longCalm)
 		}
 		if n.heads() && n.survivable() {
-			n.clients.Writes(progressWrites)
+			n.awaitWrites()
 		}
 	}
 	n.Settle()

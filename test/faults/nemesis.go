@@ -12,6 +12,7 @@ package faults
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -19,7 +20,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/test/rig"
@@ -36,7 +36,10 @@ type Nemesis struct {
 	cluster *rig.Cluster
 	service *rig.Service
 	clients *rig.Load
-	f       int
+	// tenants are the service, and any neighbours that suffer with it.
+	tenants []tenant
+	// f is the least of theirs.
+	f int
 	// random makes the schedule. Bits are drawn from flips, as their number differs from run to run.
 	random, flips *rand.Rand
 
@@ -49,15 +52,38 @@ type Nemesis struct {
 
 // New returns a Nemesis whose choices follow from seed, and from where the service's members are.
 func New(service *rig.Service, clients *rig.Load, seed uint64) *Nemesis {
+	service.Cluster.T.Logf("faults: seed %d", seed)
+	n := &Nemesis{
+		cluster: service.Cluster, service: service, clients: clients, f: math.MaxInt,
+		random: rand.New(rand.NewPCG(seed, 0)), flips: rand.New(rand.NewPCG(seed, 1)),
+		saved: map[string]bool{}, tallies: map[string]Tally{},
+	}
+	n.Watch(service, clients)
+	return n
+}
+
+// Watch makes the same demands of another service on the cluster. No fault is aimed at it.
+func (n *Nemesis) Watch(service *rig.Service, clients *rig.Load) {
 	f, given := service.Spec["f"].(int)
 	if !given {
 		f = 1
 	}
-	service.Cluster.T.Logf("faults: seed %d", seed)
-	return &Nemesis{
-		cluster: service.Cluster, service: service, clients: clients, f: f,
-		random: rand.New(rand.NewPCG(seed, 0)), flips: rand.New(rand.NewPCG(seed, 1)),
-		saved: map[string]bool{}, tallies: map[string]Tally{},
+	n.tenants, n.f = append(n.tenants, tenant{service, clients, f}), min(n.f, f)
+}
+
+// awaitWrites demands that every service works.
+func (n *Nemesis) awaitWrites() {
+	n.cluster.T.Helper()
+	defer n.noteIfSlow("writes", time.Now())
+	for _, t := range n.tenants {
+		t.clients.Writes(progressWrites)
+	}
+}
+
+// noteIfSlow points whoever reads the log to what is worth a look. It fails nothing.
+func (n *Nemesis) noteIfSlow(what string, began time.Time) {
+	if took := time.Since(began); took > 10*time.Second {
+		n.notef("SLOW: waited %v for %s", took.Round(time.Second), what)
 	}
 }
 
@@ -70,6 +96,8 @@ type Blow struct {
 	logSizes map[string]int64
 	// mend is nil once it has run, and for a fault that leaves nothing to undo.
 	mend func()
+	// finally, if set, runs when every fault has been mended.
+	finally func()
 	// disturb is how a fault of the network is laid, while it lasts.
 	disturb func()
 	// measure looks for the effect of a fault that has no sign, and proven is set once it has been seen.
@@ -125,10 +153,14 @@ func (b *Blow) bit() bool {
 	}
 	sign := regexp.MustCompile(strings.ReplaceAll(b.fault.sign, "NODE", b.node))
 	return slices.ContainsFunc(b.cluster.Nodes(), func(machine devcluster.Machine) bool {
-		text, err := os.ReadFile(machine.Log)
-		b.cluster.Must(err)
-		return sign.Match(text[b.logSizes[machine.Name]:])
+		return sign.Match(b.logOf(machine)[b.logSizes[machine.Name]:])
 	})
+}
+
+func (n *Nemesis) logOf(machine devcluster.Machine) []byte {
+	text, err := os.ReadFile(machine.Log)
+	n.cluster.Must(err)
+	return text
 }
 
 // Alone strikes one fault at a member with that role. It demands that the fault
@@ -136,13 +168,13 @@ func (b *Blow) bit() bool {
 // service is whole again once it is mended.
 func (n *Nemesis) Alone(fault Fault, role replica.Role) {
 	n.cluster.T.Helper()
-	n.clients.Writes(progressWrites)
+	n.awaitWrites()
 	b := n.Strike(fault, n.Member(role))
 	if !fault.bitesOnReturn {
 		b.AwaitBite()
 	}
 	if n.survivable() {
-		n.clients.Writes(progressWrites)
+		n.awaitWrites()
 	}
 	b.Mend()
 	b.AwaitBite()
@@ -170,13 +202,24 @@ func (n *Nemesis) Settle() {
 	for _, i := range n.random.Perm(len(n.blows)) {
 		n.blows[i].Mend()
 	}
+	for _, b := range n.blows {
+		if b.finally != nil {
+			b.finally()
+		}
+	}
 	for _, machine := range n.cluster.Nodes() {
 		if !machine.Up {
 			n.cluster.T.Fatalf("%s has ended by itself", machine.Name)
 		}
+		if line := signTorn.Find(n.logOf(machine)); line != nil {
+			n.cluster.T.Fatalf("an app met files that kill -9 could not have left: %s", line)
+		}
 	}
-	n.clients.Writes(progressWrites)
-	n.cluster.Eventually("copies that can all be read", n.verify)
+	n.awaitWrites()
+	defer n.noteIfSlow("full redundancy", time.Now())
+	for _, t := range n.tenants {
+		n.cluster.Eventually("copies that can all be read", t.verify)
+	}
 	for _, b := range n.blows {
 		tally := n.tallies[b.fault.Name]
 		if tally.Struck++; b.bit() {
@@ -186,27 +229,6 @@ func (n *Nemesis) Settle() {
 	}
 	n.blows = nil
 	n.notef("settled")
-}
-
-// verify returns an error while a copy cannot be read, for it may be the first to
-// come upon damage, or meet a change of the group. Copies that differ end the test.
-func (n *Nemesis) verify() error {
-	n.service.Await("no plan", func(status replica.Status) bool { return status.Plan == mover.Plan{} })
-	n.service.AwaitRedundant()
-	verification, err := n.service.Compare()
-	digests := map[string]bool{}
-	for _, c := range verification.Copies {
-		if c.Error == "" {
-			digests[c.Digest] = true
-		}
-	}
-	if len(digests) > 1 {
-		n.cluster.T.Fatalf("the copies differ: %+v", verification)
-	}
-	if err == nil && len(verification.Copies) <= n.f {
-		err = fmt.Errorf("there are only %d copies", len(verification.Copies))
-	}
-	return err
 }
 
 // Tallies returns the counts of the blows that have been settled, by the fault's name.

@@ -7,10 +7,12 @@
 package soak_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -20,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
+	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -30,6 +33,9 @@ var (
 	perRound   = flag.Int("faults", 3, "the least number of faults in each round")
 	raceBinary = flag.String("race-binary", "", "a driftwell built with -race, for every fifth seed")
 )
+
+// maxInFlight keeps the clients of all parallel rounds within one process's open files, through an outage.
+const maxInFlight = 1000
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -58,14 +64,54 @@ func round(t *testing.T, seed uint64) (map[string]faults.Tally, *check.Report) {
 	}
 	t.Logf("spec %v\noptions %+v", spec, options)
 
-	service := rig.UpWith(t, options).Deploy(spec, "--import", faults.ColdState(t, draw(random, 64<<10, 1<<20, 1<<20, 24<<20)))
-	clients := service.Load(load.Config{Rate: draw(random, 200.0, 300, 600), Seed: seed})
+	c := rig.UpWith(t, options)
+	service := c.Deploy(spec, "--import", faults.ColdState(t, draw(random, 64<<10, 1<<20, 1<<20, 24<<20)))
+	clients := service.Load(load.Config{Rate: draw(random, 200.0, 300, 600), Seed: seed, MaxInFlight: maxInFlight})
 	nemesis := faults.New(service, clients, seed)
+	if random.IntN(3) == 0 {
+		// The two share each node's log.
+		neighbour := c.Deploy(rig.Hostile("mmap").With(rig.Spec{"name": "neighbour", "f": spec["f"], "limits": spec["limits"]}))
+		theirs := neighbour.Load(load.Config{Rate: 150, Seed: seed, MaxInFlight: maxInFlight})
+		nemesis.Watch(neighbour, theirs)
+		defer func() {
+			if !t.Failed() {
+				theirs.Writes(100)
+				theirs.Check(check.Options{})
+			}
+		}()
+	}
+	stopUploads := func() {}
+	if spec["name"] == "blobs" {
+		stopUploads = keepUploading(service)
+	}
 	for struck := 0; struck < *perRound; {
 		struck += nemesis.Storm(faults.All)
 	}
+	stopUploads()
 	clients.Writes(100)
-	return nemesis.Tallies(), clients.Check(check.Options{})
+	report := clients.Check(check.Options{})
+	if spec["image"].(images.App).Name == images.Hostile.Name {
+		service.Expect("200", service.Primary(), "GET /audit", "")
+	}
+	return nemesis.Tallies(), report
+}
+
+// keepUploading has the app make cuts of many entries, for faults to interrupt. The app audits the files.
+func keepUploading(service *rig.Service) (stop func()) {
+	nodes := service.Cluster.Nodes()
+	ctx, stop := context.WithCancel(service.Cluster.T.Context())
+	go func() {
+		for i, tick := 0, time.Tick(2*time.Second); ctx.Err() == nil; i++ {
+			url := fmt.Sprintf("%s/blobs/%d?bytes=%d", nodes[i%len(nodes)].Gateway, i%2, 3<<20)
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, nil) // the URL is well formed
+			request.Host = service.Name
+			if answer, err := http.DefaultClient.Do(request); err == nil {
+				_ = answer.Body.Close()
+			}
+			<-tick
+		}
+	}()
+	return stop
 }
 
 func drawSpec(random *rand.Rand) rig.Spec {
