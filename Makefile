@@ -5,7 +5,7 @@ SHELL := bash
 TAGS := -tags seccomp
 LINT := .cache/bin/golangci-lint
 
-.PHONY: moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
+.PHONY: bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -33,6 +33,10 @@ e2e: can-run
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
 	go test $(TAGS) -count 1 -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves
+
+## bench-reads: where and how soon reads are answered on three continents, for both kinds of reader (about 6 minutes)
+bench-reads: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Reads$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
 
 ## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 6 minutes, 30 GB of disk)
 bench-move: can-run
