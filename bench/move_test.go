@@ -2,6 +2,7 @@ package bench
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -97,6 +98,9 @@ func BenchmarkMove(b *testing.B) {
 	table.Notef("copy", "%d MiB in %.1f s; primary moved after %.1f s", stateBytes/MiB, copying.length().Seconds(), (moved - calm.to).Seconds())
 	table.AtMost("copy, against the link's time", "%.2f×", copying.length().Seconds()/linkSeconds, 1.3)
 	table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, handover.to})), 0)
+	offered := events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == "handover" })].Time.Sub(began)
+	table.Notef("p99 excess from the handover", "%s", p99s(waits, offered-time.Second))
+	table.Notef("and from the power loss", "%s", p99s(waits, fault.from))
 	for _, continent := range []string{"asia", "europe"} {
 		waits := slices.DeleteFunc(slices.Clone(waits), func(w check.Wait) bool { return (ContinentOf(w.Site) == 0) != (continent == "asia") })
 		for _, kind := range []load.Kind{load.Read, load.Write} {
@@ -111,6 +115,21 @@ func BenchmarkMove(b *testing.B) {
 		table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
 		table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 5000)
 	}
+}
+
+// p99s lists the excess wait of writes, second by second.
+func p99s(waits []check.Wait, from time.Duration) (list string) {
+	topology, _ := acrossAnOcean()
+	for second := range time.Duration(6) {
+		var excess []time.Duration
+		for _, w := range waits {
+			if w.Kind == load.Write && (span{from + second*time.Second, from + (second+1)*time.Second}).holds(w.Due) {
+				excess = append(excess, Excess(topology, *moveLevel, w))
+			}
+		}
+		list += fmt.Sprintf("%.0f ", millis(check.NewSpread(excess).P99))
+	}
+	return list + "ms"
 }
 
 func after(t time.Time) func(event.Event) bool {

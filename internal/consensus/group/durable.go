@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -130,6 +131,14 @@ func (g *Group) reset(p Position) {
 	g.save()
 	g.wrote(g.log.Reset(p.Index, p.Term))
 	g.damaged, g.commit, g.pending = false, p.Index, nil
+}
+
+// Retain replaces [Config.RetainBytes].
+func (g *Group) Retain(now time.Duration, bytes int64) {
+	g.run(now, func() {
+		g.config.RetainBytes = bytes
+		g.compact()
+	})
 }
 
 // compact drops what neither I7, the local copy nor an absent member needs.

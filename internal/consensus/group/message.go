@@ -94,6 +94,9 @@ func Opens(data []byte) bool {
 	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagCanvass, tagHello, tagDismissal}, data[0])
 }
 
+// Appends reports whether a message would add to its receiver's log.
+func Appends(data []byte) bool { return len(data) > 0 && data[0] == tagAppend }
+
 // Absence returns a message that says that no member runs on the node that sends
 // it, although the node is alive.
 func Absence() []byte { return encode(&message{body: &absence{}}) }

@@ -37,6 +37,8 @@ type Status struct {
 	Standing
 	F                     int
 	Commit, Applied, Last id.Index
+	// LastTerm is that of entry Last. Of two logs, the one with the higher is the more complete.
+	LastTerm id.Term
 	// LogBytes keeps growing while fewer than f+1 copies take checkpoints.
 	LogBytes int64
 	Members  []MemberStatus
@@ -108,7 +110,7 @@ func (g *Group) missingVoters() string {
 func (g *Group) Status() Status {
 	s := Status{
 		Standing: g.Standing(), Commit: g.commit, Applied: g.copy.applied.Index,
-		Last: g.last().Index, LogBytes: g.log.Bytes(g.log.First()),
+		Last: g.last().Index, LastTerm: g.last().Term, LogBytes: g.log.Bytes(g.log.First()),
 	}
 	if g.roster == nil {
 		return s
