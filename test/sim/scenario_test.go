@@ -294,3 +294,21 @@ func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
 	}
 	s.until("tell it, and fall silent", func() bool { return s.converged() && s.asleep() })
 }
+
+// Followers do not talk to each other. The heir hears each of three say farewell,
+// and misses the one message that would have told it of the return.
+func TestAHandoverSucceedsAfterARollingRestart(t *testing.T) {
+	s := newScene(t, 2)
+	for _, n := range s.nodes[2:5] {
+		out, back := s.network.link(n, s.backup), s.network.link(s.backup, n)
+		s.checker.leaving(n)
+		back.cut = true // and nobody notices
+		n.whenLeft = func() { out.cut = true; n.restart() }
+		n.step(func(g *group.Group) { g.Leave(n.now()) })
+		s.wait(5 * time.Second)
+		out.cut, back.cut = false, false
+	}
+	s.expect("resumed", 3)
+	s.handOver(s.primary, s.backup.name)
+	s.until("hand over", func() bool { return s.backup.leading != 0 })
+}

@@ -80,10 +80,14 @@ func (g *Group) progress() progress {
 			checkpoint: g.copy.checkpoint,
 			hasCopy:    g.copy.present,
 			caughtUp:   g.catchUp.current && (g.copy.present || g.kind() == Witness),
-			electable:  g.roster.hasQuorum(g.live),
+			electable:  g.roster.hasQuorum(g.reachable),
 		},
 	}
 }
+
+// reachable is all that a follower can know of another. It hears when one stops,
+// but only the leader hears when one is back.
+func (g *Group) reachable(m *Member) bool { return m.Boot != 0 && g.alive(m.Node) }
 
 func (g *Group) sendProgress(to contact) {
 	p := g.progress()
