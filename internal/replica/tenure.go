@@ -21,6 +21,10 @@ import (
 const (
 	// primaryRestartDelay keeps a primary that fails at once from spinning.
 	primaryRestartDelay = 200 * time.Millisecond
+	// After maxPrimaryRestarts primaries in a row have not lasted primarySteadyAfter,
+	// another copy gets its turn.
+	maxPrimaryRestarts = 5
+	primarySteadyAfter = 5 * time.Second
 )
 
 // tenure is one term in which a full copy leads its group. It keeps a primary
@@ -37,6 +41,8 @@ type tenure struct {
 	barrier notify.Signal
 	steward *steward
 	placer  *placer
+	// appFailed wakes the nurse.
+	appFailed chan struct{}
 	// handingOver is held for each attempt at a handover.
 	handingOver sync.Mutex
 
@@ -46,7 +52,7 @@ type tenure struct {
 }
 
 func newTenure(m *machine, s *store, term id.Term) *tenure {
-	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, term: term}
+	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, term: term, appFailed: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.steward = newSteward(t)
 	t.placer = newPlacer(t)
@@ -56,6 +62,7 @@ func newTenure(m *machine, s *store, term id.Term) *tenure {
 func (t *tenure) begin() {
 	ctx := t.ctx
 	t.goroutines.Go(func() { t.keepPrimary(ctx) })
+	t.goroutines.Go(func() { t.nurse(ctx) })
 	t.goroutines.Go(func() { t.steward.run(ctx) })
 	t.goroutines.Go(func() { t.steward.publish(ctx) })
 	t.goroutines.Go(func() { t.steward.permits.keep(ctx) })
@@ -84,13 +91,24 @@ func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Conf
 
 func (t *tenure) keepPrimary(ctx context.Context) {
 	t.member.record("primary-started", fmt.Sprintf("starting the app at version %d", t.store.version()))
-	for !t.machine.retired.Load() {
+	for failures := 0; !t.machine.retired.Load(); failures++ {
+		began := time.Now()
 		err := t.runPrimary(ctx)
+		if time.Since(began) >= primarySteadyAfter {
+			failures = 0
+		}
 		// A handover also ends the primary, a moment before it ends the tenure.
 		if !sleep(ctx, primaryRestartDelay) {
 			return
 		}
 		t.member.record("primary-restarted", fmt.Sprintf("going back to the last committed version: %v", err))
+		// The cause may be this node's alone, such as a mount that cannot be made.
+		if failures >= maxPrimaryRestarts {
+			failures = 0
+			if t.stepDown(ctx, fmt.Errorf("the primary keeps failing here: %w", err), func(id.Node) bool { return true }) == nil {
+				return
+			}
+		}
 		if !t.passBarrier(ctx) {
 			return
 		}
@@ -161,7 +179,7 @@ func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
 		Service: t.member.id, Spec: t.member.spec, Group: t,
 		Head: head, Mount: mount, Encoder: t.store.encoder,
 		Launch:       func() (primary.App, error) { return launcher.Start(mount.Dir()) },
-		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.member.record,
+		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.report,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, mount.Close())

@@ -140,6 +140,21 @@ func (s *Store) Get(digest string) (*Image, error) {
 	return slot.verified, err
 }
 
+// Doubt reads an image's files again, and reports whether they are damaged. If
+// so, the next [Store.Get] repairs or drops it.
+func (s *Store) Doubt(digest string) (damaged bool) {
+	slot, err := s.slot(digest)
+	if err != nil {
+		return false
+	}
+	slot.Lock()
+	defer slot.Unlock()
+	if damaged = !slot.intact(); damaged {
+		slot.verified = nil
+	}
+	return damaged
+}
+
 // Has reports whether [Store.Get] succeeds.
 func (s *Store) Has(digest string) bool {
 	_, err := s.Get(digest)

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// An app that keeps failing may be failing only on this node. These count its
+// failures in a row, which come ever further apart: the last takes about six seconds.
+const (
+	doubtImageAfter = 3
+	giveUpAppAfter  = 8
+)
+
+// nurse first repairs the image of an app that keeps failing, if it has rotted,
+// and then lets another copy try. It wakes only when the app fails.
+func (t *tenure) nurse(ctx context.Context) {
+	for doubted := false; ; {
+		select {
+		case <-t.appFailed:
+		case <-ctx.Done():
+			return
+		}
+		p := t.current()
+		if p == nil {
+			continue
+		}
+		switch stats := p.Stats(); {
+		case stats.AppFailures < doubtImageAfter:
+			doubted = false
+		case !doubted:
+			doubted = true
+			t.member.doubtImage(ctx)
+		case stats.AppFailures >= giveUpAppAfter && stats.AppError != nil:
+			why := fmt.Errorf("the app keeps failing here: %w", stats.AppError)
+			if err := t.stepDown(ctx, why, func(id.Node) bool { return true }); err != nil {
+				t.member.logger.Info("no other copy can try the app", "error", err)
+			}
+		}
+	}
+}
+
+// report records an event of the primary's.
+func (t *tenure) report(kind, message string) {
+	t.member.record(kind, message)
+	select {
+	case t.appFailed <- struct{}{}:
+	default:
+	}
+}
+
+func (m *member) doubtImage(ctx context.Context) {
+	if !m.host.Images.Doubt(m.imageDigest) {
+		return
+	}
+	m.record("image-damaged", "the app's image has changed on this node's disk, and is being restored")
+	if _, err := m.image(ctx); err != nil {
+		m.logger.Warn("restoring the image", "error", err)
+	}
+}
