@@ -98,6 +98,10 @@ func (m *machine) Apply(committed driver.Entry) error {
 	defer m.mu.Unlock()
 	s := m.store.Load()
 	if s == nil {
+		// The driver finishes a batch that it began before the member became a witness.
+		if !m.stay.group().Status().HasCopy {
+			return nil
+		}
 		return errors.New("an entry arrived for a member without a copy")
 	}
 	e, err := s.follower.Apply(committed.Term, committed.Data, committed.Mark)
@@ -140,8 +144,6 @@ func (m *machine) plan() (plan mover.Plan) {
 	return plan
 }
 
-var errCaughtUp = errors.New("caught up")
-
 // rollBack drops what a primary had not committed. If the first parts of a cut
 // had committed they were never decoded, and the rest may yet follow, so they
 // are applied again the way a backup would. The caller holds mu.
@@ -149,17 +151,10 @@ func (m *machine) rollBack(s *store) error {
 	if interrupted := s.follower.Reset(); !interrupted {
 		return nil
 	}
-	err := driver.Tail(m.stay.log(), s.follower.Mark(), func(e driver.Entry) error {
-		if e.Index > m.applied {
-			return errCaughtUp
-		}
+	return driver.Replay(m.stay.log(), s.follower.Mark(), m.applied, func(e driver.Entry) error {
 		_, err := s.follower.Apply(e.Term, e.Data, e.Mark)
 		return err
 	})
-	if errors.Is(err, errCaughtUp) {
-		return nil
-	}
-	return err
 }
 
 // Lead implements [driver.Machine].

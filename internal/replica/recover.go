@@ -37,7 +37,15 @@ type remains struct {
 	Source  id.Service
 	Version id.Version
 	// LogEnd is the last entry that the node could apply to it.
-	LogEnd id.Index
+	LogEnd  id.Index
+	LogTerm id.Term
+}
+
+// compare ranks logs as an election does. A deposed primary's may be the longest,
+// and still lack what its successor committed.
+func (r remains) compare(other remains) int {
+	return cmp.Or(cmp.Compare(r.Source.Incarnation, other.Source.Incarnation),
+		cmp.Compare(r.LogTerm, other.LogTerm), cmp.Compare(r.LogEnd, other.LogEnd), cmp.Compare(r.Version, other.Version))
 }
 
 // PlanRecovery says how the service could go on, and changes nothing. It refuses
@@ -61,12 +69,9 @@ func (h *Host) PlanRecovery(ctx context.Context, name string) (Recovery, error) 
 	if len(found) == 0 {
 		return Recovery{}, fmt.Errorf("no reachable node holds a sound copy of %s; bring one back, or delete the service and deploy it again", name)
 	}
-	best := slices.MaxFunc(found, func(a, b reply[remains]) int {
-		return cmp.Or(cmp.Compare(a.value.Source.Incarnation, b.value.Source.Incarnation),
-			cmp.Compare(a.value.LogEnd, b.value.LogEnd), cmp.Compare(a.value.Version, b.value.Version))
-	})
+	best := slices.MaxFunc(found, func(a, b reply[remains]) int { return a.value.compare(b.value) })
 	plan := Recovery{Service: c.record.ID, From: best.node, Source: best.value.Source, Version: best.value.Version, Lost: c.lost()}
-	plan.Warning = c.warn(plan, best.value.LogEnd)
+	plan.Warning = c.warn(plan, best.value)
 	return plan, nil
 }
 
@@ -79,13 +84,17 @@ func (c *census) lost() []id.Node {
 	})
 }
 
-func (c *census) warn(plan Recovery, logEnd id.Index) string {
+func (c *census) warn(plan Recovery, best remains) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s would go on from the copy at %s: version %d, and whatever follows it in that node's log. ", plan.Service.Name, plan.From, plan.Version)
 	fmt.Fprintf(&text, "Any write that did not reach %s is lost for good, even if it was acknowledged, and a retry of it would run again. ", plan.From)
 	for _, node := range c.asked {
-		if last := c.reports[node].Group.Last; last > logEnd && plan.Source == plan.Service {
-			fmt.Fprintf(&text, "%s has %d later log entries, which would be lost. ", node, last-logEnd)
+		switch log := c.reports[node].Group; {
+		case plan.Source != plan.Service:
+		case log.LastTerm > best.LogTerm:
+			fmt.Fprintf(&text, "%s has log entries from a later primary, which would be lost. ", node)
+		case log.LastTerm == best.LogTerm && log.Last > best.LogEnd:
+			fmt.Fprintf(&text, "%s has %d later log entries, which would be lost. ", node, log.Last-best.LogEnd)
 		}
 	}
 	fmt.Fprintf(&text, "Members that come back (%v) will be erased. Make sure that they are really gone, and not only cut off.", plan.Lost)
@@ -95,7 +104,7 @@ func (c *census) warn(plan Recovery, logEnd id.Index) string {
 func (h *Host) surveyRemains(_ context.Context, service id.Service) (remains, error) {
 	if store, err := h.store(service); err == nil {
 		r := h.member(service).report()
-		return remains{service, store.volume.Stats().Version, r.Group.Last}, nil
+		return remains{service, store.volume.Stats().Version, r.Group.Last, r.Group.LastTerm}, nil
 	}
 	// An earlier recovery may have been interrupted, and have left only what it came from.
 	if record, ok := h.Catalog.Service(service.Name); ok && record.ID == service && recovering(record) {
