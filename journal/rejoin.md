@@ -58,4 +58,4 @@ To see whether the simulation can fail, one line at a time was broken, with seed
 | acknowledge before the sync | 22 | |
 | lead before applying earlier terms | 200 | all |
 | count the leaving voter | 0 | `TestALeavingVoterCannotCommitItsOwnDeparture` |
-| no new term after a recovery | 0 | none: that rule rests on argument alone |
+| no new term after a recovery | 0 | none then; the rule is now checked in every run ([simulation.md](simulation.md)) |

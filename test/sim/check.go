@@ -28,6 +28,7 @@ type record struct {
 	stoppedCleanly map[int]bool      // by run
 	excused        int               // the last run that had a right to an old ID
 	lease          group.Lease
+	electedBefore  id.Term // the highest term with a leader when this run began
 	log            durableLog
 }
 
@@ -190,6 +191,8 @@ func (c *checker) checkIdentity(n *node, s group.Status) {
 	r.members[s.Self], n.disk.lastMember = run, run
 }
 
+func (c *checker) starting(n *node) { c.record(n).electedBefore = c.elected }
+
 func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true }
 
 func (c *checker) event(n *node, kind string) {
@@ -199,6 +202,10 @@ func (c *checker) event(n *node, kind string) {
 		if last != n.disk.lastMember || !r.stoppedCleanly[last] {
 			c.w.failf("I8: %s has proved a clean stop after a crash, or with an old disk", n.name)
 		}
+	}
+	// It may have voted in that term, and forgotten.
+	if kind == "recovered" && n.group.Standing().Term <= r.electedBefore {
+		c.w.failf("I8: %s has recovered in term %d, which is not above %d", n.name, n.group.Standing().Term, r.electedBefore)
 	}
 	if kind == "resumed" || kind == "recovered" {
 		r.excused = n.run + 1

@@ -200,6 +200,7 @@ func (n *node) start() { n.attach(group.Start(n.config(), n.now())) }
 
 func (n *node) attach(g *group.Group, err error) {
 	if n.check(err) {
+		n.w.checker.starting(n)
 		n.group, n.timerAt, n.applied = g, group.Never, markIndex(n.mark)
 		n.step(func(*group.Group) {})
 	}
