@@ -121,3 +121,10 @@ a `-race` binary (seed 13000); those rounds are its only regression test.
 
 Deleting the ballast was not synced, so a power loss brought it back, and the service rightly waited for room for ever.
 Found by the soak (seed 14008). Regression test: `TestFillAndFree`.
+
+## replica: a primary that could not start the app kept the lead for ever
+
+An image was checked only when the node started, and nothing but a full disk made a live leader step down. So rot in
+the image, or any other trouble on that one node, left the service down beside a sound backup. Found by reading the code
+for what a flipped bit in any other file would do. Regression tests: `TestEachFaultAlone/apps` and
+`TestAPrimaryThatCannotStartTheAppHandsOver`.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -97,4 +98,18 @@ func TestTheScrubFindsAFlippedBitThatNobodyReads(t *testing.T) {
 		}
 	}
 	s.Verify()
+}
+
+func TestAPrimaryThatCannotStartTheAppHandsOver(t *testing.T) {
+	t.Parallel()
+	s := besiege(t, rig.Quaystall())
+	old := s.Member(replica.RolePrimary)
+	status, err := s.cluster.Status(t.Context())
+	s.cluster.Must(err)
+	// A file takes the place of the directory in which the node sets up its containers.
+	containers := filepath.Join(status.Node(old).Dir, "containers")
+	s.cluster.Must(errors.Join(os.Rename(containers, containers+".gone"), os.WriteFile(containers, nil, 0o600)))
+	s.Strike(faults.AppCrash, old)
+	s.service.Await("another primary", func(status replica.Status) bool { return status.Redundant && string(status.Primary.Node) != old })
+	s.judge()
 }

@@ -65,7 +65,7 @@ func TestEachFaultAlone(t *testing.T) {
 			{faults.Kill, primary}, {faults.PowerLoss, primary}, {faults.Restart, primary}, {faults.PowerLoss, witness}, {faults.Blackout, primary},
 		}},
 		{"apps", rig.Hostile("slow").With(rig.Spec{"consistency": "sequential"}), []blow{
-			{faults.AppCrash, primary}, {faults.AppHang, primary}, {faults.PowerLoss, primary},
+			{faults.AppCrash, primary}, {faults.AppHang, primary}, {faults.RottenImage, primary}, {faults.PowerLoss, primary},
 		}},
 		{"failing disks", rig.Hostile("journal").With(rig.Spec{"consistency": "bounded-staleness", "staleness": "1s"}), []blow{
 			{faults.FullDisk, primary}, {faults.FullDiskAtRest, backup}, {faults.FailingDisk, primary}, {faults.FailingDisk, witness},
@@ -74,7 +74,7 @@ func TestEachFaultAlone(t *testing.T) {
 			{faults.EmptyDisk, primary}, {faults.OldDisk, primary}, {faults.EmptyDisk, witness}, {faults.OldDisk, witness},
 		}},
 		{"rotten logs", rig.Hostile("cached").With(rig.Spec{"consistency": "read-your-writes"}), []blow{
-			{faults.RottenLog, primary}, {faults.RottenLogAtRest, witness}, {faults.RottenLogAtRest, backup},
+			{faults.RottenLog, primary}, {faults.RottenLogAtRest, witness}, {faults.RottenLogAtRest, backup}, {faults.Vandalism, primary},
 		}},
 		{"rotten state", rig.Quaystall().With(rig.Spec{"consistency": "eventual"}), []blow{
 			{faults.RottenState, primary}, {faults.RottenStateAtRest, backup},

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,6 +59,11 @@ var (
 	// RottenLogAtRest does the same.
 	RottenLogAtRest = Fault{Name: "rotten-log-at-rest", harm: destroys, occupies: true, sign: signLogDamaged, bitesOnReturn: true,
 		strike: func(b *Blow) func() { b.halt(); b.rot(logFiles, 2048); return b.start }}
+	// RottenImage makes the app's program on a node unfit to run, and crashes the app.
+	RottenImage = Fault{Name: "rotten-image", harm: disables, occupies: true, sign: `node=NODE event=image-damaged`, strike: rotImage}
+	// Vandalism flips bits in, truncates or deletes any of a stopped node's files.
+	Vandalism = Fault{Name: "vandalism", harm: destroys, occupies: true, bitesOnReturn: true, strike: vandalise,
+		sign: `msg="NODE (joins as member|has compared logs|has proved)|damaged.* node=NODE |node=NODE .*damaged`}
 )
 
 // ColdState returns a directory to import, with a file that no app touches. A young
@@ -106,6 +112,45 @@ func oldDisk(b *Blow) (mend func()) {
 	}
 	b.halt()
 	b.do(b.cluster.RestoreDisk)
+	return b.start
+}
+
+// rotImage replaces the program, since Linux lets nobody write to one that is running.
+func rotImage(b *Blow) (mend func()) {
+	paths, err := filepath.Glob(filepath.Join(b.machine(b.node).Dir, "images/*/root/*"))
+	b.cluster.Must(err)
+	for _, path := range paths {
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+			// Both fail if the node is restoring the image just now, which leaves it as it should be.
+			_ = os.Remove(path)
+			_ = os.WriteFile(path, []byte("not a program"), info.Mode())
+		}
+	}
+	b.signalApps(syscall.SIGKILL)
+	// Only a primary finds out at once. The damage must not outlast the storm.
+	return b.reboot
+}
+
+func vandalise(b *Blow) (mend func()) {
+	b.halt()
+	b.cluster.Must(filepath.WalkDir(b.machine(b.node).Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		switch b.flips.IntN(6) {
+		case 0:
+			return os.Remove(path)
+		case 1:
+			return os.Truncate(path, b.flips.Int64N(min(info.Size(), 1<<20)+1))
+		case 2, 3:
+			return b.rotFile(path, 1<<b.flips.IntN(14)*256)
+		}
+		return nil
+	}))
 	return b.start
 }
 

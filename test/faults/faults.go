@@ -80,7 +80,7 @@ var (
 var All = []Fault{
 	Kill, PowerLoss, Restart, Pause, Blackout, CatalogGone, AppCrash, AppHang, ClockStep,
 	Isolate, Mute, Deafen, CutLink, SlowLinks,
-	FullDisk, FullDiskAtRest, FailingDisk, EmptyDisk, OldDisk, RottenState, RottenStateAtRest, RottenLog, RottenLogAtRest,
+	FullDisk, FullDiskAtRest, FailingDisk, EmptyDisk, OldDisk, RottenState, RottenStateAtRest, RottenLog, RottenLogAtRest, RottenImage, Vandalism,
 	Move, AddCopy, RemoveCopy, Drain,
 }
 

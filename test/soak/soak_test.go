@@ -59,19 +59,20 @@ func round(t *testing.T, seed uint64) (map[string]faults.Tally, *check.Report) {
 	random := rand.New(rand.NewPCG(seed, seed))
 	spec := drawSpec(random)
 	options := devcluster.Options{Topology: drawTopology(random, spec["f"].(int))}
-	if seed%5 == 0 {
-		options.Binary = *raceBinary
+	rate := draw(random, 200.0, 300, 600)
+	if seed%5 == 0 && *raceBinary != "" {
+		options.Binary, rate = *raceBinary, rate/4 // it is that much slower
 	}
 	t.Logf("spec %v\noptions %+v", spec, options)
 
 	c := rig.UpWith(t, options)
 	service := c.Deploy(spec, "--import", faults.ColdState(t, draw(random, 64<<10, 1<<20, 1<<20, 24<<20)))
-	clients := service.Load(load.Config{Rate: draw(random, 200.0, 300, 600), Seed: seed, MaxInFlight: maxInFlight})
+	clients := service.Load(load.Config{Rate: rate, Seed: seed, MaxInFlight: maxInFlight})
 	nemesis := faults.New(service, clients, seed)
 	if random.IntN(3) == 0 {
 		// The two share each node's log.
 		neighbour := c.Deploy(rig.Hostile("mmap").With(rig.Spec{"name": "neighbour", "f": spec["f"], "limits": spec["limits"]}))
-		theirs := neighbour.Load(load.Config{Rate: 150, Seed: seed, MaxInFlight: maxInFlight})
+		theirs := neighbour.Load(load.Config{Rate: rate / 2, Seed: seed, MaxInFlight: maxInFlight})
 		nemesis.Watch(neighbour, theirs)
 		defer func() {
 			if !t.Failed() {
@@ -127,6 +128,7 @@ func drawSpec(random *rand.Rand) rig.Spec {
 		"f": draw(random, 0, 1, 1, 1, 1, 1, 2, 2), "readers": draw(random, readers...),
 		"consistency": draw(random, "linearizable", "linearizable", "linearizable", "linearizable", "session", "session", "sequential", "causal",
 			"read-your-writes", "monotonic-reads", "monotonic-writes", "writes-follow-reads", "bounded-staleness", "bounded-staleness", "eventual"),
+		"placement": draw(random, "auto", "manual"),
 		// A short log makes a member that was away need a copy.
 		"limits": rig.Spec{"request_timeout": "5s", "log": draw(random, "1MiB", "1GiB")},
 	})
