@@ -95,13 +95,10 @@ func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) 
 	if err != nil {
 		return err
 	}
-	now := time.Now().UnixNano()
-	if state != nil {
-		if err := archive.Import(ctx, head, state, archive.Options{Skip: m.spec.Scratch, Now: now}); err != nil {
-			return fmt.Errorf("import the state: %w", err)
-		}
-	}
-	if err := archive.Furnish(head, m.spec.Scratch, uint32(img.User.UID), uint32(img.User.GID), now); err != nil {
+	if err := archive.Furnish(ctx, head, archive.Furniture{
+		Stream: state, ImageRoot: img.Root, State: m.spec.State, Scratch: m.spec.Scratch,
+		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
+	}); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
 	cut, err := head.Seal()

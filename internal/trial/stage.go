@@ -78,13 +78,11 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 	if s.head, err = s.volume.Head(); err != nil {
 		return err
 	}
-	now, scratch, user := time.Now().UnixNano(), s.cfg.Spec.Scratch, s.cfg.Image.User
-	if s.cfg.State != nil {
-		if err := archive.Import(ctx, s.head, s.cfg.State, archive.Options{Skip: scratch, Now: now}); err != nil {
-			return fmt.Errorf("import the state: %w", err)
-		}
-	}
-	return archive.Furnish(s.head, scratch, uint32(user.UID), uint32(user.GID), now)
+	img := s.cfg.Image
+	return archive.Furnish(ctx, s.head, archive.Furniture{
+		Stream: s.cfg.State, ImageRoot: img.Root, State: s.cfg.Spec.State, Scratch: s.cfg.Spec.Scratch,
+		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
+	})
 }
 
 func (s *stage) startPrimary(ctx context.Context) (err error) {

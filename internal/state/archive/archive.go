@@ -14,7 +14,7 @@
 //
 // The stream is ordinary PAX but for one extension: a file with large holes is an
 // empty entry that states its size, followed by an entry of the same name for
-// each run of data. The package starts no goroutines.
+// each run of data. No goroutine outlives the call that started it.
 package archive
 
 // PAX records of the extension for files with holes.

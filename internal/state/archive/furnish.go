@@ -1,18 +1,73 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"strings"
 	"syscall"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// Furnish gives a new state's root to the app's user, and makes the mount
-// points of the scratch directories.
-func Furnish(head *volume.View, scratch []string, uid, gid uint32, now int64) error {
+// Furniture says what a new state begins with.
+type Furniture struct {
+	// Stream, if set, holds the files. Otherwise they are those that the image has
+	// at its state directory, as with a new Docker volume: packages install there
+	// what their programs cannot start without.
+	Stream           io.Reader
+	ImageRoot, State string
+	Scratch          []string
+	// UID and GID are the app's.
+	UID, GID uint32
+	Now      int64 // in Unix nanoseconds
+}
+
+// Furnish fills a new state, gives its root to the app's user unless it has
+// another owner, and makes the mount points of the scratch directories.
+func Furnish(ctx context.Context, head *volume.View, f Furniture) error {
+	options := Options{Skip: f.Scratch, Now: f.Now}
+	if f.Stream != nil {
+		if err := Import(ctx, head, f.Stream, options); err != nil {
+			return err
+		}
+	} else if err := importImage(ctx, head, f, options); err != nil {
+		return fmt.Errorf("copy the image's %s: %w", f.State, err)
+	}
+	return handOver(head, f.Scratch, f.UID, f.GID, f.Now)
+}
+
+func importImage(ctx context.Context, head *volume.View, f Furniture, options Options) error {
+	dir, err := securejoin.SecureJoin(f.ImageRoot, f.State)
+	if err != nil {
+		return err
+	}
+	switch info, err := os.Lstat(dir); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return syscall.ENOTDIR
+	}
+	r, w := io.Pipe()
+	packed := make(chan struct{})
+	go func() {
+		defer close(packed)
+		w.CloseWithError(PackDir(ctx, dir, w))
+	}()
+	err = Import(ctx, head, r, options)
+	_ = r.Close()
+	<-packed
+	return err
+}
+
+func handOver(head *volume.View, scratch []string, uid, gid uint32, now int64) error {
 	root, err := head.GetAttr(volume.RootInode)
 	if err != nil {
 		return err
