@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -36,6 +37,7 @@ func benchmarkReads(b *testing.B, readers, level string) {
 		c.Run("copy", "add", service.Name, "--site", sites[0])
 	}
 
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the generator's pauses would count as waits
 	clients := service.Load(load.Config{Rate: *readsRate})
 	Hold(b, readsWarmUp)
 	from, before := clients.Elapsed(), c.Sample()
@@ -57,7 +59,7 @@ func reportReads(table *Table, waits []check.Wait, level string, targets bool) {
 	for _, w := range waits {
 		late = append(late, w.Late)
 	}
-	table.Notef("generator late, p99", "%.2f ms", quantileMillis(late, 0.99))
+	table.Notef("generator late, p50 and p99", "%.2f, %.2f ms", quantileMillis(late, 0.5), quantileMillis(late, 0.99))
 
 	all, afterWrite := splitReads(waits)
 	for _, group := range []struct {

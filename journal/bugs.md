@@ -128,3 +128,14 @@ An image was checked only when the node started, and nothing but a full disk mad
 the image, or any other trouble on that one node, left the service down beside a sound backup. Found by reading the code
 for what a flipped bit in any other file would do. Regression tests: `TestEachFaultAlone/apps` and
 `TestAPrimaryThatCannotStartTheAppHandsOver`.
+
+## reader: a store that never unlocks got no reader at all, and nobody was told
+
+With `readers: live` on bbolt every cut had a write lock, so none was shown. Reads went to the primary in silence, and a
+site that was cut off could not serve even `eventual`. Found by review. It is now demoted to snapshots after three
+seconds, with an event. Regression tests: `TestRule2StoreThatIsAlwaysLockedGetsSnapshots`, `TestRule2LastingWriteLockDemotes`.
+
+## primary: a failover in mid-write could hide the newest version from readers
+
+If the last cut was taken while a write ran, and the next primary's app changed no file, nothing ever said that the
+version was quiet. Found by review. Regression test: `TestAnInheritedUnquietVersionIsReportedQuietOnce`.

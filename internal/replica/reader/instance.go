@@ -204,19 +204,22 @@ func eventKind(in *instance) string {
 func (r *Reader) ended(in *instance, startErr error) {
 	now := time.Now()
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if startErr != nil {
 		r.condemn(now, in, startErr)
 	}
 	r.retire(in)
 	r.alive--
-	kind := eventKind(in)
-	tell := in.cause != nil && now.Sub(r.told[kind]) >= eventGap
-	if tell {
-		r.told[kind] = now
+	if kind := eventKind(in); in.cause != nil {
+		r.tell(now, kind, explain(kind, in))
 	}
-	r.mu.Unlock()
-	if tell && r.cfg.OnEvent != nil {
-		r.cfg.OnEvent(kind, explain(kind, in))
+}
+
+// tell reports an event, unless one of its kind has just been. Recording it may wait for a disk.
+func (r *Reader) tell(now time.Time, kind, message string) {
+	if now.Sub(r.told[kind]) >= eventGap && r.cfg.OnEvent != nil {
+		r.told[kind] = now
+		r.goroutines.Go(func() { r.cfg.OnEvent(kind, message) })
 	}
 }
 

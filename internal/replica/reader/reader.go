@@ -16,7 +16,8 @@
 //
 //  1. Each cut says which locks the primary's app holds, and which write locks
 //     it has taken since the cut before.
-//  2. The reader is shown only cuts at which no write lock was held.
+//  2. The reader is shown only cuts at which no write lock was held. While the
+//     primary's app keeps one for good, snapshot readers stand in.
 //  3. Reads are drained before it moves, and whatever it changed is undone.
 //  4. The primary's read locks are held on its mount.
 //  5. It is restarted if the primary took a write lock where it holds a lock, if
@@ -27,7 +28,8 @@
 //     notices changes could then collide with the primary's.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
-// one goroutine that decides all of this, and one for each container.
+// one goroutine that decides all of this, one for each container, and a brief
+// one for each event.
 package reader
 
 import (
@@ -95,6 +97,7 @@ type Reader struct {
 	committed id.Version
 	newest    *point        // nil if there is none
 	unshown   locks.History // the write locks taken since newest
+	lockout   lockout
 
 	current, starting *instance // either may be nil
 	alive             int       // those two, and the ones that are finishing their reads
@@ -125,6 +128,7 @@ func (r *Reader) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.setNewest(nil)
+	r.lockout.end()
 }
 
 // Committed must follow each commit of the volume, before the next, with what
@@ -144,10 +148,10 @@ func (r *Reader) Committed(version id.Version, quiet bool, lockReport []byte) {
 			report.Taken = locks.Everything()
 		}
 		r.unshown.Merge(report.Taken)
-		quiet = quiet && err == nil && !report.WriteHeld()
+		quiet = quiet && err == nil
 	}
 	r.committed = version
-	if quiet {
+	if quiet && r.letsThrough(version, report) {
 		r.show(version, report.Held)
 	} else {
 		r.withhold(version)
@@ -213,7 +217,7 @@ func (r *Reader) Live() bool {
 }
 
 func (r *Reader) kind(now time.Time) spec.Readers {
-	if now.Before(r.pace.demotedUntil) {
+	if r.lockout.demoted || now.Before(r.pace.demotedUntil) {
 		return spec.ReadersSnapshot
 	}
 	return r.cfg.Launcher.Spec.Readers

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,6 +162,31 @@ func TestRule2ExclusiveStoresGetNoLiveReader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { start(t).wantRefusal("/", 0, patience) })
 	}
+}
+
+func TestRule2LastingWriteLockDemotes(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive, "JOURNAL=delete")
+	locked := g.write("/sql", "PRAGMA locking_mode=exclusive; "+insert)
+	g.wantEvent(EventDemoted, "keeps a write lock")
+	g.wantRead(count, locked, "1")
+	g.wantRead(count, g.write("/sql", insert), "2")
+
+	g.wantRead(count, g.write("/sql", "PRAGMA locking_mode=normal; "+insert), "3")
+	g.wantRead(count, g.write("/sql", insert), "4")
+	if stats := g.Stats(); stats.Kind != spec.ReadersLive || stats.Advances == 0 {
+		t.Error("no live reader came back when the lock was let go")
+	}
+}
+
+func TestRule2StoreThatIsAlwaysLockedGetsSnapshots(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, images.Hostile, "bolt"), spec.ReadersLive)
+	version := g.write("/stalls/1/bookings", `{"customer": "Ada"}`)
+	eventually(t, "a snapshot answers", func() bool {
+		got, _, err := g.read("/stalls/1", version, patience)
+		return err == nil && strings.Contains(got, "Ada")
+	})
+	g.wantEvent(EventDemoted, "keeps a write lock")
 }
 
 func TestRule5RestartedPrimary(t *testing.T) {

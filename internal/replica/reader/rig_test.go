@@ -216,6 +216,12 @@ func (g *rig) read(uri string, atLeast id.Version, maxWait time.Duration) (strin
 	return text(answer), answer.Version, nil
 }
 
+func (g *rig) Wait(atLeast id.Version) (time.Duration, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.expectedWait(time.Now(), atLeast)
+}
+
 func (g *rig) wantRead(uri string, atLeast id.Version, want string) {
 	g.t.Helper()
 	got, version, err := g.read(uri, atLeast, patience)

@@ -173,15 +173,9 @@ func (r *Reader) refusal(atLeast id.Version) error {
 	return &exchange.Refused{Code: exchange.Behind, Reason: reason, Version: r.current.at.version}
 }
 
-// Wait estimates how long a read that needs atLeast would wait for its turn,
-// leaving out the time for that version to be committed here. It returns false
-// if there is no prospect of a turn.
-func (r *Reader) Wait(atLeast id.Version) (time.Duration, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.expectedWait(time.Now(), atLeast)
-}
-
+// expectedWait estimates how long a read that needs atLeast would wait for its
+// turn, leaving out the time for that version to be committed here. It returns
+// false if there is no prospect of a turn.
 func (r *Reader) expectedWait(now time.Time, atLeast id.Version) (wait time.Duration, ok bool) {
 	in := r.current
 	switch {

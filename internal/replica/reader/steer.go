@@ -30,7 +30,7 @@ func (r *Reader) run() {
 		case <-timer.C:
 		}
 		r.mu.Lock()
-		next := earliest(r.stopIfIdle(time.Now()), r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
+		next := earliest(r.demoteIfLockedOut(time.Now()), r.stopIfIdle(time.Now()), r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
 		r.mu.Unlock()
 		if timer.Stop(); !next.IsZero() {
 			timer.Reset(time.Until(next))

@@ -1,0 +1,77 @@
+package reader
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// lockoutLimit is how long the primary's write locks may hide every cut from a
+// live reader. A store that is made to be shared has let go long before.
+const lockoutLimit = 3 * time.Second
+
+const lockoutMessage = "snapshot readers replace the live reader for now, because the primary's app keeps a write lock " +
+	"between requests; if this goes on, set `readers: snapshot`"
+
+// lockout is a spell in which a write lock was held at every quiet cut. The zero value is none.
+type lockout struct {
+	since time.Time
+	// hidden pins the last of those cuts, until snapshots are shown them.
+	hidden  *volume.View
+	demoted bool
+}
+
+func (l *lockout) hide(view *volume.View) {
+	if l.hidden != nil {
+		l.hidden.Close()
+	}
+	l.hidden = view
+}
+
+func (l *lockout) end() {
+	l.hide(nil)
+	*l = lockout{}
+}
+
+// letsThrough reports whether a quiet cut may be shown, given its locks (rule 2).
+func (r *Reader) letsThrough(version id.Version, report locks.Report) bool {
+	switch {
+	case !report.WriteHeld():
+		r.lockout.end()
+		return true
+	case r.lockout.demoted:
+		return true
+	}
+	if view, err := r.cfg.Volume.ViewAt(version); err == nil { // else the volume has failed, which its owner deals with
+		r.lockout.hide(view)
+	}
+	if r.lockout.since.IsZero() {
+		r.lockout.since = time.Now()
+		r.poke()
+	}
+	return false
+}
+
+// demoteIfLockedOut turns to snapshots, which need no locks, once reads are going without.
+func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
+	l := &r.lockout
+	if l.hidden == nil || r.current == nil && !r.demand.open {
+		return never
+	}
+	if due := l.since.Add(lockoutLimit); now.Before(due) {
+		return due
+	}
+	for _, in := range []*instance{r.current, r.starting} {
+		if in != nil && in.live {
+			r.retire(in)
+		}
+	}
+	l.demoted = true
+	r.stats.Demotions++
+	r.show(l.hidden.Version(), nil)
+	l.hide(nil)
+	r.tell(now, EventDemoted, lockoutMessage)
+	return never
+}
