@@ -25,7 +25,7 @@ func (w *world) scheduleFaults() {
 	}
 	faults = append(faults, w.copyDisk)
 	if w.service != nil {
-		for _, fault := range []func(*node){w.kill, w.failOneSync, w.rotInUse, w.failPrimary} {
+		for _, fault := range []func(*node){w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary} {
 			if !w.oneIn(3) {
 				faults = append(faults, fault)
 			}
@@ -59,6 +59,7 @@ func (w *world) heal() {
 	for _, n := range w.nodes {
 		n.failing, n.slowUntil = false, 0
 		n.disk.SetFault(nil)
+		n.disk.SetCapacity(diskBytes)
 		if n.up && n.wal.Err() != nil {
 			n.powerOff()
 		}
@@ -234,6 +235,15 @@ func (w *world) failOneSync(n *node) {
 		}
 		return nil
 	})
+}
+
+func (w *world) fillDisk(n *node) {
+	if n.up {
+		w.note("full disk", "%s", n.name)
+		n.failing = true
+		n.disk.SetCapacity(n.disk.Used() + w.rng.Int64N(16<<10))
+		w.after(w.outage(), func() { n.disk.SetCapacity(diskBytes) })
+	}
 }
 
 func (w *world) failDisk(n *node) {

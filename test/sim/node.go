@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	walDir  = "wal"
-	logName = "service@1"
+	walDir    = "wal"
+	logName   = "service@1"
+	diskBytes = 1 << 40
 	// maxDrift keeps any two clocks within the 4% that leases allow for.
 	maxDrift = 0.019
 )
@@ -31,6 +32,7 @@ type medium struct {
 
 func (m medium) clone() medium {
 	m.Disk = m.Clone()
+	m.SetCapacity(diskBytes)
 	return m
 }
 
@@ -120,6 +122,7 @@ func (n *node) boot() {
 	}
 	w := n.w
 	n.up = true
+	n.disk.SetCapacity(diskBytes)
 	n.process++
 	for _, peer := range w.nodes {
 		w.network.link(n, peer).alive = false
@@ -314,8 +317,15 @@ func (n *node) tidy() {
 	}
 }
 
+// errNoRoomYet is a checkpoint that may be tried again. The last one still stands.
+var errNoRoomYet = errors.New("no room for a checkpoint")
+
 func (n *node) checkpoint() bool {
 	mark, err := n.machine.checkpoint()
+	if errors.Is(err, errNoRoomYet) {
+		n.w.note("no room", "%s", n.name)
+		return false
+	}
 	if n.check(err) {
 		n.mark = mark
 		n.w.checker.checkDurable(n, n.applied)

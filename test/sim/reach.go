@@ -150,7 +150,7 @@ func (c *checker) rebuild(members []remains) (digest uint64, err error) {
 	if best.node == nil {
 		return 0, errors.New("there is no copy")
 	}
-	v, err := volume.Open(best.node.disk.Clone(), volumeDir, volume.Options{})
+	v, err := volume.Open(best.node.disk.clone(), volumeDir, volume.Options{})
 	if err != nil {
 		return 0, err
 	}
@@ -165,7 +165,7 @@ func (c *checker) rebuild(members []remains) (digest uint64, err error) {
 			return 0, fmt.Errorf("the logs end at %d", reached)
 		}
 		var logs *wal.WAL
-		if logs, err = wal.Open(members[i%len(members)].node.disk.Clone(), walDir, walOptions(1)); err != nil {
+		if logs, err = wal.Open(members[i%len(members)].node.disk.clone(), walDir, walOptions(1)); err != nil {
 			break
 		}
 		follower.Reset()

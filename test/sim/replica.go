@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -51,6 +52,10 @@ func openReplica(n *node, rng *rand.Rand) (machine, []byte, error) {
 		return r, nil, nil
 	case err == nil:
 		err = r.adopt(v)
+	}
+	// Damage to the index can leave only the record from before the founding, which has no mark.
+	if errors.Is(err, follow.ErrDiverged) {
+		err = errors.Join(err, volume.ErrDamaged)
 	}
 	if n.distrusts(err) {
 		return &replica{n: n, w: n.w, rng: rng}, nil, nil
@@ -198,8 +203,12 @@ func (r *replica) checkpoint() ([]byte, error) {
 		}
 	}
 	mark, err := r.follower.Checkpoint()
-	if err == nil && r.n.disk.rotten && r.rng.IntN(2) == 0 {
-		// Just after a checkpoint, a scrub reads all that the disk will be asked for again.
+	if errors.Is(err, syscall.ENOSPC) && r.volume.Err() == nil {
+		return nil, errNoRoomYet
+	}
+	// Just after a checkpoint, and with nothing uncommitted, a scrub reads all that
+	// the disk will be asked for again.
+	if s := r.volume.Stats(); err == nil && r.n.disk.rotten && s.TentativeBytes+s.UnsealedBytes == 0 && r.rng.IntN(2) == 0 {
 		if _, err = r.volume.Scrub(math.MaxInt64); err == nil {
 			r.n.disk.rotten = false
 		}

@@ -21,7 +21,7 @@ const defaultSeeds = 60
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed; 0 picks one at random")
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run, in parallel")
-	trace     = flag.Bool("trace", false, "print each fault and event; use with -seeds 1")
+	trace     = flag.Bool("events", false, "print each fault and event; use with -seeds 1")
 )
 
 func TestMain(m *testing.M) {
@@ -86,7 +86,7 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 	explore(t, Config{},
 		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full",
 		"quiet cut", "unquiet cut", "cut of many parts", "unfinished cut", "replayed parts", "primary failed",
-		"truncated", "copied", "drill", "damage found", "old disk", "empty disk", "disk error",
+		"truncated", "copied", "drill", "damage found", "no room", "old disk", "empty disk", "disk error",
 		"replaced", "recovered", "resumed", "handover", "removed", "plan")
 }
 
