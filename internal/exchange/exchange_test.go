@@ -240,3 +240,10 @@ func FuzzParseOwnKey(f *testing.F) {
 		}
 	})
 }
+
+func TestSpoolLeavesItsReserveFree(t *testing.T) {
+	spool := newSpool(t, SpoolConfig{ReserveBytes: 1 << 62})
+	if _, err := spool.Read(bytes.NewReader(noise(1<<20)), 1<<30); !errors.Is(err, ErrSpoolFull) {
+		t.Errorf("a body that would take the reserve gave %v", err)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // smallBytes is the largest body that is kept in memory, and that travels
@@ -31,11 +33,15 @@ type SpoolConfig struct {
 	// DiskBytes bounds the bodies on disk; past it requests are refused as
 	// overloaded. Default 4 GiB.
 	DiskBytes int64
+	// ReserveBytes of the disk are left free, whatever the budget. Too little lets
+	// an upload take the room that the node's log needs.
+	ReserveBytes int64
 }
 
 // Spool buffers all the bodies of one node. It is safe for concurrent use.
 type Spool struct {
 	dir          string
+	reserveBytes int64
 	memory, disk budget
 }
 
@@ -49,7 +55,7 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
-	s := &Spool{dir: cfg.Dir}
+	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes}
 	s.memory.limit = cmp.Or(cfg.MemoryBytes, 256<<20)
 	s.disk.limit = cmp.Or(cfg.DiskBytes, 4<<30)
 	return s, nil
@@ -106,7 +112,7 @@ func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 	if err = os.Remove(file.Name()); err != nil {
 		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
 	} else {
-		_, err = io.Copy(spillWriter{c, limitBytes}, r)
+		_, err = io.Copy(spillWriter{s, c, limitBytes}, r)
 	}
 	if err != nil {
 		body.Close()
@@ -117,6 +123,7 @@ func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 
 // spillWriter appends to a body on disk, within its limit and the budget.
 type spillWriter struct {
+	spool      *Spool
 	content    *content
 	limitBytes int64
 }
@@ -125,7 +132,7 @@ func (w spillWriter) Write(p []byte) (int, error) {
 	if int64(len(p)) > w.limitBytes-w.content.size {
 		return 0, ErrTooLarge
 	}
-	if !w.content.charged.take(int64(len(p))) {
+	if free, _ := (disk.OS{}).Free(w.spool.dir); free < w.spool.reserveBytes || !w.content.charged.take(int64(len(p))) {
 		return 0, ErrSpoolFull
 	}
 	w.content.size += int64(len(p))

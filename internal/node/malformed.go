@@ -64,7 +64,7 @@ func (c *explainingConn) Write(p []byte) (int, error) {
 // CloseWrite lets net/http half-close, so that a client that is still sending
 // gets to read why it was refused.
 func (c *explainingConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

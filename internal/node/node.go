@@ -114,6 +114,11 @@ func (n *node) claim() error {
 		return fmt.Errorf("open the gateway: %w", err)
 	}
 	n.closers = append(n.closers, n.gatewayListener.Close)
+	clients, err := maxClients()
+	if err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	n.gatewayListener = limitClients(n.gatewayListener, clients)
 	if n.adminListener, err = net.Listen("tcp", n.Admin); err != nil {
 		return fmt.Errorf("open the admin API: %w", err)
 	}

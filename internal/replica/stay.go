@@ -16,8 +16,6 @@ import (
 var (
 	errRemoved  = errors.New("this node is no longer a member")
 	errShutdown = errors.New("the node is stopping")
-	errDiskFull = errors.New("the node's disk is full")
-	errLogFull  = errors.New("the log is full, because too few full copies are keeping up with it")
 )
 
 const (
@@ -26,8 +24,6 @@ const (
 	// removedLinger is how long a member that was removed goes on listening. It
 	// may have been started by the very message that precedes its return.
 	removedLinger = 5 * time.Second
-	// roomInterval is how long an answer to "is there room?" is reused.
-	roomInterval = 50 * time.Millisecond
 )
 
 // stay is one run of a member, from its joining the group until it stops or
@@ -50,15 +46,15 @@ type stay struct {
 	heir      atomic.Pointer[offer]
 	freshness freshness
 
-	retainBytes int64
-	lastRoom    atomic.Pointer[roomCheck]
+	room          *room
+	retainedBytes int64 // only the host's reclaiming changes it
+	nudgedAt      atomic.Pointer[time.Time]
 }
 
 // startStay joins the group, or with found begins it from the volume on disk.
 func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	h := m.host
-	free := h.freeBytes()
-	if free < startReserveBytes {
+	if h.freeBytes() < floorBytes {
 		return nil, errDiskFull
 	}
 	if err := m.makeDir(); err != nil {
@@ -70,8 +66,9 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	}
 	s := &stay{
 		member: m, logs: logs, started: make(chan struct{}), failed: make(chan error, 1),
-		retainBytes: min(m.spec.Limits.LogBytes, free/4),
 	}
+	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: m.spec.Limits.LogBytes}
+	s.retainedBytes = s.room.retainBytes()
 	s.machine = &machine{stay: s}
 	s.leader.Store(&Place{})
 	mark, err := s.machine.open(ctx)
@@ -85,7 +82,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	s.driver, err = start(driver.Config{
 		Self: h.Self, Site: h.Site, F: m.spec.F, Service: m.id,
 		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Mark: mark,
-		Contacts: m.contacts, RetainBytes: s.retainBytes, OnEvent: m.record, Logger: m.logger,
+		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, Logger: m.logger,
 	})
 	close(s.started)
 	if err != nil {
@@ -176,27 +173,6 @@ func (s *stay) group() *driver.Driver {
 func (s *stay) checkpointed(mark []byte) { s.group().Checkpointed(mark) }
 
 func (s *stay) log() *wal.Log { return s.logs.Log(s.member.id.String()) }
-
-type roomCheck struct {
-	at  time.Time
-	err error
-}
-
-// room returns why the member should take no more writes, or nil.
-func (s *stay) room() error {
-	if last := s.lastRoom.Load(); last != nil && time.Since(last.at) < roomInterval {
-		return last.err
-	}
-	check := &roomCheck{at: time.Now()}
-	if s.member.host.freeBytes() < writeReserveBytes {
-		check.err = errDiskFull
-		s.member.changed.Broadcast() // the steward may find a primary with more room
-	} else if s.group().Status().LogBytes > s.retainBytes+logSlackBytes {
-		check.err = errLogFull
-	}
-	s.lastRoom.Store(check)
-	return check.err
-}
 
 // network carries one group's messages.
 type network struct {

@@ -109,8 +109,13 @@ func (s *store) watch(ctx context.Context) error {
 // checkpointLoop sleeps without a timer while nothing is committed.
 func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byte)) error {
 	for changed := s.committed.Wait(); ; {
+		var tidy <-chan time.Time
+		if s.bloated() {
+			tidy = time.After(checkpointInterval)
+		}
 		select {
 		case <-changed:
+		case <-tidy:
 		case <-ctx.Done():
 			return nil
 		}
@@ -132,6 +137,14 @@ func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byt
 			return fmt.Errorf("checkpoint: %w", err)
 		}
 	}
+}
+
+// bloated reports whether the volume takes much more disk than its files need.
+// Old versions hold that until their views close, and a checkpoint then gives it back.
+func (s *store) bloated() bool {
+	const trifleBytes = 16 << 20
+	stats := s.volume.Stats()
+	return stats.DiskBytes > (stats.StateBytes+stats.SystemBytes)*9/8+trifleBytes
 }
 
 // scrubLoop looks for damage in the blocks that nobody reads (I5).

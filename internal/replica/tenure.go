@@ -177,7 +177,7 @@ func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
 	launcher.HeldFor = mount.HeldFor
 	p, err := primary.Start(primary.Config{
 		Service: t.member.id, Spec: t.member.spec, Group: t,
-		Head: head, Mount: mount, Encoder: t.store.encoder,
+		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
 		Launch:       func() (primary.App, error) { return launcher.Start(mount.Dir()) },
 		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.report,
 	})

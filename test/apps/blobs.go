@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 )
 
 // A blobStore keeps bookings in SQLite, and adds requests that move many bytes:
@@ -24,6 +25,8 @@ import (
 //	GET    /blobs/NAME/sum      only its size and SHA-256, as the two writes also answer
 //	DELETE /blobs/NAME
 //	POST   /vacuum              rewrites every blob into a new file, and runs VACUUM
+//	POST   /flood?bytes=N       answers, and then writes N random bytes round and round one file
+//	GET    /flood               how many of those are still to be written
 //
 // A blob's file is its content followed by its SHA-256.
 type blobStore struct {
@@ -32,6 +35,8 @@ type blobStore struct {
 	draft string
 
 	writing sync.Mutex // there is one draft
+
+	floodBytes atomic.Int64
 }
 
 type blobSum struct {
@@ -66,6 +71,42 @@ func (s *blobStore) route(mux *http.ServeMux, m *market) {
 	mux.Handle("POST /vacuum", endpoint(func(http.ResponseWriter, *http.Request) (any, error) {
 		return "ok", errors.Join(s.rewriteBlobs(), s.vacuum(m))
 	}))
+	mux.Handle("POST /flood", endpoint(s.startFlood))
+	mux.Handle("GET /flood", endpoint(func(http.ResponseWriter, *http.Request) (any, error) { return s.floodBytes.Load(), nil }))
+}
+
+func (s *blobStore) startFlood(_ http.ResponseWriter, r *http.Request) (any, error) {
+	size, err := number(r.URL.Query().Get("bytes"))
+	if err != nil {
+		return nil, err
+	}
+	if !s.floodBytes.CompareAndSwap(0, size) {
+		return nil, badRequest("there is a flood already")
+	}
+	go func() {
+		if err := s.flood(); err != nil {
+			slog.Error("flood cut short", "err", err)
+		}
+	}()
+	return "ok", nil
+}
+
+func (s *blobStore) flood() (err error) {
+	const pieceBytes, fileBytes = 64 << 10, 256 << 20
+	f, err := os.OpenFile(filepath.Join(filepath.Dir(s.draft), "flood"), os.O_CREATE|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	for piece, at := make([]byte, pieceBytes), int64(0); s.floodBytes.Load() > 0; at += pieceBytes {
+		piece = piece[:min(pieceBytes, s.floodBytes.Load())]
+		_, _ = rand.Read(piece) // never fails
+		if _, err := f.WriteAt(piece, at%fileBytes); err != nil {
+			return err
+		}
+		s.floodBytes.Add(-int64(len(piece)))
+	}
+	return nil
 }
 
 func (s *blobStore) put(_ http.ResponseWriter, r *http.Request, path string) (any, error) {

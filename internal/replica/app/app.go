@@ -36,6 +36,9 @@ type Launcher struct {
 	Spool *exchange.Spool
 	// Output gets the app's stdout and stderr.
 	Output io.Writer
+	// HeldFor, if set, returns how long the app's writes have been held back in all.
+	// A request's deadline does not count that time.
+	HeldFor func() time.Duration
 }
 
 // App is a container of a service. It is safe for concurrent use.
@@ -57,7 +60,7 @@ func (l Launcher) Start(stateDir string) (*App, error) {
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes}}, nil
+	return &App{Container: c, spec: l.Spec, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,

@@ -42,6 +42,7 @@ type client struct {
 	dial         func(context.Context) (net.Conn, error)
 	spool        *exchange.Spool
 	maxBodyBytes int64
+	heldFor      func() time.Duration // nil if the app is never held
 
 	mu       sync.Mutex
 	idle     []*conn // the most recently used last
@@ -51,6 +52,7 @@ type client struct {
 
 type conn struct {
 	net.Conn
+	socket    net.Conn
 	limit     io.LimitedReader // bounds a header, which net/http leaves to its caller
 	r         *bufio.Reader
 	w         *bufio.Writer
@@ -175,17 +177,21 @@ func (c *client) get(deadline time.Time) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := raw.SetDeadline(deadline); err != nil {
+	cn := &conn{Conn: raw, socket: raw}
+	if c.heldFor != nil {
+		cn.Conn = &patientConn{Conn: raw, heldFor: c.heldFor}
+	}
+	if err := cn.SetDeadline(deadline); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	cn := &conn{Conn: raw, limit: io.LimitedReader{R: raw}, w: bufio.NewWriter(raw)}
-	cn.r = bufio.NewReader(&cn.limit)
+	cn.limit.R = cn.Conn
+	cn.r, cn.w = bufio.NewReader(&cn.limit), bufio.NewWriter(cn.Conn)
 	return cn, nil
 }
 
 // silent reports whether the app has neither written to an idle connection nor closed it.
 func (cn *conn) silent() (silent bool) {
-	socket, ok := cn.Conn.(syscall.Conn)
+	socket, ok := cn.socket.(syscall.Conn)
 	if !ok {
 		return false
 	}

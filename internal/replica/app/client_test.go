@@ -124,3 +124,29 @@ func TestOutputIsBounded(t *testing.T) {
 		t.Fatalf("%d lines from %q, the last of %d bytes", len(lines), lines[0].Text, len(last.Text))
 	}
 }
+
+func TestADeadlineDoesNotCountTheTimeThatTheAppWasHeld(t *testing.T) {
+	const deadlinesMissed = 3
+	var asked atomic.Int32
+	excused := make(chan struct{})
+	c := serve(t, func(*http.Request) (string, bool) {
+		<-excused
+		return ok, true
+	})
+	c.heldFor = func() time.Duration { return 0 }
+	request := &exchange.Request{Method: http.MethodPost, URI: "/", Host: "app"}
+	if _, err := c.do(request, time.Now().Add(time.Second)); !errors.Is(err, ErrTimeout) {
+		t.Fatalf("an app that was not held gave %v", err)
+	}
+
+	began := time.Now()
+	c.heldFor = func() time.Duration {
+		if asked.Add(1) == deadlinesMissed {
+			close(excused)
+		}
+		return time.Since(began)
+	}
+	if _, err := c.do(request, time.Now().Add(time.Second)); err != nil {
+		t.Errorf("an app that was held throughout gave %v", err)
+	}
+}

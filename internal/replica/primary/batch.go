@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	maxPendingCuts    = 1024
 	maxPendingWritten = 64 << 20
 	maxCommitLag      = 2 * time.Second
+	// Entries in flight may match what has committed in about the last maxCommitLag,
+	// so that a narrow link gets a short queue. This much is always allowed.
+	minWindowBytes = 4 << 20
 )
 
 // maxProposedBytes bounds the uncommitted entries, however large one cut is.
@@ -54,7 +58,10 @@ type batches struct {
 	proposedBytes int
 	// commitTime is a moving average of the time from sealing a cut to its commit.
 	commitTime time.Duration
-	progress   notify.Signal
+	// recentBytes is the size of the committed entries, each fading with its age at recentAt.
+	recentBytes float64
+	recentAt    time.Time
+	progress    notify.Signal
 }
 
 func newBatches(committed id.Version) *batches {
@@ -104,6 +111,9 @@ func (b *batches) commit(entryBytes int, version id.Version) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.proposedBytes -= entryBytes
+	now := time.Now()
+	b.recentBytes = b.recentBytes*math.Exp(-now.Sub(b.recentAt).Seconds()/maxCommitLag.Seconds()) + float64(entryBytes)
+	b.recentAt = now
 	b.committed = version
 	b.release()
 	b.progress.Broadcast()
@@ -129,10 +139,19 @@ func (b *batches) committedVersion() id.Version {
 
 // waitForQuorum returns when the pending cuts are within their bounds.
 func (b *batches) waitForQuorum(ctx context.Context) error {
-	return waitUntil(ctx, &b.mu, &b.progress, func() bool {
-		return len(b.pending) == 0 || len(b.pending) < maxPendingCuts &&
-			b.writtenBytes < maxPendingWritten && time.Since(b.pending[0].sealedAt) < maxCommitLag
-	})
+	return waitUntil(ctx, &b.mu, &b.progress, b.withinBounds)
+}
+
+// behind reports whether waitForQuorum would wait.
+func (b *batches) behind() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.withinBounds()
+}
+
+func (b *batches) withinBounds() bool {
+	return len(b.pending) == 0 || len(b.pending) < maxPendingCuts && b.writtenBytes < maxPendingWritten &&
+		float64(b.proposedBytes) < max(minWindowBytes, b.recentBytes) && time.Since(b.pending[0].sealedAt) < maxCommitLag
 }
 
 // reserve returns when an entry of that size may be proposed.

@@ -14,9 +14,14 @@ import (
 const (
 	// cutInterval is the least time from one cut to the next. Each costs a flush,
 	// an entry and a sync at every voter, so under load answers share one.
-	cutInterval = 2 * time.Millisecond
+	cutInterval    = 2 * time.Millisecond
+	maxEncoderWait = 20 * time.Millisecond
 	// backgroundDelay is how long writes that no answer waits for may stay uncut.
 	backgroundDelay = 50 * time.Millisecond
+	// An entry waits for room in the log for up to roomPatience. After that the
+	// Primary ends, which drops all that the app has written since the last commit.
+	roomPatience = 10 * time.Second
+	roomPoll     = 50 * time.Millisecond
 )
 
 // sealedCut is a cut on its way to the log. A nil cut only reports its moment.
@@ -38,6 +43,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
+		p.waitForEncoder(sealed)
 		last = time.Now()
 		if err := p.cut(sealed); err != nil {
 			return err
@@ -49,6 +55,21 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			case <-p.ctx.Done():
 				return context.Cause(p.ctx)
 			}
+		}
+	}
+}
+
+// waitForEncoder lets answers gather for one larger cut, which is cheaper than
+// several, while the last is still queued. The gate is open, so it is brief.
+func (p *Primary) waitForEncoder(sealed chan<- sealedCut) {
+	if len(sealed) == 0 {
+		return
+	}
+	for limit := time.After(maxEncoderWait); len(sealed) > 0; {
+		select {
+		case <-p.dequeued:
+		case <-limit:
+			return
 		}
 	}
 }
@@ -103,6 +124,11 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 	if due {
 		sealed <- s
 	}
+	if !p.batches.behind() {
+		return nil
+	}
+	// The gate holds back new writes, and this those that are running or that no request asked for.
+	defer p.cfg.Mount.Hold()()
 	return p.batches.waitForQuorum(p.ctx)
 }
 
@@ -134,7 +160,9 @@ func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}
-			if due = s.cut != nil || p.cfg.Mount.LocksDue(); due {
+			// A write that died with an earlier primary would hide its version from readers until the next.
+			if due = s.cut != nil || p.cfg.Mount.LocksDue() || p.cfg.Unquiet; due {
+				p.cfg.Unquiet = false
 				s.moment = entry.Moment{Quiet: quiet, Locks: p.cfg.Mount.Locks()}
 			}
 			return nil
@@ -150,6 +178,10 @@ func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
 // because no later cut may follow a gap (I6).
 func (p *Primary) shipLoop(sealed <-chan sealedCut) {
 	for s := range sealed {
+		select {
+		case p.dequeued <- struct{}{}:
+		default:
+		}
 		if s.halt != nil {
 			close(s.halt.proposed)
 		} else if p.ctx.Err() == nil {
@@ -184,8 +216,25 @@ func (p *Primary) propose(e entry.Entry) error {
 	if err := p.batches.reserve(p.ctx, len(data)); err != nil {
 		return err
 	}
+	if err := p.waitForRoom(len(data)); err != nil {
+		return err
+	}
 	p.bytesShipped.Add(uint64(len(data)))
 	return p.cfg.Group.Propose(data)
+}
+
+func (p *Primary) waitForRoom(entryBytes int) error {
+	for began := time.Now(); ; {
+		err := p.cfg.RoomForEntry(entryBytes)
+		if err == nil || time.Since(began) >= roomPatience {
+			return err
+		}
+		select {
+		case <-time.After(roomPoll):
+		case <-p.ctx.Done():
+			return context.Cause(p.ctx)
+		}
+	}
 }
 
 // await returns nil once b is committed.

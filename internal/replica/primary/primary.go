@@ -50,6 +50,7 @@ type Group interface {
 // Mount is the app's state directory. See [capture.Mount].
 type Mount interface {
 	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
+	Hold() (release func())
 	Activity() <-chan struct{}
 	Locks() []byte
 	LocksDue() bool
@@ -82,10 +83,14 @@ type Config struct {
 	Head    *volume.View
 	Mount   Mount
 	Encoder Encoder
+	// Unquiet says that a write was running when Head's version was cut.
+	Unquiet bool
 	// Launch starts the app on Mount.
 	Launch func() (App, error)
-	// Room returns why the member can take no more writes, or nil. It must be cheap.
-	Room func() error
+	// RoomForWrite returns why the member cannot take a write, and
+	// RoomForEntry why its log cannot take such an entry now. They must be cheap.
+	RoomForWrite func(*exchange.Request) error
+	RoomForEntry func(entryBytes int) error
 	// Report tells the tenant of something that the primary did by itself.
 	Report func(kind, message string)
 }
@@ -107,6 +112,8 @@ type Primary struct {
 	halts   chan *halt
 	// readSlots bounds the reads inside the app, so that a backlog queues here.
 	readSlots chan struct{}
+	// dequeued receives when the encoder has taken up a cut.
+	dequeued chan struct{}
 
 	bytesWritten, bytesShipped, cuts, unquietCuts atomic.Uint64
 }
@@ -128,6 +135,7 @@ func Start(cfg Config) (*Primary, error) {
 		runner:    newRunner(cfg.Launch, cfg.Report),
 		batches:   newBatches(cfg.Head.Version()),
 		halts:     make(chan *halt),
+		dequeued:  make(chan struct{}, 1),
 		readSlots: make(chan struct{}, maxRunningReads),
 	}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())

@@ -218,3 +218,15 @@ func FuzzSavedAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestAGatewaysKeyOutlivesARecovery(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ran, lost := exchange.OwnKey(r.service.Incarnation, 0), exchange.OwnKey(r.service.Incarnation, 0)
+		r.expect(r.post(ran, "/"), "1")
+		r.service.Incarnation++
+		r.failOver()
+		r.expect(r.post(ran, "/"), "replayed 1")
+		r.expect(r.post(lost, "/"), "2")
+		r.expect(r.post(lost, "/"), "replayed 2")
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ const largeAnswerBytes = 100
 type rig struct {
 	t       *testing.T
 	volume  *volume.Volume
+	service id.Service
 	primary *Primary
 
 	deposed    atomic.Bool
@@ -63,17 +65,20 @@ func (r *rig) failOver() {
 	s := spec.Default()
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
-		Spec: s, Group: r, Head: head, Mount: r, Encoder: r,
+		Service: r.service, Spec: s, Group: r, Head: head, Mount: r, Encoder: r,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{view: head, finishSlow: r.finishSlow, dead: make(chan struct{})}, nil
 		},
-		Room: func() error { return nil }, Report: func(string, string) {},
+		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int) error { return nil },
+		Report: func(string, string) {},
 	})
 	if err != nil {
 		r.t.Fatal(err)
 	}
 }
+
+func (r *rig) Hold() (release func()) { return func() {} }
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()
@@ -122,6 +127,7 @@ func (r *rig) LocksDue() bool                                                   
 func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error         { return emit(nil, true) }
 
 // counter is an app whose state is the number of files that its writes have made.
+// Each is a link to the key of its write.
 type counter struct {
 	nobody
 	view       *volume.View
@@ -131,7 +137,7 @@ type counter struct {
 }
 
 func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
-	count, err := c.count(req.Write)
+	count, err := c.count(req)
 	if err != nil {
 		return nil, err
 	}
@@ -151,15 +157,15 @@ func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
 	return &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody([]byte(count))}, nil
 }
 
-func (c *counter) count(add bool) (string, error) {
+func (c *counter) count(req *exchange.Request) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	files, err := c.view.ReadDir(volume.RootInode, "", 0)
-	if err != nil || !add {
+	if err != nil || !req.Write {
 		return fmt.Sprint(len(files)), err
 	}
 	name := fmt.Sprint(len(files) + 1)
-	_, err = c.view.Create(volume.RootInode, name, volume.NewFile{}, 0)
+	_, err = c.view.Create(volume.RootInode, name, volume.NewFile{Mode: syscall.S_IFLNK, Target: req.Key}, 0)
 	return name, err
 }
 

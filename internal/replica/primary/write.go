@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 var (
 	errLedgerFull = errors.New("the ledger of request IDs is full until older ones expire")
+	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errStaleKey   = errors.New("the request's ID is older than the ledger remembers")
 )
 
@@ -79,7 +81,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	defer p.claims.release(req.Key)
 
-	record, err := p.ledger.Lookup(w.key)
+	record, err := p.lookUp(w.key)
 	if err != nil {
 		p.fail(err)
 	}
@@ -89,7 +91,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	if record.State != ledger.Absent {
 		return p.replay(w, record, arrived)
 	}
-	if err := p.room(); err != nil {
+	if err := p.room(req); err != nil {
 		return nil, p.refuse(exchange.Full, err)
 	}
 	return p.runWrite(ctx, w, req, arrived)
@@ -101,12 +103,35 @@ func (p *Primary) ledgerKey(text string) ledger.Key {
 	return ledger.Key{Text: text, Own: own && incarnation == p.cfg.Service.Incarnation, Born: born}
 }
 
-func (p *Primary) room() error {
+// lookUp also finds a gateway's key from before a recovery, which was recorded as its own.
+func (p *Primary) lookUp(key ledger.Key) (ledger.Record, error) {
+	record, err := p.ledger.Lookup(key)
+	if err != nil || record.State != ledger.Absent || key.Own {
+		return record, err
+	}
+	if _, _, key.Own = exchange.ParseOwnKey(key.Text); !key.Own {
+		return record, nil
+	}
+	return p.ledger.Lookup(key)
+}
+
+func (p *Primary) room(req *exchange.Request) error {
 	if p.ledger.Full() {
 		p.batches.join(nil) // the ledger ages only in cuts
 		return errLedgerFull
 	}
-	return p.cfg.Room()
+	if p.nearQuota(req.Body.Len()) && req.Method != http.MethodDelete {
+		return errOverQuota
+	}
+	return p.cfg.RoomForWrite(req)
+}
+
+// nearQuota leaves a margin for the writes that are running. An app cannot be
+// told that it has passed its quota in the page cache, so that would fail the mount.
+func (p *Primary) nearQuota(bodyBytes int64) bool {
+	const maxMarginBytes = 128 << 20
+	used, quota, _ := p.cfg.Head.Usage()
+	return quota > 0 && used+bodyBytes > quota-min(quota/8, maxMarginBytes)
 }
 
 // replay answers from a committed record.
@@ -142,15 +167,17 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
 
+	// The room may have gone while the write was at the gate.
+	if err := p.room(req); err != nil {
+		return p.turnBack(w, exchange.Full, err)
+	}
+
 	// From here on it does not matter whether anyone still waits for the answer.
 	began := time.Now()
 	answer, err := p.send(current, req)
 	finished := time.Now()
 	if errors.Is(err, app.ErrNotSent) {
-		if listed := p.gate.leave(w); !listed {
-			return nil, p.refuse(exchange.Starting, err)
-		}
-		return p.release(p.batches.join(nil), nil, exchange.InDoubt)
+		return p.turnBack(w, exchange.Starting, err)
 	}
 	record, fate := ledger.Record{State: ledger.AnswerGone, Fingerprint: w.fingerprint}, exchange.AnswerGone
 	switch {
@@ -172,6 +199,14 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 		answer.Timing = timing(arrived, began, finished)
 	}
 	return answer, err
+}
+
+// turnBack ends a write that passed the gate and never reached the app.
+func (p *Primary) turnBack(w *write, code exchange.Code, why error) (*exchange.Answer, error) {
+	if listed := p.gate.leave(w); !listed {
+		return nil, p.refuse(code, why)
+	}
+	return p.release(p.batches.join(nil), nil, exchange.InDoubt)
 }
 
 // send gives a write to the app, unless that run has ended while the write was at the gate.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// passesBeforeFreeze is how long a cut hopes for a pause in the app's writes.
 	passesBeforeFreeze = 6
+	// bytesBeforeFreeze gives that hope up early, because each pass lets a flood add to the cut.
+	bytesBeforeFreeze = 16 << 20
 	// maxFrozenPasses allows for writes that a frozen app has queued (AIO, io_uring).
 	maxFrozenPasses = 1000
 
@@ -36,7 +39,7 @@ func (m *Mount) Cut(ctx context.Context, freezer Freezer, seal func() error) err
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
 	m.fs.cutting.Store(true)
-	sealed, err := m.trySeal(ctx, passesBeforeFreeze, seal)
+	sealed, err := m.trySeal(ctx, passesBeforeFreeze, bytesBeforeFreeze, seal)
 	if !sealed && err == nil {
 		sealed, err = m.sealFrozen(ctx, freezer, seal)
 	}
@@ -56,7 +59,7 @@ func (m *Mount) sealFrozen(ctx context.Context, freezer Freezer, seal func() err
 	}()
 	// An empty pass is proof enough, so the passes are worth making either way.
 	freezeErr := freezer.Freeze()
-	if sealed, err = m.trySeal(ctx, maxFrozenPasses, seal); !sealed && err == nil {
+	if sealed, err = m.trySeal(ctx, maxFrozenPasses, math.MaxUint64, seal); !sealed && err == nil {
 		err = errors.Join(errors.New("the app's files keep changing in spite of the freezer"), freezeErr)
 	}
 	return sealed, err
@@ -64,8 +67,8 @@ func (m *Mount) sealFrozen(ctx context.Context, freezer Freezer, seal func() err
 
 // trySeal makes passes until one is empty. The package comment says why the
 // order of the steps matters.
-func (m *Mount) trySeal(ctx context.Context, passes int, seal func() error) (sealed bool, err error) {
-	for range passes {
+func (m *Mount) trySeal(ctx context.Context, passes int, maxBytes uint64, seal func() error) (sealed bool, err error) {
+	for before := m.fs.bytesWritten.Load(); passes > 0 && m.fs.bytesWritten.Load()-before < maxBytes; passes-- {
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}

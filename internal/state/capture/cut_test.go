@@ -252,3 +252,25 @@ func BenchmarkCut(b *testing.B) {
 		}
 	}
 }
+
+func TestAHoldEndsWithItsReleaseOrTheMount(t *testing.T) {
+	for name, end := range map[string]func(*Mount, func()){
+		"release": func(_ *Mount, release func()) { release() },
+		"close":   func(m *Mount, _ func()) { _ = m.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+			p.must(create(0, "f"))
+			p.commit()
+			release := p.Hold()
+			p.must(call{Op: "write", Text: "cached"})
+			// By then the mount's own probe has met the hold.
+			eventually(t, "the hold has lasted", func() bool { return p.HeldFor() > 2*maxProbeGap })
+			if written := p.Stats().BytesWritten; written > 0 {
+				t.Errorf("a held mount took %d bytes", written)
+			}
+			end(p.Mount, release)
+			eventually(t, "the write has passed", func() bool { return p.Stats().BytesWritten > 0 || p.Err() != nil })
+		})
+	}
+}

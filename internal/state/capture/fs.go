@@ -38,6 +38,7 @@ type fileSystem struct {
 	changes  atomic.Uint64 // counts them, each before the kernel hears that it is done
 	cutting  atomic.Bool   // a cut will cover them, so they are no news
 	activity signal
+	valve    valve
 	failure  atomic.Pointer[error]
 
 	flusherThread atomic.Uint32

@@ -103,6 +103,11 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 	if opts.Locks && !opts.Follow {
 		m.watchLocks()
 	}
+	if !opts.Follow {
+		if err := limitDirtyPages(dir); err != nil {
+			opts.Logger.Warn("a flood of writes will make larger cuts, because the kernel's dirty pages cannot be limited", "error", err)
+		}
+	}
 	go m.probe()
 	return m, nil
 }
@@ -197,6 +202,7 @@ func (m *Mount) Close() error { return m.close() }
 
 func (m *Mount) shutDown() error {
 	m.fs.fail(ErrClosed)
+	m.fs.valve.open()
 	close(m.closing)
 	err := abort(m.dir)
 	// If someone detached the mount first, it is out of reach and lasts until its

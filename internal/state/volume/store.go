@@ -36,6 +36,7 @@ var (
 type store struct {
 	file       disk.File
 	cacheSlots int
+	maySpill   func() bool // nil means yes
 
 	mu     sync.RWMutex
 	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
@@ -95,6 +96,9 @@ func (s *store) allocate(refs []ref, fresh []slot, data []byte) (cached bool, er
 		return false, fmt.Errorf("the block file is as large as it can be: %w", syscall.ENOSPC)
 	}
 	cached = len(s.cache)+len(refs) <= s.cacheSlots
+	if !cached && s.spare.count < len(refs) && s.maySpill != nil && !s.maySpill() {
+		return false, fmt.Errorf("spill blocks: %w", syscall.ENOSPC)
+	}
 	if cached && s.cache == nil {
 		s.cache = make(map[slot]*[BlockSize]byte)
 	}

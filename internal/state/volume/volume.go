@@ -29,6 +29,9 @@ type Options struct {
 	// in memory. Zero means 1 GiB, which is nearly four million files. Too much
 	// lets one app take the node's memory.
 	MetaBytes int64
+	// MaySpill, if set, is asked before blocks past MemoryBytes take more disk. If
+	// it says no, the write fails as on a full disk. Checkpoints do not ask.
+	MaySpill func() bool
 }
 
 func (o Options) memoryBytes() int64 { return cmp.Or(o.MemoryBytes, defaultMemoryBytes) }
@@ -167,6 +170,7 @@ func newVolume(x *index, store *store, c checkpoint, o Options) *Volume {
 		committed: c.snapshot, mark: c.mark, newest: c.snapshot,
 	}
 	v.quotaBytes.Store(o.QuotaBytes)
+	store.maySpill = o.MaySpill
 	return v
 }
 

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// A node gives way in steps as its disk fills, because all its members share one
+// log, and a write to it that failed would stop them all.
+const (
+	// Below writeReserveBytes a primary refuses writes, and no body is spooled.
+	writeReserveBytes = 256 << 20
+	// Below floorBytes no volume spills, no log grows and no member starts. What is
+	// left is for checkpoints, which are how space comes back.
+	floorBytes = 128 << 20
+	// overdraftBytes of entries may pass the floor, so that a primary can finish its writes and hand over.
+	overdraftBytes = 4 << 20
+	// floorPatience is how long a member goes without entries before it leaves its group.
+	floorPatience = 5 * time.Second
+
+	// A log may outgrow its limit while it waits for checkpoints (I7). Writes are
+	// refused once it has doubled, or grown by minLogSlackBytes if that is more.
+	minLogSlackBytes = 128 << 20
+	// runningBytes allows for the writes that were running when others were first refused.
+	runningBytes = writeReserveBytes - floorBytes
+
+	nudgeInterval = 50 * time.Millisecond
+)
+
+// SpoolReserveBytes is the free disk that a node's buffered bodies must leave.
+const SpoolReserveBytes = writeReserveBytes
+
+var (
+	errDiskFull = errors.New("the node's disk is full")
+	errLogFull  = errors.New("the log is full, because too few full copies are keeping up with it")
+)
+
+// room decides what one member may still put on its node's disk. It is safe for concurrent use.
+type room struct {
+	freeBytes  func() int64
+	log        *wal.Log
+	limitBytes int64
+
+	overdrawnBytes atomic.Int64
+	// refusingSince is when forEntry began to refuse, or nil.
+	refusingSince atomic.Pointer[time.Time]
+}
+
+func (r *room) logBytes() int64 { return r.log.Bytes(r.log.First()) }
+
+func (r *room) fullLogBytes() int64 { return r.limitBytes + max(r.limitBytes, minLogSlackBytes) }
+
+// retainBytes is how much log is worth keeping for members that are away.
+func (r *room) retainBytes() int64 {
+	return min(r.limitBytes, max(0, r.freeBytes()+r.logBytes()-2*writeReserveBytes)/4)
+}
+
+// forWrite returns why a write with such a body should be refused, or nil.
+func (r *room) forWrite(bodyBytes int64) error {
+	const copies = 2 // in the state and in the log
+	switch {
+	case r.freeBytes() < writeReserveBytes+copies*bodyBytes:
+		return errDiskFull
+	case r.logBytes() > r.fullLogBytes():
+		return errLogFull
+	}
+	return nil
+}
+
+// forDelete is forWrite for a request that is likely to free space, and so may dip into the reserve.
+func (r *room) forDelete() error {
+	if err := r.forWrite(0); !errors.Is(err, errDiskFull) || r.freeBytes() < floorBytes+overdraftBytes {
+		return err
+	}
+	return nil
+}
+
+// forProposal is forEntry at a primary, which alone can stop a log from growing.
+func (r *room) forProposal(entryBytes int) error {
+	if r.logBytes() > r.fullLogBytes()+runningBytes {
+		return errLogFull
+	}
+	return r.forEntry(entryBytes)
+}
+
+// forEntry returns why the log cannot take so many more bytes, or nil.
+func (r *room) forEntry(bytes int) error {
+	if r.freeBytes() >= floorBytes {
+		r.overdrawnBytes.Store(0)
+		r.refusingSince.Store(nil)
+		return nil
+	}
+	if r.overdrawnBytes.Add(int64(bytes)) <= overdraftBytes {
+		return nil
+	}
+	r.refusingSince.CompareAndSwap(nil, new(time.Now()))
+	return errDiskFull
+}
+
+// exhausted reports whether entries have been refused for too long to hope for a checkpoint's help.
+func (r *room) exhausted() bool {
+	since := r.refusingSince.Load()
+	return since != nil && time.Since(*since) >= floorPatience && r.freeBytes() < floorBytes
+}
+
+// roomForWrite is [room.forWrite] for the primary. A full disk wakes the steward,
+// which may find another with more room.
+func (s *stay) roomForWrite(req *exchange.Request) error {
+	if req.Method == http.MethodDelete {
+		return s.room.forDelete()
+	}
+	err := s.room.forWrite(req.Body.Len())
+	if last := s.nudgedAt.Load(); errors.Is(err, errDiskFull) && (last == nil || time.Since(*last) >= nudgeInterval) {
+		s.nudgedAt.Store(new(time.Now()))
+		s.member.changed.Broadcast()
+	}
+	return err
+}
+
+// receive drops entries for which there is no room. The leader sends them again.
+func (s *stay) receive(from id.Node, msg []byte) {
+	if !driver.Appends(msg) || s.room.forEntry(len(msg)) == nil {
+		s.driver.Receive(from, msg)
+	}
+}
+
+// tendRoom fits the member to what is now free. One that cannot keep up for want
+// of room leaves, so that the group knows, and can replace it.
+func (s *stay) tendRoom() {
+	if wanted := s.room.retainBytes(); wanted != s.retainedBytes {
+		s.retainedBytes = wanted
+		s.driver.Retain(wanted)
+	}
+	if s.room.exhausted() {
+		s.fail(errDiskFull)
+	}
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+)
+
+func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs, err := wal.Open(crashdisk.New(1), "log", wal.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var free int64
+		r := &room{freeBytes: func() int64 { return free }, log: logs.Log("s"), limitBytes: 1 << 30}
+		const entryBytes = overdraftBytes/2 + 1
+		for _, step := range []struct {
+			freeMiB, retainMiB                   int64
+			upload, write, remove, entry, leaves bool
+		}{
+			{freeMiB: 8192, retainMiB: 1024, upload: true, write: true, remove: true, entry: true},
+			{freeMiB: 1024, retainMiB: 128, write: true, remove: true, entry: true},
+			{freeMiB: 200, remove: true, entry: true},
+			{freeMiB: 100, entry: true}, // on the overdraft
+			{freeMiB: 100, leaves: true},
+			{freeMiB: 200, remove: true, entry: true},
+			{freeMiB: 100, entry: true},
+		} {
+			free = step.freeMiB << 20
+			got := step
+			got.retainMiB, got.entry = r.retainBytes()>>20, r.forEntry(entryBytes) == nil
+			got.upload, got.write, got.remove = r.forWrite(1<<30) == nil, r.forWrite(0) == nil, r.forDelete() == nil
+			if r.exhausted() {
+				t.Errorf("at %d MiB it leaves without waiting", step.freeMiB)
+			}
+			time.Sleep(floorPatience)
+			if got.leaves = r.exhausted(); got != step {
+				t.Errorf("got %+v, want %+v", got, step)
+			}
+			if err := r.forWrite(0); err != nil && !errors.Is(err, errDiskFull) {
+				t.Errorf("at %d MiB the reason is %v", step.freeMiB, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,453 @@
+package e2e_test
+
+import (
+	"crypto/sha256"
+	"database/sql"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	_ "github.com/mattn/go-sqlite3"
+
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+var fullSize = flag.Bool("full-size", false, "give the TestBounds tests gigabytes")
+
+const (
+	mebibyte = 1 << 20
+	// No node may take more memory or leave less disk than this, whatever an app does.
+	nodeMemoryBytes = 640 * mebibyte
+	leastFreeBytes  = 32 * mebibyte
+
+	writerNode, standbyNode, witnessNode = "paris-1", "amsterdam-1", "london-1"
+)
+
+func sized(usualMiB, fullMiB int64) int64 {
+	if *fullSize {
+		return fullMiB * mebibyte
+	}
+	return usualMiB * mebibyte
+}
+
+// bounded is the blobs app on three nodes whose memory and disks are watched.
+type bounded struct {
+	*rig.Service
+	t       *testing.T
+	samples func() []rig.Sample
+	keys    atomic.Int64
+}
+
+// deployBounded gives the witness a disk that is far smaller than what passes through its log.
+func deployBounded(t *testing.T, disk string, changes rig.Spec, flags ...string) *bounded {
+	topology := rig.Sites(30*time.Millisecond, "paris", "amsterdam", "london")
+	topology.RTTMillis["paris"]["amsterdam"] = 4
+	topology.Sites[0].Disk, topology.Sites[1].Disk, topology.Sites[2].Disk = disk, disk, "768MiB"
+	c := rig.Up(t, topology)
+	spec := rig.Hostile("blobs").With(rig.Spec{"limits": rig.Spec{"body": "2GiB", "request_timeout": "5m"}}).With(changes)
+	b := &bounded{Service: c.Deploy(spec, append(flags, "--primary", "paris")...), t: t}
+	b.Await("a backup at "+standbyNode, func(s replica.Status) bool { return memberAt(s, standbyNode).Role == replica.RoleBackup })
+	b.samples = c.SampleEvery(100 * time.Millisecond)
+	return b
+}
+
+// narrow limits the primary's links to some megabits a second, or with zero frees them.
+func (b *bounded) narrow(mbit float64, sites ...string) {
+	for _, site := range sites {
+		b.Cluster.Must(b.Cluster.Slow(b.t.Context(), "paris", site, devcluster.Slowness{Mbit: mbit}))
+	}
+}
+
+// checkBounds also fails if a member or the app had to start again, or a copy had to be made again.
+func (b *bounded) checkBounds() {
+	b.t.Helper()
+	b.Verify()
+	samples := b.samples()
+	for _, node := range []string{writerNode, standbyNode, witnessNode} {
+		peak := rig.Peak(samples, node)
+		b.t.Logf("%s took at most %d MiB of memory and %d MiB of disk", node, peak.MemoryBytes/mebibyte, peak.DiskBytes/mebibyte)
+		if peak.MemoryBytes > nodeMemoryBytes || peak.FreeDiskBytes < leastFreeBytes {
+			b.t.Errorf("%s passed its bounds: %+v", node, peak)
+		}
+	}
+	b.expectNoEvents(samples[0].At, "member-failed", "primary-restarted", "app-failed", "copy-damaged", "copied")
+}
+
+func (b *bounded) expectNoEvents(since time.Time, kinds ...string) {
+	b.t.Helper()
+	for _, e := range b.Cluster.Events(b.Name) {
+		if e.Time.After(since) && slices.Contains(kinds, e.Kind) {
+			b.t.Errorf("%s at %s: %s", e.Kind, e.Node, e.Message)
+		}
+	}
+}
+
+// write is one request that can be sent again, from any goroutine.
+type write struct {
+	gateway, request, key string
+	bodyBytes             int64
+}
+
+func (b *bounded) write(node, format string, args ...any) write {
+	return write{gateway: b.Cluster.Gateway(node), request: fmt.Sprintf(format, args...), key: fmt.Sprint("key-", b.keys.Add(1))}
+}
+
+// body is the same random bytes each time.
+func (w write) body() io.Reader {
+	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(w.key))), w.bodyBytes)
+}
+
+// attempt returns a status of zero if there was no answer.
+func (w write) attempt(t *testing.T) rig.Answer {
+	method, path, _ := strings.Cut(w.request, " ")
+	req, err := http.NewRequestWithContext(t.Context(), method, w.gateway+path, w.body())
+	if err != nil {
+		return rig.Answer{Body: err.Error()}
+	}
+	req.Host, req.Close = "blobs", true
+	req.Header.Set("Idempotency-Key", w.key)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return rig.Answer{Body: err.Error()}
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return rig.Answer{Body: err.Error()}
+	}
+	return rig.Answer{Status: resp.StatusCode, Header: resp.Header, Body: string(text)}
+}
+
+// settle sends w until it is neither refused nor of unknown outcome.
+func (b *bounded) settle(w write) (answer rig.Answer) {
+	b.t.Helper()
+	b.Cluster.Eventually("an answer to "+w.request, func() error {
+		if answer = w.attempt(b.t); answer.Status == http.StatusServiceUnavailable || answer.Status == http.StatusGatewayTimeout {
+			return errors.New(answer.Body)
+		}
+		return nil
+	})
+	return answer
+}
+
+func (b *bounded) succeed(w write) rig.Answer {
+	b.t.Helper()
+	answer := b.settle(w)
+	if answer.Status != http.StatusOK {
+		b.t.Fatalf("%s: %s: %s", w.request, answer.Outcome(), answer.Body)
+	}
+	return answer
+}
+
+// inBackground makes one attempt at w.
+func (b *bounded) inBackground(w write) <-chan rig.Answer {
+	answer := make(chan rig.Answer, 1)
+	go func() { answer <- w.attempt(b.t) }()
+	return answer
+}
+
+// floodUntilFull saves blobs from several clients until each has been refused, with those words.
+// It checks that the refused ones left no trace, and returns how many were saved.
+func (b *bounded) floodUntilFull(name func(i int64) string, blobBytes int, words string) (saved int64) {
+	b.t.Helper()
+	const clients, enough = 8, 4096
+	gateway := b.Cluster.Gateway(writerNode)
+	var flooding sync.WaitGroup
+	var next, successes atomic.Int64
+	var last [clients]rig.Answer
+	for client := range clients {
+		flooding.Go(func() {
+			for i := next.Add(1); i < enough; i = next.Add(1) {
+				w := write{gateway: gateway, request: fmt.Sprintf("POST /blobs/%s?bytes=%d", name(i), blobBytes), key: fmt.Sprint("flood-", i)}
+				if last[client] = w.attempt(b.t); last[client].Status == http.StatusOK {
+					successes.Add(1)
+				} else if outcome := last[client].Outcome(); outcome != "503 overloaded" && outcome != "504 outcome-unknown" {
+					return
+				}
+			}
+		})
+	}
+	flooding.Wait()
+	for _, answer := range last {
+		if answer.Outcome() != "503 full" || answer.Header.Get("Retry-After") == "" || !strings.Contains(answer.Body, words) {
+			b.t.Fatalf("after %d blobs a flood ended with %s: %s", successes.Load(), answer.Outcome(), answer.Body)
+		}
+	}
+	return successes.Load()
+}
+
+func eachNew(i int64) string { return fmt.Sprint(i) }
+
+// fragmentedDatabase makes a state for the blobs app in which a VACUUM moves every row.
+func fragmentedDatabase(t *testing.T, sizeBytes int64) (dir string) {
+	const rowBytes = 1000
+	dir = t.TempDir()
+	db, err := sql.Open("sqlite3", filepath.Join(dir, "market.db")+"?_journal_mode=OFF&_synchronous=OFF")
+	if err == nil {
+		_, err = db.Exec(`
+			CREATE TABLE ballast (n INTEGER PRIMARY KEY, noise BLOB);
+			WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n+1 FROM numbers WHERE n < ?)
+				INSERT INTO ballast SELECT n, randomblob(?) FROM numbers;
+			DELETE FROM ballast WHERE n % 10 = 0`, sizeBytes/rowBytes, rowBytes)
+		err = errors.Join(err, db.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestBoundsHoldThroughAVacuumAndAnUpload(t *testing.T) {
+	t.Parallel()
+	temporaries := rig.Spec{"scratch": []string{"tmp"}, "env": map[string]string{"SQLITE_TMPDIR": "/data/tmp"}}
+	b := deployBounded(t, "16GiB", temporaries, "--import", fragmentedDatabase(t, sized(128, 2048)))
+	clients := b.Load(load.Config{Rate: 100, Patience: rig.Patience, MaxInFlight: maxInFlight})
+	clients.Writes(20)
+	b.succeed(b.write(writerNode, "POST /vacuum"))
+	clients.Writes(20)
+
+	upload := b.write(standbyNode, "PUT /blobs/film")
+	upload.bodyBytes = sized(96, 1024)
+	b.succeed(upload)
+	hash := sha256.New()
+	if _, err := io.Copy(hash, upload.body()); err != nil {
+		t.Fatal(err)
+	}
+	if got := b.Expect("200", witnessNode, "GET /blobs/film/sum", "").Body; !strings.Contains(got, fmt.Sprintf("%x", hash.Sum(nil))) {
+		t.Errorf("the upload became %s", got)
+	}
+	clients.Writes(100)
+	clients.Check(check.Options{})
+
+	before := b.Cluster.Sample()
+	b.succeed(b.write(writerNode, "DELETE /blobs/film"))
+	b.Cluster.Eventually("the upload's disk to be given back", func() error {
+		for _, node := range []string{writerNode, standbyNode} {
+			if metrics := b.Cluster.Metrics(node); metrics.Sum("driftwell_disk_bytes") > 1.25*metrics.Sum("driftwell_state_bytes") {
+				return fmt.Errorf("%s had %+v, and its copy takes %v", node, before.Nodes[node], metrics.Sum("driftwell_disk_bytes"))
+			}
+		}
+		return nil
+	})
+	b.checkBounds()
+}
+
+// No request stands behind these writes, so only the mount can slow them.
+func TestBoundsHoldBackABackgroundFloodOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "2GiB", nil)
+	floodBytes := sized(768, 4096)
+	b.narrow(2, "amsterdam", "london")
+	b.succeed(b.write(writerNode, "POST /flood?bytes=%d", floodBytes))
+
+	// A write that is let in before the backlog is known waits for the link, so these do not wait for each other.
+	var refused write
+	for attempts := map[write]<-chan rig.Answer{}; refused == (write{}); {
+		if len(attempts) == int(rig.Patience/time.Second) {
+			t.Fatal("no write was refused")
+		}
+		late := b.write(writerNode, "POST /blobs/late-%d?bytes=1", len(attempts))
+		attempts[late] = b.inBackground(late)
+		for w, answered := range attempts {
+			select {
+			case answer := <-answered:
+				if answer.Outcome() == "503 overloaded" {
+					refused = w
+				}
+			case <-time.After(time.Second / time.Duration(len(attempts))):
+			}
+		}
+	}
+	// The link has carried next to nothing, so this is how far the app got ahead.
+	if ahead := b.Cluster.Sample().Nodes[writerNode].AppFileBytes; ahead > 256*mebibyte {
+		t.Errorf("the app has written %d MiB", ahead/mebibyte)
+	}
+
+	b.narrow(0, "amsterdam", "london")
+	b.Cluster.Eventually("the end of the flood", func() error {
+		if answer := b.Send(writerNode, "GET /flood", ""); strings.TrimSpace(answer.Body) != "0" {
+			return fmt.Errorf("%s: %s", answer.Outcome(), answer.Body)
+		}
+		return nil
+	})
+	b.Expect("404", writerNode, strings.NewReplacer("POST", "GET", "?bytes=1", "/sum").Replace(refused.request), "")
+	b.succeed(refused)
+	b.checkBounds()
+}
+
+func TestBoundsRefuseAFloodBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "768MiB", nil)
+	saved := b.floodUntilFull(eachNew, 4*mebibyte, "disk is full")
+	t.Logf("saved %d blobs", saved)
+
+	upload := b.write(writerNode, "PUT /blobs/film")
+	upload.bodyBytes = 1024 * mebibyte
+	// The gateway may hang up on the rest of the body before its refusal has been read.
+	if answer := upload.attempt(t); answer.Status != http.StatusServiceUnavailable && answer.Status != 0 {
+		t.Errorf("an upload that cannot fit got %s: %s", answer.Outcome(), answer.Body)
+	}
+	b.Expect("404", standbyNode, "GET /blobs/film/sum", "")
+	b.Expect("200", standbyNode, "GET /blobs/1/sum", "")
+
+	for i := range saved / 2 {
+		b.succeed(b.write(writerNode, "DELETE /blobs/%d", i+1))
+	}
+	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=%d", 4*mebibyte))
+	b.checkBounds()
+}
+
+// Nothing says how much a request will write, so this one has to be stopped in mid-course.
+func TestBoundsSurviveOneRequestThatOutgrowsTheDisk(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "768MiB", nil)
+	b.succeed(b.write(writerNode, "POST /blobs/small?bytes=1000"))
+	if answer := b.settle(b.write(writerNode, "POST /blobs/huge?bytes=%d", 2048*mebibyte)); answer.Status == http.StatusOK {
+		t.Fatalf("it was saved: %s", answer.Body)
+	}
+	b.succeed(b.write(writerNode, "GET /blobs/small/sum"))
+	samples := b.samples()
+	for _, node := range []string{writerNode, standbyNode, witnessNode} {
+		if peak := rig.Peak(samples, node); peak.MemoryBytes > nodeMemoryBytes || peak.FreeDiskBytes < leastFreeBytes {
+			t.Errorf("%s passed its bounds: %+v", node, peak)
+		}
+	}
+}
+
+func TestBoundsRefuseWritesBeforeTheQuota(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "2GiB", rig.Spec{"resources": rig.Spec{"disk": "64MiB"}})
+	b.floodUntilFull(eachNew, mebibyte/4, "resources.disk")
+	for i := range 20 {
+		b.succeed(b.write(writerNode, "DELETE /blobs/%d", i+1))
+	}
+	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=1000"))
+	b.checkBounds()
+}
+
+func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "2GiB", rig.Spec{"limits": rig.Spec{"log": "32MiB"}})
+	const blobBytes = 2 * mebibyte
+	b.narrow(2, "amsterdam")
+	saved := b.floodUntilFull(func(int64) string { return "same" }, blobBytes, "log is full")
+
+	status := b.Await("the reason", func(s replica.Status) bool { return strings.Contains(s.Problem, "log is full") })
+	written := uint64(saved * blobBytes)
+	if got := uint64(b.Cluster.Sample().Link("paris", "amsterdam").Bytes); got > written/2 {
+		t.Errorf("writes kept pace with the slow backup, which got %d bytes of %d", got, written)
+	}
+	// A blob that is replaced before the next cut is never seen.
+	if status.BytesWritten < written/8 || status.BytesWritten > 2*written ||
+		status.BytesShipped < status.BytesWritten*9/10 || status.BytesShipped > status.BytesWritten*102/100 {
+		t.Errorf("the app wrote %d random bytes, and the status is %+v", written, status)
+	}
+	if backup := memberAt(status, standbyNode); backup.Lag == 0 || backup.Version >= status.Version {
+		t.Errorf("the status hides the backup's lag: %+v", status)
+	}
+	metrics := b.Cluster.Metrics(writerNode)
+	for _, series := range []string{
+		`driftwell_member_lag_entries{member="` + standbyNode + `",service="blobs"}`,
+		`driftwell_written_bytes_total{service="blobs"}`, `driftwell_shipped_bytes_total{service="blobs"}`,
+	} {
+		if metrics[series] == 0 {
+			t.Errorf("%s is zero or missing", series)
+		}
+	}
+	b.Expect("200", writerNode, "GET /blobs/same/sum", "")
+
+	b.narrow(0, "amsterdam")
+	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=1000"))
+	b.Await("no lag", func(s replica.Status) bool { return memberAt(s, standbyNode).Lag == 0 })
+	b.checkBounds()
+}
+
+func TestBoundsRefuseWritesWhileTheLedgerIsFull(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "2GiB", rig.Spec{"limits": rig.Spec{"ledger": "1MiB"}, "idempotency": rig.Spec{"answers": "20s"}})
+	first := b.write(writerNode, "POST /blobs/first?bytes=1000")
+	b.succeed(first)
+	padding := strings.Repeat("x", 32<<10) // which the app repeats in its answer
+	b.Cluster.Eventually("the ledger to fill", func() error {
+		if answer := b.write(writerNode, "POST /echo?%s", padding).attempt(t); answer.Outcome() != "503 full" {
+			return fmt.Errorf("a write got %s", answer.Outcome())
+		}
+		return nil
+	})
+	if again := first.attempt(t); again.Header.Get("Idempotent-Replayed") == "" && again.Outcome() != "409 answer-gone" {
+		t.Errorf("a full ledger forgot a key: %s: %s", again.Outcome(), again.Body)
+	}
+	b.Expect("200", writerNode, "GET /blobs/first/sum", "")
+	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=1000"))
+	b.checkBounds()
+}
+
+// Each fault strikes when the first parts of a cut have committed and the rest have not.
+func TestBoundsSurviveAFaultInTheMiddleOfACut(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(b *bounded) error{
+		"power-off": func(b *bounded) error { return b.Cluster.PowerOff(b.t.Context(), writerNode) },
+		"isolation": func(b *bounded) error { return b.Cluster.Isolate(b.t.Context(), writerNode, false) },
+		// The rest of the cut arrives, and commits under the next primary.
+		"deafness": func(b *bounded) error {
+			err := errors.Join(b.Cluster.Cut(b.t.Context(), "amsterdam", "paris", true), b.Cluster.Cut(b.t.Context(), "london", "paris", true))
+			b.narrow(0, "amsterdam", "london")
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := deployBounded(t, "2GiB", nil)
+			began := time.Now()
+			b.narrow(16, "amsterdam", "london")
+			film := b.write(standbyNode, "POST /blobs/film?bytes=%d", 96*mebibyte)
+			interrupted := b.inBackground(film)
+			b.awaitMidCut()
+			b.Cluster.Must(strike(b))
+			b.succeed(b.write(standbyNode, "POST /blobs/meanwhile?bytes=1000"))
+			b.Cluster.Must(errors.Join(b.Cluster.Heal(t.Context()), b.Cluster.Start(t.Context(), writerNode)))
+			<-interrupted
+
+			switch answer, stored := b.settle(film), b.settle(b.write(witnessNode, "GET /blobs/film/sum")); {
+			case answer.Outcome() == "200" && stored.Body == answer.Body:
+			case answer.Outcome() == "409 in-doubt" && (stored.Outcome() == "200" || stored.Outcome() == "404"):
+			default:
+				t.Errorf("the write got %s %s, and left %s %s", answer.Outcome(), answer.Body, stored.Outcome(), stored.Body)
+			}
+			b.Verify()
+			b.Cluster.Run("move", b.Name, "--primary", "paris")
+			b.succeed(b.write(writerNode, "POST /blobs/after?bytes=1000"))
+			b.Verify()
+			b.expectNoEvents(began, "member-failed", "copy-damaged", "copied")
+		})
+	}
+}
+
+// awaitMidCut returns once the backup has had several parts, and no new version.
+func (b *bounded) awaitMidCut() {
+	var version, logBytes float64
+	b.Cluster.Eventually("a cut of many parts", func() error {
+		metrics := b.Cluster.Metrics(standbyNode)
+		if now := metrics.Sum("driftwell_member_version"); now != version || logBytes == 0 {
+			version, logBytes = now, metrics.Sum("driftwell_log_bytes")
+		}
+		if got := metrics.Sum("driftwell_log_bytes") - logBytes; got < 2.5*mebibyte {
+			return fmt.Errorf("%v bytes have followed version %v", got, version)
+		}
+		return nil
+	})
+}
