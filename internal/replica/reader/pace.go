@@ -93,6 +93,17 @@ func (p *pace) failed(now time.Time, age time.Duration) {
 	}
 }
 
+// tampered notes a snapshot that changed its files. Many apps do so on a timer, to
+// flush a log or take a checkpoint. One that was of use until its rest was over
+// cost no more than one that writes had overtaken, and is not held against the next.
+func (p *pace) tampered(now time.Time, age time.Duration, answered bool) {
+	if answered && !now.Before(p.restUntil) {
+		p.failures = 0
+		return
+	}
+	p.failed(now, age)
+}
+
 // demoted notes a live reader that wrote. With no locks held for the primary it
 // was the files' first user, and was only doing a first user's duty.
 func (p *pace) demoted(now time.Time, age time.Duration, held []locks.Lock) {

@@ -145,6 +145,7 @@ func (r *Reader) finish(rd *read, appErr error) error {
 	}
 	if err == nil {
 		r.stats.Served++
+		in.answered = true
 	} else {
 		r.stats.Refused++
 	}

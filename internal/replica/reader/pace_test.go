@@ -1,0 +1,31 @@
+package reader
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext(t *testing.T) {
+	const start = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		life     time.Duration
+		answered bool
+		wantRest time.Duration
+	}{
+		"a log flushed every few seconds": {3 * time.Second, true, 0},
+		"every read writes":               {3 * time.Second, false, maxBackoff},
+		"the second read writes":          {time.Millisecond, true, maxBackoff},
+	} {
+		p, now, rest := newPace(), time.Unix(0, 0), time.Duration(0)
+		for range 20 {
+			now = now.Add(rest + start)
+			p.started(now, start)
+			now = now.Add(c.life)
+			p.tampered(now, start+c.life, c.answered)
+			rest = max(0, p.restUntil.Sub(now))
+		}
+		if rest != c.wantRest {
+			t.Errorf("%s: the next reader waits %v, want %v", name, rest, c.wantRest)
+		}
+	}
+}
