@@ -127,6 +127,7 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 	}{
 		{"GET / HTTP/1.1\nHost: blog", "", 404, codeUnknownService},
 		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket", "", 501, codeUnsupported},
+		{"GET /realtime HTTP/1.1\nHost: shop\nAccept: text/event-stream", "", 501, codeUnsupported},
 		{"CONNECT shop:443 HTTP/1.1\nHost: shop:443", "", 501, codeUnsupported},
 		{"CONNECT elsewhere:443 HTTP/1.1\nHost: elsewhere:443", "", 501, codeUnsupported},
 		{"POST / HTTP/1.1\nHost: shop\nContent-Length: 5\nExpect: 100-continue", "", 413, codeBodyTooLarge},

@@ -21,9 +21,15 @@ const (
 	clientStallTimeout = 30 * time.Second
 )
 
-// unsupported returns a problem for a request that asks to leave HTTP. Bytes on
-// a raw connection could not be held back until they are committed.
+// unsupported returns a problem for a request that asks to leave HTTP, or for an
+// answer without end. Their bytes could not be held back until they are committed.
 func unsupported(r *http.Request) *problem {
+	// This is how a browser subscribes. Let through, each open tab would tie up the
+	// app until the request's deadline, and then be taken for a sign that it hangs.
+	if r.Method == http.MethodGet && r.Header.Get("Accept") == "text/event-stream" {
+		return newProblem(http.StatusNotImplemented, codeUnsupported,
+			"Answers are held until they are whole, so server-sent events are not supported. Poll instead.")
+	}
 	// Some clients offer h2c on every request, and are content to be ignored.
 	upgrade := r.Header.Get("Upgrade")
 	if r.Method != http.MethodConnect && (upgrade == "" || upgrade == "h2c") {
