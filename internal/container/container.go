@@ -80,6 +80,10 @@ func (c *Container) start(config Config) error {
 	if err != nil {
 		return err
 	}
+	// A server that has given up root opens /dev/stdout by name for its log.
+	if err := input.Chmod(0o622); err != nil {
+		return errors.Join(err, input.Close(), output.Close())
+	}
 	process := config.process()
 	process.Stdout, process.Stderr = input, input
 

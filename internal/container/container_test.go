@@ -135,6 +135,10 @@ func TestTheImagesSettingsApply(t *testing.T) {
 	}
 }
 
+func TestAServerThatGaveUpRootCanOpenItsOutput(t *testing.T) {
+	wantOutput(t, probe("become", "33", "write", "/dev/stdout", "write", "/dev/stderr"), "written written")
+}
+
 func TestOnlyStateOutlivesAContainer(t *testing.T) {
 	state := t.TempDir()
 	for verb, want := range [][2]string{{"write", ""}, {"read", "false written true false"}} {

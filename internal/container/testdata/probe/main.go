@@ -39,6 +39,8 @@ func run(verb, arg string) {
 		host, _ := os.Hostname()
 		devices, _ := net.Interfaces()
 		fmt.Println(os.Getpid(), os.Getuid(), os.Getgid(), dir, host, len(devices))
+	case "become":
+		check(syscall.Setuid(number))
 	case "read":
 		content, err := os.ReadFile(arg)
 		fmt.Printf("%s%v\n", content, err == nil)
