@@ -139,3 +139,9 @@ seconds, with an event. Regression tests: `TestRule2StoreThatIsAlwaysLockedGetsS
 
 If the last cut was taken while a write ran, and the next primary's app changed no file, nothing ever said that the
 version was quiet. Found by review. Regression test: `TestAnInheritedUnquietVersionIsReportedQuietOnce`.
+
+## primary: a key was replayed to another caller who was known only by a cookie
+
+Found by the independent check. The fingerprint bound `Authorization` and nothing else about the caller. Binding cookies
+always would refuse honest retries whenever an app rotates one, so the spec's `idempotency.caller` names further headers,
+and the documents state the default's limit. Regression test: `TestAKeyBelongsToOneRequestAndCaller`.

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/id"
@@ -161,11 +162,18 @@ func (l *Limits) read(v value) {
 }
 
 func (i *Idempotency) read(v value) {
-	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers)})
+	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": list(&i.Caller, parseHeaderName)})
 	if answers, ok := given["answers"]; ok && i.Answers > i.Keys {
 		answers.failf("an answer cannot be kept for longer than its key (%v)", i.Keys)
 	}
 	i.Answers = min(i.Answers, i.Keys)
+}
+
+func parseHeaderName(text string) (string, error) {
+	if !httpguts.ValidHeaderFieldName(text) {
+		return "", fmt.Errorf("%q is not the name of a header", text)
+	}
+	return text, nil
 }
 
 // CheckName returns an error unless name could be a service's: one DNS label in

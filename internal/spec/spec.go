@@ -107,6 +107,8 @@ type Limits struct {
 type Idempotency struct {
 	Keys    time.Duration `json:"keys_ns"`
 	Answers time.Duration `json:"answers_ns"`
+	// Caller names the headers, besides Authorization, that say who sent a request.
+	Caller []string `json:"caller,omitempty"`
 }
 
 // Default returns a spec with every optional field at its default.

@@ -128,6 +128,7 @@ func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 			{Method: http.MethodPost, URI: "/?x"},
 			{Method: http.MethodPost, URI: "/", Body: exchange.NewBody([]byte("x"))},
 			{Method: http.MethodPost, URI: "/", Header: http.Header{"Authorization": {"Bearer x"}}},
+			{Method: http.MethodPost, URI: "/", Header: http.Header{"Cookie": {"login=mallory"}}},
 		} {
 			other.Write, other.Key = true, "a"
 			r.expect(r.send(context.Background(), &other), "key-reused")

@@ -63,6 +63,7 @@ func (r *rig) failOver() {
 		r.t.Fatal(err)
 	}
 	s := spec.Default()
+	s.Idempotency.Caller = []string{"cookie"}
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Group: r, Head: head, Mount: r, Encoder: r,

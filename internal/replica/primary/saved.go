@@ -14,12 +14,15 @@ import (
 )
 
 // fingerprint sums up what a retry must repeat: method, URL, caller and body.
-func fingerprint(req *exchange.Request) (ledger.Fingerprint, error) {
+func fingerprint(req *exchange.Request, callerHeaders []string) (ledger.Fingerprint, error) {
 	var w wire.Writer
 	w.Text(req.Key)
 	w.Text(req.Method)
 	w.Text(req.URI)
 	writeValues(&w, req.Header.Values("Authorization"))
+	for _, name := range callerHeaders {
+		writeValues(&w, req.Header.Values(name))
+	}
 	hash := sha256.New()
 	hash.Write(w)
 	if _, err := io.Copy(hash, req.Body.NewReader()); err != nil {

@@ -73,7 +73,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	arrived := time.Now()
 	w := &write{key: p.ledgerKey(req.Key)}
 	var err error
-	if w.fingerprint, err = fingerprint(req); err != nil {
+	if w.fingerprint, err = fingerprint(req, p.cfg.Spec.Idempotency.Caller); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
 	if err := p.claims.acquire(ctx, req.Key); err != nil {
