@@ -26,11 +26,16 @@ import (
 // How long a node must be down before the group stops waiting for it. The
 // dearer the remedy, the longer the wait.
 const (
-	ReplaceLearnerAfter = 3 * time.Second
-	ReplaceVoterAfter   = 10 * time.Second
-	ReplaceCopyAfter    = time.Minute
-	ForgetCopyAfter     = time.Hour
+	// ReplaceNearVoterAfter is for a voter without which commits go much farther.
+	ReplaceNearVoterAfter = time.Second
+	ReplaceLearnerAfter   = 3 * time.Second
+	ReplaceVoterAfter     = 10 * time.Second
+	ReplaceCopyAfter      = time.Minute
+	ForgetCopyAfter       = time.Hour
 )
+
+// nearRTT is a difference in round trips that is not worth any hurry.
+const nearRTT = 10 * time.Millisecond
 
 // ArrangeFor is how long a handover waits for voters near the next primary.
 const ArrangeFor = 15 * time.Second
@@ -185,10 +190,7 @@ func (g Group) wantedVoters() []Node {
 			}
 		}
 	}
-	// A member that has just been added counts as down until its first answer.
-	fit := func(n Node) bool {
-		return !n.Draining && (n.Down == 0 || n.Member && n.Down < ReplaceLearnerAfter || n.Voter && n.Down < ReplaceVoterAfter)
-	}
+	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) }
 	take(1, func(n Node) bool { return n.Name == g.Primary })
 	take(2, func(n Node) bool { return arranging && n.Name == heir.Name })
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
@@ -200,6 +202,20 @@ func (g Group) wantedVoters() []Node {
 	// With nobody to replace it, a lost voter keeps its place, and may yet return.
 	take(2*g.F+1, Node.isVoter)
 	return wanted
+}
+
+// patience is how long a node may be down and still be wanted as a voter.
+func (g Group) patience(n Node) time.Duration {
+	asNear := func(o Node) bool { return o.Voter && o.Down == 0 && o.RTT <= 2*n.RTT+nearRTT }
+	switch {
+	case n.Voter && (g.count(asNear) <= g.F || g.count(Node.isVoter) > 2*g.F+1): // or its replacement votes already
+		return ReplaceNearVoterAfter
+	case n.Voter:
+		return ReplaceVoterAfter
+	case n.Member:
+		return ReplaceLearnerAfter // it counts as down until its first answer
+	}
+	return 0
 }
 
 func (n Node) sharesSite(other Node) bool { return n.Site == other.Site }
@@ -309,41 +325,53 @@ func (g Group) whyVoter(wanted []Node) string {
 
 // repairCopy returns where to make a copy, if there are too few and it can be made.
 func (g Group) repairCopy() (Node, bool) {
-	staying := func(n Node) bool { return n.Full && !g.leaving(n) }
-	sites := map[id.Site]bool{}
-	for _, n := range g.Nodes {
-		if staying(n) {
-			sites[n.Site] = true
-		}
-	}
+	sites := g.sites(g.staying)
 	if len(sites) > g.F {
 		return Node{}, false
 	}
 	return g.first(func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] })
 }
 
-func (g Group) addCopies([]Node) (Step, bool) {
-	target, needed := g.repairCopy()
-	reason := fmt.Sprintf("the group needs %d full copies", g.F+1)
-	if !needed {
-		target, needed = g.node(g.Plan.Add)
-		needed, reason = needed && !target.Full && target.Down == 0, cmp.Or(g.Plan.Reason, "an operator asked for it")
+func (g Group) staying(n Node) bool { return n.Full && !g.leaving(n) }
+
+// sites returns where the nodes that fit are. Copies are counted by site, as I7 counts them.
+func (g Group) sites(fits func(Node) bool) map[id.Site]bool {
+	sites := map[id.Site]bool{}
+	for _, n := range g.Nodes {
+		if fits(n) {
+			sites[n.Site] = true
+		}
 	}
-	return Step{Action: AddCopy, Node: target, Reason: reason}, needed && g.roomForCopy()
+	return sites
+}
+
+// sparable reports whether f+1 sites have a copy that fits, even without n's.
+func (g Group) sparable(n Node, fits func(Node) bool) bool {
+	return len(g.sites(func(o Node) bool { return o.Name != n.Name && fits(o) })) > g.F
+}
+
+func (g Group) addCopies([]Node) (Step, bool) {
+	// Only a second copy at some site can have taken the room for a repair, and it is shed afterwards.
+	if target, needed := g.repairCopy(); needed {
+		return Step{Action: AddCopy, Node: target, Reason: fmt.Sprintf("the group needs %d full copies", g.F+1)}, true
+	}
+	target, known := g.node(g.Plan.Add)
+	step := Step{Action: AddCopy, Node: target, Reason: cmp.Or(g.Plan.Reason, "an operator asked for it")}
+	return step, known && !target.Full && target.Down == 0 && g.roomForCopy()
 }
 
 // roomForCopy does not let a copy that is lost or leaving hold up its own replacement.
 func (g Group) roomForCopy() bool {
-	return g.count(func(n Node) bool { return n.Full && !g.leaving(n) }) < g.MaxCopies
+	return g.count(g.staying) < g.MaxCopies
 }
 
 // shed gives up the members and copies that are no longer needed.
 func (g Group) shed(wanted []Node) (Step, bool) {
-	safe := g.count(func(n Node) bool { return n.readyCopy() && !g.leaving(n) }) > g.F
+	reliable := func(n Node) bool { return n.readyCopy() && !g.leaving(n) }
 	for _, n := range g.Nodes {
 		reason := g.whyShed(n, wanted)
 		switch {
-		case reason == "" || n.Name == g.Primary || n.HasCopy && !safe:
+		case reason == "" || n.Name == g.Primary || n.HasCopy && !g.sparable(n, reliable):
 		case !n.Voter:
 			return Step{Action: Remove, Node: n, Reason: reason}, true
 		case n.Full && contains(wanted, n):
@@ -368,7 +396,7 @@ func (g Group) whyShed(n Node, wanted []Node) string {
 	case n.Down >= ForgetCopyAfter, n.Down >= ReplaceCopyAfter && g.count(Node.isFull) > g.MaxCopies:
 		return fmt.Sprintf("it has been unreachable for %v", n.Down.Round(time.Second))
 	case !n.Voter && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&
-		g.count(func(o Node) bool { return o.Full && !g.leaving(o) }) > g.MaxCopies:
+		g.count(g.staying) > g.MaxCopies && g.sparable(n, g.staying):
 		return fmt.Sprintf("the spec allows only %d full copies", g.MaxCopies)
 	}
 	return ""

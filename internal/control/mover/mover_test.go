@@ -150,6 +150,15 @@ func TestRepairRestoresTheQuorumFirstAndTheCopyLater(t *testing.T) {
 	w.expect("a1:P c1:V d1:W")
 }
 
+func TestTheOnlyNearVoterIsReplacedAtOnce(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "b2", "x1")
+	w.expect("a1:P b1:V x1:W")
+	w.at("b1").Down = ReplaceNearVoterAfter
+	w.expect("a1:P b1:C b2:W x1:W")
+	w.at("b1").Down = 0
+	w.expect("a1:P b1:V x1:W")
+}
+
 func TestWithoutASpareSiteTheWitnessTakesTheLostCopy(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1")
 	w.settle()

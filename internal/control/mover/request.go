@@ -76,14 +76,14 @@ func (g Group) placeCopy(site id.Site) (Node, error) {
 
 func (g Group) resolveDrop(site id.Site) (Plan, error) {
 	n, held := g.first(func(n Node) bool { return n.Site == site && n.Full })
-	others := g.count(func(o Node) bool { return o.Name != n.Name && o.readyCopy() })
+	others := len(g.sites(func(o Node) bool { return o.Name != n.Name && o.readyCopy() }))
 	switch {
 	case !held:
 		return Plan{}, nil
 	case n.Name == g.Primary:
 		return Plan{}, fmt.Errorf("the primary is at %s; move it first", site)
 	case n.HasCopy && others <= g.F:
-		return Plan{}, fmt.Errorf("that would leave %d working full copies, and f: %d needs %d; add one first", others, g.F, g.F+1)
+		return Plan{}, fmt.Errorf("that would leave working full copies at %d sites, and f: %d needs %d; add one first", others, g.F, g.F+1)
 	}
 	return Plan{Drop: n.Name}, nil
 }
