@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -31,9 +30,6 @@ const (
 	scrubStepInterval = 250 * time.Millisecond
 	scrubRest         = 15 * time.Second
 )
-
-// trialCodecs are there for one comparison on the running system.
-var trialCodecs = map[string]patch.Codec{"same-offset": patch.SameOffset, "zstd": patch.Plain}
 
 // store is an open volume, and the background work that keeps it sound.
 type store struct {
@@ -66,7 +62,7 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 	}
 	s := &store{
 		volume: v, follower: follower, launcher: launcher,
-		encoder: patch.NewEncoder(v, patch.Options{Codec: trialCodecs[os.Getenv("DRIFTWELL_TRIAL_CODEC")], Logger: m.logger}),
+		encoder: patch.NewEncoder(v, patch.Options{Logger: m.logger}),
 		reader: reader.New(reader.Config{
 			Volume: v, Launcher: launcher, Dir: filepath.Join(m.host.mountsDir(m.id), "readers"), Logger: m.logger, OnEvent: m.record,
 		}),

@@ -53,7 +53,7 @@ func newService(w *world) *service {
 	return &service{
 		w: w, uploads: pick(w, 0, 0, 1, 3),
 		volumeOptions: volume.Options{MemoryBytes: pick[int64](w, 16<<10, 256<<10, 64<<20)},
-		patchOptions:  patch.Options{Codec: pick(w, patch.Resemblance, patch.Resemblance, patch.SameOffset), Workers: 3},
+		patchOptions:  patch.Options{Workers: pick(w, 3, 3, 1)},
 		ledgerOptions: ledger.Options{
 			KeepKeys: pick(w, 10*time.Minute, 24*time.Hour), KeepAnswers: 2 * time.Minute,
 			BudgetBytes: pick[int64](w, 1<<30, 1<<30, 1<<30, 128<<10),

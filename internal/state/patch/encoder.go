@@ -16,19 +16,8 @@ import (
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// Codec is how hard an encoder looks for sources. An [Applier] reads them all.
-type Codec int
-
-// The codecs. The lesser ones are there to measure the first against.
-const (
-	Resemblance Codec = iota // copies from any part of the state
-	SameOffset               // copies only from the bytes overwritten, and within a part
-	Plain                    // only compresses
-)
-
 // Options configure an Encoder. The zero value suits a node.
 type Options struct {
-	Codec Codec
 	// Workers is how many parts of one cut are made at once. Each takes a few
 	// megabytes. Zero means one for each CPU, up to 8.
 	Workers int
@@ -62,7 +51,7 @@ func NewEncoder(v *volume.Volume, options Options) *Encoder {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Encoder{options: options, index: tracker{volume: v, tentative: map[uint64]extent{}, disabled: options.Codec != Resemblance}}
+	return &Encoder{options: options, index: tracker{volume: v, tentative: map[uint64]extent{}}}
 }
 
 // BuildIndex reads the whole state into the index, or returns at once if it is
@@ -206,17 +195,15 @@ func (ws *workspace) load(cut *volume.Cut, j job) error {
 var errWrongDelta = errors.New("part does not decode to what it was made from")
 
 func (e *Encoder) encodeWindow(ws *workspace, j job, base delta.Base, index *delta.Index) (result encoded, err error) {
-	if e.options.Codec != Plain {
-		result.part, err = ws.checkedPart(j, base, func(dst []byte) (_ []byte, err error) {
-			dst, result.changes, err = delta.Encode(dst, &ws.window, &ws.source, index)
-			return dst, err
-		})
-		if !errors.Is(err, errWrongDelta) {
-			return result, err
-		}
-		e.fallbacks.Add(1)
-		e.options.Logger.Error("sending blocks without a delta", "parent", j.Parent, "error", err)
+	result.part, err = ws.checkedPart(j, base, func(dst []byte) (_ []byte, err error) {
+		dst, result.changes, err = delta.Encode(dst, &ws.window, &ws.source, index)
+		return dst, err
+	})
+	if !errors.Is(err, errWrongDelta) {
+		return result, err
 	}
+	e.fallbacks.Add(1)
+	e.options.Logger.Error("sending blocks without a delta", "parent", j.Parent, "error", err)
 	result.part, err = ws.checkedPart(j, base, func(dst []byte) ([]byte, error) { return delta.Literal(dst, &ws.window) })
 	return result, err
 }

@@ -112,7 +112,7 @@ func (m *member) digest() [32]byte {
 func TestBackupEndsWithThePrimarysBytes(t *testing.T) {
 	stock := noise(1, 600<<10)
 	rapid.Check(t, func(t *rapid.T) {
-		options := Options{Codec: Codec(rapid.IntRange(0, 2).Draw(t, "codec")), Workers: rapid.IntRange(1, 4).Draw(t, "workers")}
+		options := Options{Workers: rapid.IntRange(1, 4).Draw(t, "workers")}
 		primary, backup := newMember(t, options), newMember(t, options)
 		for range 15 {
 			name, offset := fmt.Sprint(rapid.IntRange(0, 2).Draw(t, "file")), rapid.Int64Range(0, 1<<20).Draw(t, "offset")
