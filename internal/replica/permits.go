@@ -108,12 +108,12 @@ func (p *permits) keep(ctx context.Context) {
 // tend reports whether any permits were held.
 func (p *permits) tend(ctx context.Context) bool {
 	copying := slices.DeleteFunc(p.tenure.stay.group().Status().Members, func(m driver.MemberStatus) bool {
-		return m.Kind != driver.Full || m.HasCopy
+		return m.Kind != driver.Full || m.HasCopy || !m.Up
 	})
 	p.mu.Lock()
 	for _, m := range copying {
 		held, known := p.held[m.Node]
-		if !known && (!m.Up || p.trifling()) {
+		if !known && p.trifling() {
 			continue
 		}
 		if !known {

@@ -44,57 +44,69 @@ func (p *Planner) addCopy(s *survey, present, coming *model) (Step, bool) {
 // having. At the limit, the saving is net of the copy that has to go.
 func (p *Planner) bestCopy(s *survey, present, coming *model) (best int, gain float64) {
 	best = -1
-	before := coming.cost(s.expected)
+	before, opens := coming.cost(s.expected), false
 	more := append(slices.Clone(s.expected), -1)
-	mayWait := true
 	for site, vacancy := range s.vacancy {
 		if vacancy == nil || s.holder[site] != nil {
 			continue
 		}
 		more[len(more)-1] = site
-		saves := before - coming.cost(more)
-		if saves <= s.worthHaving(coming, before, site) {
-			continue
-		}
-		// A copy that must wait its turn is not to block one that need not.
-		if waits := !s.opens(site) && !p.hasSettled(s); mayWait && !waits || waits == mayWait && saves > gain {
-			best, gain, mayWait = site, saves, waits
+		// A second copy in a region may have to wait, and is not to block a first one elsewhere.
+		after, first := coming.cost(more), s.opens(site)
+		if saves := before.total() - after.total(); (first && !opens || first == opens && saves > gain) && p.worthHaving(s, coming, site, before, after) {
+			best, gain, opens = site, saves, first
 		}
 	}
-	if best >= 0 && s.copies >= s.MaxCopies && s.lost == nil {
-		_, loss := p.leastMissed(s, present, coming, append(slices.Clone(s.expected), best))
-		if gain -= loss; gain <= s.worthHaving(coming, before, best) {
-			return -1, 0
-		}
+	if best < 0 || s.copies < s.MaxCopies || s.lost != nil {
+		return best, gain
+	}
+	more[len(more)-1] = best
+	_, loss := p.leastMissed(s, present, coming, more)
+	// While demand swings, the copy that is least missed now is the next to be wanted.
+	if gain -= loss; gain <= s.leastGain(coming, before) || !opens && p.paced(s) {
+		return -1, 0
 	}
 	return best, gain
 }
 
-// worthHaving is the least that a new copy must save each second. It is several
-// times what keeps one, so that no copy is made only to be given back.
-func (s *survey) worthHaving(m *model, cost float64, site int) float64 {
-	share := minShare
-	if s.opens(site) {
-		share = minRegionShare
+// worthHaving asks more of a region's first copy than of its second. It must be
+// wanted for its own sake, and not as a halfway house for the primary,
+// unless demand swings so that halfway is best.
+func (p *Planner) worthHaving(s *survey, m *model, site int, before, after cost) bool {
+	least := s.leastGain(m, before)
+	if !s.opens(site) || p.paced(s) {
+		return before.total()-after.total() > least
 	}
-	return max(share*cost, minSaving*m.total.Total()/4, 4*s.rent())
+	return before.reads-after.reads > least || before.primary-after.primary > max(least, minRegionShare*before.total())
+}
+
+// leastGain is what a new copy must save each second. It is several times what
+// keeps one, so that no copy is made only to be given back.
+func (s *survey) leastGain(m *model, before cost) float64 {
+	return max(minShare*before.total(), minSaving*m.total.Total()/4, 4*s.rent())
 }
 
 // rent is what a copy must save each second to be kept.
 func (s *survey) rent() float64 { return s.copyPrice() / s.keepFor().Seconds() / 4 }
 
-func (p *Planner) hasSettled(s *survey) bool {
-	return s.Now.Sub(p.Memory.BusySince) >= settled && s.Now.Sub(p.Memory.LastCopy) >= settled
+func (p *Planner) swinging(s *survey) bool {
+	return s.Now.Sub(p.Memory.Swung) < 2*settled || p.Memory.regrets(s.Now) > 0
 }
+
+// paced reports whether copies are already limited to one in each calm spell.
+func (p *Planner) paced(s *survey) bool { return p.swinging(s) && !p.Memory.LastCopy.IsZero() }
 
 // pace says why no copy may begin at a site yet, however much it would save.
 func (p *Planner) pace(s *survey, site int) string {
 	m := &p.Memory
 	switch left := calm - s.Now.Sub(m.LastCopy); {
-	case s.Now.Sub(m.Swung) < 2*settled && left > 0:
+	case p.paced(s) && left > 0:
 		return fmt.Sprintf("demand is swinging, so the next copy waits another %v", left.Round(time.Second))
-	case !s.opens(site) && !p.hasSettled(s):
-		return fmt.Sprintf("its region has a copy, and gets another only after %v without a change", settled)
+	case s.opens(site):
+	case s.arriving:
+		return "its region has a copy, so it waits for the one in transit"
+	case s.Now.Sub(m.BusySince) < settled && !p.paced(s):
+		return fmt.Sprintf("its region has a copy, so it waits until demand has been steady for %v", settled)
 	}
 	return ""
 }
@@ -141,7 +153,7 @@ func (p *Planner) mayDrop(s *survey, site int) bool {
 // worth is how much more it would cost, now or soon, to do without one of the copies.
 func worth(present, coming *model, copies []int, site int) float64 {
 	rest := without(copies, site)
-	return max(present.cost(rest)-present.cost(copies), coming.cost(rest)-coming.cost(copies))
+	return max(present.cost(rest).total()-present.cost(copies).total(), coming.cost(rest).total()-coming.cost(copies).total())
 }
 
 // leastMissed returns which of the copies can best be spared and what that

@@ -100,7 +100,7 @@ func (h *History) present(now time.Time, network *Network, least int) (rates []D
 	for window = least; ; window++ {
 		rates = h.rates(now, network, window)
 		if window == len(windows)-1 || sum(rates).Total()*min(age, windows[window]) >= enoughRequests {
-			return rates, window
+			return h.fade(now, network, window, rates), window
 		}
 	}
 }
@@ -117,12 +117,28 @@ func (h *History) forecast(now time.Time, network *Network, least int, lead time
 	}
 	rates := h.rates(now, network, window)
 	if window == len(windows)-1 {
-		return rates
+		return h.fade(now, network, window, rates)
 	}
 	reach := (windows[window] + lead.Seconds()) / (windows[window+1] - windows[window])
 	for i, older := range h.rates(now, network, window+1) {
 		if newer := rates[i].Total(); newer > 0 {
 			rates[i] = rates[i].Times(min(max(1+reach*(1-older.Total()/newer), maxFall), maxRise))
+		}
+	}
+	return h.fade(now, network, window, rates)
+}
+
+// fade scales a long window's rates down if a much shorter one has all but
+// emptied, so that a service that has gone silent is not taken for a quiet one.
+func (h *History) fade(now time.Time, network *Network, window int, rates []Demand) []Demand {
+	const shorterBy, emptied = 2, 0.125
+	total := sum(rates).Total()
+	if window < shorterBy || total == 0 {
+		return rates
+	}
+	if left := sum(h.rates(now, network, window-shorterBy)).Total() / total; left < emptied {
+		for i := range rates {
+			rates[i] = rates[i].Times(left)
 		}
 	}
 	return rates

@@ -39,7 +39,7 @@ func newModel(network *Network, rates []Demand, commit []float64, pin int) *mode
 }
 
 // reads is what the requests that any copy may answer cost.
-func (m *model) reads(copies []int) (cost float64) {
+func (m *model) reads(copies []int) (total float64) {
 	for client, d := range m.rates {
 		if d.CopyReads > 0 {
 			nearest := math.Inf(1)
@@ -48,10 +48,10 @@ func (m *model) reads(copies []int) (cost float64) {
 					nearest = rtt
 				}
 			}
-			cost += d.CopyReads * nearest
+			total += d.CopyReads * nearest
 		}
 	}
-	return cost
+	return total
 }
 
 // best returns which of the copies should be the primary, leaving out one site.
@@ -70,9 +70,13 @@ func (m *model) best(copies []int, except int) int {
 }
 
 // cost is what the planner minimises over sets of copies.
-func (m *model) cost(copies []int) float64 {
+type cost struct{ primary, failover, reads float64 }
+
+func (c cost) total() float64 { return c.primary + c.failover + c.reads }
+
+func (m *model) cost(copies []int) cost {
 	primary := m.best(copies, -1)
-	return m.primary[primary] + failoverWeight*m.primary[m.best(copies, primary)] + m.reads(copies)
+	return cost{m.primary[primary], failoverWeight * m.primary[m.best(copies, primary)], m.reads(copies)}
 }
 
 // mean is the wait of an average request, in seconds.

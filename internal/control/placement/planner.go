@@ -236,7 +236,11 @@ func (p *Planner) noteBusy(s *survey, coming *model) {
 	if busiest < 0 || known && most < margin*s.Network.regional(coming.rates, before) {
 		return
 	}
-	if known && s.Now.Sub(m.BusySince) < settled {
+	if spell := s.Now.Sub(m.BusySince); known && spell < settled {
+		if spell < regretWithin*minWait && p.swinging(s) {
+			// Any move after such demand would be regretted, so none need be tried.
+			m.Regrets, m.Regretted = maxRegrets, s.Now
+		}
 		m.Swung = s.Now
 	}
 	m.Busy, m.BusySince = s.Network.sites[busiest], s.Now

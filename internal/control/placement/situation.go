@@ -66,6 +66,7 @@ type survey struct {
 	holder, vacancy []*Node
 	lost            *Node
 	copies          int
+	arriving        bool
 	commit          []float64
 }
 
@@ -105,7 +106,7 @@ func newSurvey(situation Situation) (*survey, bool) {
 	}
 	for site, n := range s.holder {
 		if n != nil {
-			s.expected = append(s.expected, site)
+			s.expected, s.arriving = append(s.expected, site), s.arriving || n.Holds == Arriving
 		}
 		if n != nil && n.Holds == Ready && n.Usable || site == s.primary {
 			s.ready = append(s.ready, site)

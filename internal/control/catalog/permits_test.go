@@ -1,0 +1,59 @@
+package catalog_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func permit(service string, from, to id.Site) placement.Permit {
+	return placement.Permit{Service: id.Service{Name: service, Incarnation: 1}, Node: id.Node(to), From: from, To: to}
+}
+
+func TestRacersNeverExceedASitesPermits(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	var racing sync.WaitGroup
+	for i := range 16 {
+		racing.Go(func() {
+			if err := c.Grant(t.Context(), permit(fmt.Sprint("s", i), "hub", id.Site(fmt.Sprint("spoke", i)))); err != nil {
+				wantConflict(t, "losing the race", err)
+			}
+		})
+	}
+	racing.Wait()
+	held, err := c.Permits(t.Context())
+	check(t, err)
+	if len(held) != placement.PermitsPerSite {
+		t.Fatalf("the permits are %v", held)
+	}
+
+	late := permit("late", "elsewhere", "hub")
+	wantConflict(t, "a copy to a busy site", c.Grant(t.Context(), late))
+	check(t, c.Grant(t.Context(), held[0]))
+	check(t, c.Release(t.Context(), held[0]))
+	check(t, c.Grant(t.Context(), late))
+	repair := permit("repair", "hub", "elsewhere")
+	repair.Urgent = true
+	check(t, c.Grant(t.Context(), repair))
+}
+
+func TestOnlyAPermitThatIsRenewedLasts(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	living, dead, waiting := permit("living", "a", "b"), permit("dead", "c", "d"), permit("waiting", "d", "c")
+	check(t, c.Grant(t.Context(), living))
+	check(t, c.Grant(t.Context(), dead))
+	wantConflict(t, "a second copy on a link", c.Grant(t.Context(), waiting))
+	await(t, "the dead holder's permit runs out", func() bool {
+		check(t, c.Grant(t.Context(), living))
+		wantConflict(t, "a second copy on the living holder's link", c.Grant(t.Context(), permit("rival", "a", "b")))
+		return c.Grant(t.Context(), waiting) == nil
+	})
+}

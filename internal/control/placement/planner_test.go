@@ -1,0 +1,213 @@
+package placement_test
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Sites with the same first letter are neighbours. Each has one node, of its name.
+var network = placement.NewNetwork([]id.Site{"a1", "a2", "b1", "b2", "c1", "c2"}, func(a, b id.Site) time.Duration {
+	if a[0] == b[0] {
+		return 10 * time.Millisecond
+	}
+	return 150 * time.Millisecond
+})
+
+var (
+	strongCrowd = map[id.Site]placement.Demand{"b1": {Writes: 200, PrimaryReads: 800}}
+	roomy       = placement.Resources{DiskBytes: 100, MemoryBytes: 100, CPUs: 8}
+)
+
+type world struct {
+	t *testing.T
+	placement.Situation
+	planner placement.Planner
+}
+
+// newWorld has its primary at the first of the copies.
+func newWorld(t *testing.T, copies ...id.Node) *world {
+	w := &world{t: t, Situation: placement.Situation{
+		Now: time.Unix(1e9, 0).UTC(), Network: network, History: &placement.History{}, F: 1, MaxCopies: 5, Primary: copies[0],
+		Needs: placement.Resources{DiskBytes: 10, MemoryBytes: 10, CPUs: 2},
+	}}
+	for _, name := range []id.Node{"a1", "a2", "b1", "b2", "c1", "c2"} {
+		w.Nodes = append(w.Nodes, placement.Node{Name: name, Site: id.Site(name), Usable: true, Free: roomy})
+	}
+	for _, name := range copies {
+		w.node(name).Holds = placement.Ready
+	}
+	return w
+}
+
+func (w *world) node(name id.Node) *placement.Node {
+	return &w.Nodes[slices.IndexFunc(w.Nodes, func(n placement.Node) bool { return n.Name == name })]
+}
+
+// run sends demand until a step is due, or for a time. It does not take the step.
+func (w *world) run(demand map[id.Site]placement.Demand, limit time.Duration) (step placement.Step, outlook placement.Outlook) {
+	for end, due := w.Now.Add(limit), false; !due && w.Now.Before(end); step, due = outlook.Due() {
+		w.Now = w.Now.Add(time.Second)
+		for site, count := range demand {
+			w.History.Add(w.Now, site, time.Second, count)
+		}
+		outlook = w.planner.Look(w.Situation)
+	}
+	return step, outlook
+}
+
+func (w *world) expect(demand map[id.Site]placement.Demand, kind placement.Kind, node id.Node) placement.Step {
+	w.t.Helper()
+	step, outlook := w.run(demand, 2*time.Minute)
+	if step.Kind != kind || step.Node != node {
+		w.t.Fatalf("want %q at %q, got %+v", kind, node, outlook.Steps)
+	}
+	return step
+}
+
+func TestReadsAtACopyMoveNoPrimary(t *testing.T) {
+	demand := map[id.Site]placement.Demand{"a1": {Writes: 100}, "b1": {CopyReads: 5000}}
+	w := newWorld(t, "a1", "a2")
+	w.expect(demand, placement.AddCopy, "b1")
+	w.node("b1").Holds = placement.Ready
+	w.expect(demand, "", "")
+}
+
+func TestAMoveSaysWhy(t *testing.T) {
+	step := newWorld(t, "a1", "a2", "b1").expect(strongCrowd, placement.Move, "b1")
+	if want := "b1 and the sites near it have sent 100% of requests for 3s; mean wait 152 → 2 ms"; step.Reason != want || step.Plan().Reason != want {
+		t.Errorf("the reason is %q", step.Reason)
+	}
+}
+
+func TestACopyGoesOnlyWhereItFits(t *testing.T) {
+	for name, spoil := range map[string]func(*placement.Node){
+		"disk":   func(n *placement.Node) { n.Free.DiskBytes = 9 },
+		"memory": func(n *placement.Node) { n.Free.MemoryBytes = 9 },
+		"cpu":    func(n *placement.Node) { n.Free.CPUs = 1 },
+		"down":   func(n *placement.Node) { n.Usable = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "a1", "a2")
+			spoil(w.node("b1"))
+			w.expect(strongCrowd, placement.AddCopy, "b2")
+		})
+	}
+	w := newWorld(t, "a1", "a2")
+	w.Nodes = slices.DeleteFunc(w.Nodes, func(n placement.Node) bool { return n.Site[0] == 'b' })
+	w.expect(strongCrowd, "", "")
+}
+
+func TestAMoveDoesNotWaitForACopyInTransit(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b2")
+	w.node("b1").Holds = placement.Arriving
+	w.expect(strongCrowd, placement.Move, "b2")
+}
+
+func TestAtTheLimitRoomIsMadeFirst(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "c1")
+	w.MaxCopies = 3
+	if step := w.expect(strongCrowd, placement.DropCopy, "a2"); step.Copy != "b1" {
+		t.Errorf("the room is for %q", step.Copy)
+	}
+	w.node("c1").Holds = placement.Lost
+	w.expect(strongCrowd, placement.DropCopy, "c1")
+
+	w = newWorld(t, "a1", "a2")
+	w.MaxCopies = 2
+	w.expect(strongCrowd, "", "")
+}
+
+func TestRepairsAndOperatorsComeFirst(t *testing.T) {
+	for words, obstruct := range map[string]func(*world){
+		"repair": func(w *world) { w.Obstacle = "a repair" },
+		"paused": func(w *world) { w.planner.Memory.Orders.Paused = true },
+		"holds":  func(w *world) { w.planner.Memory.Orders = placement.Orders{}.Moved(w.Now, "a1") },
+	} {
+		w := newWorld(t, "a1", "a2", "b1")
+		obstruct(w)
+		if _, outlook := w.run(strongCrowd, placement.HoldFor-time.Second); !strings.Contains(outlook.Steps[0].Waiting, words) {
+			t.Errorf("%s: the steps are %+v", words, outlook.Steps)
+		}
+		if words == "holds" {
+			w.expect(strongCrowd, placement.Move, "b1")
+		}
+	}
+}
+
+func TestAPinOutranksDemand(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	w.planner.Memory.Orders = placement.Order{Verb: placement.Pin, Site: "c1"}.Apply(placement.Orders{Paused: true})
+	w.expect(nil, placement.AddCopy, "c1")
+	w.node("c1").Holds = placement.Ready
+	w.expect(nil, placement.Move, "c1")
+	w.Primary = "c1"
+	w.expect(strongCrowd, "", "")
+}
+
+func TestAnOperatorsCopyIsNeverGivenBack(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	w.planner.Memory.Orders = placement.Orders{}.Copied(w.Now, "b1", true)
+	if step, _ := w.run(nil, time.Hour); step.Kind != placement.DropCopy || step.Node != "a2" {
+		t.Fatalf("got %v", step)
+	}
+	w.node("a2").Holds = placement.Nothing
+	if step, _ := w.run(nil, time.Hour); step.Kind != "" {
+		t.Fatalf("got %v with only two copies left", step)
+	}
+}
+
+func TestRegretOutlivesItsPlanner(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	var waits []time.Duration
+	for _, to := range []id.Node{"b1", "a1", "b1", "a1"} {
+		began := w.Now
+		step := w.expect(map[id.Site]placement.Demand{id.Site(to): {PrimaryReads: 1000}}, placement.Move, to)
+		w.planner.Took(w.Now, step)
+		waits, w.Primary = append(waits, w.Now.Sub(began)), to
+
+		logged, err := json.Marshal(w.planner.Memory)
+		w.planner = placement.Planner{}
+		if err != nil || json.Unmarshal(logged, &w.planner.Memory) != nil {
+			t.Fatalf("%s: %v", logged, err)
+		}
+	}
+	if waits[2] <= waits[1] || waits[3] <= waits[2] {
+		t.Errorf("moves that were each undone at once waited %v", waits)
+	}
+}
+
+func TestGatewaysAddUpWheneverTheyReport(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	for i := range 600 {
+		// Two gateways at a1 take turns, and b1 reports just after the planner looks.
+		w.History.Add(w.Now.Add(time.Duration(i%2)*time.Millisecond), "b1", time.Second, placement.Demand{Writes: 100})
+		for range 2 {
+			w.Now = w.Now.Add(time.Second / 2)
+			w.History.Add(w.Now, "a1", time.Second, placement.Demand{Writes: 50})
+		}
+	}
+	for site, demand := range w.planner.Look(w.Situation).Demand {
+		if math.Abs(demand.Writes-100) > 8 {
+			t.Errorf("%s sends 100 writes a second, not %v", site, demand.Writes)
+		}
+	}
+}
+
+func FuzzMemory(f *testing.F) {
+	f.Add([]byte(`{"orders":{"pin":"b1","keep":["x"]},"busy":"gone","regrets":99,"paid":{"a1":"2001-09-09T01:46:40Z"}}`))
+	f.Add([]byte(`{"regrets":-5,"regretted":"9999-01-01T00:00:00Z"}`))
+	f.Fuzz(func(t *testing.T, logged []byte) {
+		w := newWorld(t, "a1", "a2", "c1")
+		if json.Unmarshal(logged, &w.planner.Memory) == nil {
+			step, _ := w.run(strongCrowd, 10*time.Second)
+			w.planner.Took(w.Now, step)
+		}
+	})
+}

@@ -1,0 +1,264 @@
+package placesim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	f, maxCopies = 1, 5
+	// moveStall is the seconds for which a move holds up what goes to the primary.
+	moveStall                     = 0.5
+	copySetUp, copyBytesPerSecond = 5 * time.Second, 80e6
+	// idealEvery is how many ticks share one ideal placement.
+	idealEvery = 5
+)
+
+var epoch = time.Unix(1e9, 0)
+
+type service struct {
+	Service
+	sim    *sim
+	id     id.Service
+	random *rand.Rand
+
+	primary     int
+	ready, dead []int
+	transit     []transit
+
+	planner placement.Planner
+	history placement.History
+	nodes   []placement.Node
+	outlook placement.Outlook
+	naive   centroid
+
+	// These count each site's requests: as expected in this tick, as sampled in it,
+	// since the last ideal placement, and ever.
+	expected, sampled, recent, total []float64
+	outcome                          Outcome
+}
+
+type transit struct {
+	from, to  int
+	arrivesAt time.Duration
+	permit    placement.Permit
+}
+
+func newService(sim *sim, i int, declared Service) *service {
+	sites := len(sim.World.Sites)
+	s := &service{
+		Service: declared, sim: sim, id: id.Service{Name: fmt.Sprint("service", i)}, random: rand.New(rand.NewPCG(sim.Seed, uint64(i))),
+		primary: declared.Home, ready: []int{declared.Home, sim.World.nearest(declared.Home, sim.judge.up)},
+		expected: make([]float64, sites), sampled: make([]float64, sites), recent: make([]float64, sites), total: make([]float64, sites),
+	}
+	s.naive.copies = slices.Clone(s.ready)
+	return s
+}
+
+func (s *service) now() time.Time { return epoch.Add(s.sim.at) }
+
+func (s *service) copyTime() time.Duration {
+	return copySetUp + time.Duration(float64(s.StateBytes)/copyBytesPerSecond*float64(time.Second))
+}
+
+// look lives through one tick's requests, and lets the planner see them. It touches no other service.
+func (s *service) look() {
+	if s.Rate == nil {
+		return
+	}
+	sim, waits := s.sim, &s.outcome.Waits
+	for _, site := range sim.judge.up {
+		n := s.Rate(site, sim.at) * sim.Tick.Seconds()
+		s.expected[site], s.sampled[site] = n, poisson(s.random, n)
+		s.recent[site] += n
+		s.total[site] += n
+		waits.Requests += n
+		if s.sampled[site] > 0 {
+			s.history.Add(s.now(), sim.World.Sites[site].Name, sim.Tick, s.mix().Times(s.sampled[site]))
+		}
+	}
+	for site := range sim.lostAt {
+		s.expected[site], s.sampled[site] = 0, 0
+	}
+	waits.Planner += sim.judge.wait(s.expected, s.Linearizable, s.primary, s.ready)
+	s.naive.advance(sim.judge, sim.at, s.sampled, s.copyTime())
+	waits.Centroid += sim.judge.wait(s.expected, s.Linearizable, s.naive.copies[0], s.naive.copies)
+	if sim.at/sim.Tick%idealEvery == 0 {
+		s.judgeIdeal()
+	}
+	if sim.at <= sim.WarmUp {
+		*waits = Waits{}
+		clear(s.recent)
+		clear(s.total)
+	}
+	s.outlook = s.planner.Look(s.situation())
+}
+
+func (s *service) mix() placement.Demand {
+	if s.Linearizable {
+		return placement.Demand{Writes: writeShare, PrimaryReads: 1 - writeShare}
+	}
+	return placement.Demand{Writes: writeShare, CopyReads: 1 - writeShare}
+}
+
+func (s *service) judgeIdeal() {
+	s.outcome.Ideal += s.sim.judge.best(s.recent, s.Linearizable)
+	clear(s.recent)
+}
+
+func (s *service) conclude() {
+	s.outcome.CentroidCopies, s.outcome.Copies = s.naive.made, s.copies()
+	if s.Rate != nil {
+		s.judgeIdeal()
+		s.outcome.Fixed, s.outcome.Bare = s.sim.judge.best(s.total, s.Linearizable), s.sim.judge.bare(s.total)
+	}
+}
+
+func (s *service) copies() int { return len(s.ready) + len(s.transit) + len(s.dead) }
+
+func (s *service) situation() placement.Situation {
+	sim := s.sim
+	s.nodes = s.nodes[:0]
+	for i, site := range sim.World.Sites {
+		s.nodes = append(s.nodes, placement.Node{Name: id.Node(site.Name), Site: site.Name, Usable: !sim.lost(i)})
+	}
+	for _, site := range s.ready {
+		s.nodes[site].Holds = placement.Ready
+	}
+	for _, t := range s.transit {
+		s.nodes[t.to].Holds = placement.Arriving
+	}
+	for _, site := range s.dead {
+		if s.nodes[site].Holds = placement.Arriving; sim.at-sim.lostAt[site] >= mover.ReplaceCopyAfter {
+			s.nodes[site].Holds = placement.Lost
+		}
+	}
+	situation := placement.Situation{
+		Now: s.now(), Network: sim.network, History: &s.history,
+		F: f, MaxCopies: maxCopies, StateBytes: s.StateBytes, Primary: s.nodes[s.primary].Name, Nodes: s.nodes,
+	}
+	if len(s.ready) <= f {
+		situation.Obstacle = "the group's repair comes first"
+	}
+	return situation
+}
+
+// act changes the group, and so the fleet's permits.
+func (s *service) act() error {
+	s.endCopies()
+	if err := s.survive(); err != nil {
+		return err
+	}
+	step, due := s.outlook.Due()
+	if !due || len(s.ready) <= f {
+		return nil
+	}
+	index := func(name id.Site) int {
+		return slices.IndexFunc(s.sim.World.Sites, func(site Site) bool { return site.Name == name })
+	}
+	site := index(step.Site)
+	if step.Copy != "" && !s.permit(index(step.CopySite), false).Fits(s.sim.permits) {
+		return nil
+	}
+	s.planner.Took(s.now(), step)
+	s.note(step.Kind, site, step.Reason)
+	switch step.Kind {
+	case placement.Move:
+		s.primary = site
+		for _, n := range s.expected {
+			s.outcome.Planner += n / s.sim.Tick.Seconds() * (1 - s.mix().CopyReads) * moveStall * moveStall / 2
+		}
+	case placement.AddCopy:
+		s.beginCopy(site, false)
+	case placement.DropCopy:
+		gone := func(other int) bool { return other == site }
+		s.ready, s.dead = slices.DeleteFunc(s.ready, gone), slices.DeleteFunc(s.dead, gone)
+	}
+	if !slices.Contains(s.ready, s.primary) || len(s.ready) <= f || s.copies() > maxCopies {
+		return fmt.Errorf("the primary is at %d, with working copies at %v and %d in all, after the step %v", s.primary, s.ready, s.copies(), step)
+	}
+	return nil
+}
+
+// survive fails over, and makes up for lost copies.
+func (s *service) survive() error {
+	sim := s.sim
+	for site := range sim.lostAt {
+		if slices.Contains(s.ready, site) {
+			s.dead = append(s.dead, site)
+		}
+	}
+	if s.ready = slices.DeleteFunc(s.ready, sim.lost); len(s.ready) == 0 {
+		return errors.New("every copy was lost before a repair was made")
+	}
+	if sim.lost(s.primary) {
+		s.primary, s.outlook = sim.World.nearest(s.primary, s.ready), placement.Outlook{}
+		s.note(Failover, s.primary, "")
+	}
+	if len(s.ready)+len(s.transit) > f || sim.at-sim.lostAt[s.dead[len(s.dead)-1]] < mover.ReplaceCopyAfter {
+		return nil
+	}
+	if to := sim.World.nearest(s.primary, sim.judge.up); s.permit(to, true).Fits(sim.permits) {
+		s.dead = nil
+		s.beginCopy(to, true)
+		s.note(Repair, to, "")
+	}
+	return nil
+}
+
+// source is the nearest backup, or else the primary.
+func (s *service) source(to int) int {
+	backups := slices.DeleteFunc(slices.Clone(s.ready), func(site int) bool { return site == s.primary })
+	if len(backups) == 0 {
+		return s.primary
+	}
+	return s.sim.World.nearest(to, backups)
+}
+
+func (s *service) permit(to int, urgent bool) placement.Permit {
+	sites := s.sim.World.Sites
+	return placement.Permit{Service: s.id, Node: id.Node(sites[to].Name), From: sites[s.source(to)].Name, To: sites[to].Name, Urgent: urgent}
+}
+
+func (s *service) beginCopy(to int, urgent bool) {
+	t := transit{s.source(to), to, s.sim.at + s.copyTime(), s.permit(to, urgent)}
+	s.transit, s.sim.permits = append(s.transit, t), append(s.sim.permits, t.permit)
+}
+
+func (s *service) endCopies() {
+	sim := s.sim
+	s.transit = slices.DeleteFunc(s.transit, func(t transit) bool {
+		broken := sim.lost(t.from) || sim.lost(t.to)
+		if !broken && sim.at < t.arrivesAt {
+			return false
+		}
+		if !broken {
+			s.ready = append(s.ready, t.to)
+			s.note(Copied, t.to, "")
+		}
+		sim.permits = slices.DeleteFunc(sim.permits, func(p placement.Permit) bool { return p == t.permit })
+		return true
+	})
+}
+
+func (s *service) note(kind placement.Kind, site int, reason string) {
+	s.outcome.Steps = append(s.outcome.Steps, Step{s.sim.at, kind, site, reason})
+}
+
+func poisson(random *rand.Rand, mean float64) (n float64) {
+	if mean > 20 {
+		return max(0, math.Round(mean+math.Sqrt(mean)*random.NormFloat64()))
+	}
+	for spent := random.ExpFloat64(); spent < mean; spent += random.ExpFloat64() {
+		n++
+	}
+	return n
+}

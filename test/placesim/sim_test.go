@@ -1,0 +1,210 @@
+package placesim_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/bench"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/placesim"
+)
+
+const (
+	seed                  = 1
+	asia, europe, america = 0, 1, 2
+)
+
+var sites = slices.Concat(bench.Continents...)
+
+func reference() (w placesim.World) {
+	topology := bench.Reference(1)
+	for _, a := range sites {
+		var row []float64
+		for _, b := range sites {
+			row = append(row, topology.RTT(a, b).Seconds())
+		}
+		w.Sites, w.RTT = append(w.Sites, placesim.Site{Name: id.Site(a)}), append(w.RTT, row)
+	}
+	return w
+}
+
+func continent(site int) int { return bench.ContinentOf(sites[site]) }
+
+func run(t *testing.T, config placesim.Config) placesim.Result {
+	t.Helper()
+	config.Seed = seed
+	result, err := placesim.Run(config)
+	if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+	return result
+}
+
+// atBothLevels runs one service of 8 GiB on the reference network, from where demand begins.
+func atBothLevels(t *testing.T, config placesim.Config, rate func(int, time.Duration) float64, judge func(*testing.T, bool, placesim.Outcome)) {
+	home := 0
+	for site := range sites {
+		if rate(site, 0) > rate(home, 0) {
+			home = site
+		}
+	}
+	for level, linearizable := range map[string]bool{"linearizable": true, "session": false} {
+		t.Run(level, func(t *testing.T) {
+			config.World, config.Services = reference(), []placesim.Service{{StateBytes: 8 << 30, Linearizable: linearizable, Home: home, Rate: rate}}
+			o := run(t, config).Outcomes[0]
+			for _, step := range o.Steps {
+				t.Logf("%8v %-9s %-9s %s", step.At, step.Kind, sites[step.Site], step.Reason)
+			}
+			t.Logf("seed %d: %.3f× bare, %.3f× fixed, %.3f× ideal", seed, o.Planner/o.Bare, o.Planner/o.Fixed, o.Planner/o.Ideal)
+			judge(t, linearizable, o)
+		})
+	}
+}
+
+// crowd puts the reference day's peak on one continent at a time.
+func crowd(on func(at time.Duration) int) func(int, time.Duration) float64 {
+	return func(site int, at time.Duration) float64 {
+		if continent(site) == on(at) {
+			return 2700
+		}
+		return 150
+	}
+}
+
+func TestADayOfAnyLengthMeetsItsTargets(t *testing.T) {
+	for day, tick := range map[time.Duration]time.Duration{30 * time.Minute: time.Second, 3 * time.Hour: time.Second, 24 * time.Hour: 5 * time.Second} {
+		t.Run(day.String(), func(t *testing.T) {
+			curve := bench.ReferenceDay(day)
+			atBothLevels(t, placesim.Config{Length: day, Tick: tick}, func(site int, at time.Duration) float64 { return curve(sites[site], at) },
+				func(t *testing.T, linearizable bool, o placesim.Outcome) {
+					if target := map[bool]float64{true: 0.55, false: 0.18}[linearizable]; o.Planner > target*o.Bare {
+						t.Errorf("the mean wait is %.3f× the bare app's, want at most %v×", o.Planner/o.Bare, target)
+					}
+					if moves, copies := len(o.Of(placement.Move)), len(o.Of(placement.AddCopy)); moves > 9 || copies > 9 {
+						t.Errorf("%d moves and %d copies in one day", moves, copies)
+					}
+				})
+		})
+	}
+}
+
+func TestThePrimaryReachesAFlashCrowd(t *testing.T) {
+	const comes, goes, within = 5 * time.Minute, 15 * time.Minute, 30 * time.Second
+	rate := func(site int, at time.Duration) float64 {
+		if continent(site) == europe && at >= comes && at < goes {
+			return 2700
+		}
+		return map[int]float64{asia: 150}[continent(site)]
+	}
+	atBothLevels(t, placesim.Config{Length: 20 * time.Minute, Tick: time.Second}, rate, func(t *testing.T, _ bool, o placesim.Outcome) {
+		moves := slices.DeleteFunc(o.Of(placement.Move), func(s placesim.Step) bool { return s.At < comes })
+		copied := o.Of(placesim.Copied)
+		if len(moves) != 2 || len(copied) == 0 || continent(moves[0].Site) != europe || continent(moves[1].Site) != asia {
+			t.Fatal("the primary did not go to the crowd and come back")
+		}
+		if o.Of(placement.AddCopy)[0].At-comes > within || moves[0].At-copied[0].At > within || moves[1].At-goes > within {
+			t.Errorf("a step came more than %v late", within)
+		}
+	})
+}
+
+func TestSwingsCauseNoThrash(t *testing.T) {
+	for _, every := range []time.Duration{5 * time.Second, 12 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute} {
+		for _, ends := range [][]int{{asia, europe}, {europe, america}, {asia, europe, america}} {
+			t.Run(fmt.Sprint(every, ends), func(t *testing.T) {
+				rate := crowd(func(at time.Duration) int { return ends[int(at/every)%len(ends)] })
+				config := placesim.Config{Length: time.Hour, Tick: time.Second}
+				if every < time.Minute {
+					// No move can follow these, so the gain is all in copies, and those come 10 minutes apart.
+					config.WarmUp = config.Length * 2 / 3
+				}
+				atBothLevels(t, config, rate, func(t *testing.T, _ bool, o placesim.Outcome) {
+					if o.Planner > 1.1*o.Fixed {
+						t.Errorf("the mean wait is %.2f× the best fixed placement's", o.Planner/o.Fixed)
+					}
+					// Until the first swing, and the time to see it, demand looks steady.
+					if most := o.MostCopies(max(every, time.Minute), 10*time.Minute); every <= 2*time.Minute && most > 1 {
+						t.Errorf("%d copies were begun within 10 minutes", most)
+					}
+					if moves := len(o.Of(placement.Move)); moves > int(time.Hour/max(every, 20*time.Second))+5 {
+						t.Errorf("%d moves in an hour", moves)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestABusyRegionKeepsThePrimaryWhenItsSiteIsLost(t *testing.T) {
+	for _, lost := range []int{slices.Index(sites, "paris"), slices.Index(sites, "amsterdam")} {
+		config := placesim.Config{Length: 12 * time.Minute, Tick: time.Second, Losses: []placesim.Loss{{At: 10 * time.Minute, Site: lost}}}
+		atBothLevels(t, config, crowd(func(at time.Duration) int { return min(int(at/(3*time.Minute)), europe) }), func(t *testing.T, _ bool, o placesim.Outcome) {
+			if !slices.ContainsFunc(o.Of(placesim.Copied), func(s placesim.Step) bool { return continent(s.Site) == europe && s.Site != lost }) {
+				t.Error("the region had no second copy")
+			}
+			if slices.ContainsFunc(o.Of(placesim.Failover), func(s placesim.Step) bool { return continent(s.Site) != europe }) {
+				t.Error("the failover went overseas")
+			}
+		})
+	}
+}
+
+func TestCopiesThatNoLongerPayAreGivenBack(t *testing.T) {
+	rate := func(site int, at time.Duration) float64 {
+		if at > 10*time.Minute {
+			return 0
+		}
+		return crowd(func(at time.Duration) int { return min(int(at/(3*time.Minute)), europe) })(site, at)
+	}
+	atBothLevels(t, placesim.Config{Length: 2 * time.Hour, Tick: time.Second}, rate, func(t *testing.T, _ bool, o placesim.Outcome) {
+		if len(o.Of(placement.AddCopy)) == 0 || o.Copies != 2 {
+			t.Errorf("%d copies are left of the %d that were added", o.Copies, len(o.Of(placement.AddCopy)))
+		}
+	})
+}
+
+func TestAFleetKeepsToItsPermitsAndRepairsALostSite(t *testing.T) {
+	const day = 20 * time.Minute
+	world := placesim.Invent(16, seed)
+	config := placesim.Config{World: world, Services: placesim.Fleet(world, 200, placesim.Daylight(day), seed), Length: day, Tick: 4 * time.Second}
+	calm := run(t, config)
+	if calm.MostPerSite != placement.PermitsPerSite || calm.MostPerLink != placement.PermitsPerLink {
+		t.Errorf("at most %d copies used a site and %d a link, which should just reach the limits", calm.MostPerSite, calm.MostPerLink)
+	}
+
+	config.Losses = []placesim.Loss{{At: day / 4, Site: 0}}
+	struck := run(t, config)
+	if struck.MostPerSite > placement.UrgentPermitsPerSite || struck.MostPerLink > placement.UrgentPermitsPerLink {
+		t.Errorf("%d copies used a site and %d a link", struck.MostPerSite, struck.MostPerLink)
+	}
+	repairs := 0
+	for _, o := range struck.Outcomes {
+		repairs += len(o.Of(placesim.Repair))
+	}
+	if repairs == 0 {
+		t.Error("nothing was repaired")
+	}
+	if !reflect.DeepEqual(struck, run(t, config)) {
+		t.Error("the same configuration gave another result")
+	}
+}
+
+func TestLoadFindsRoundTripsByName(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{"sites.csv": "site,latitude,longitude\na,1,2\nb,3,4\n", "rtt-ms.csv": "site,b,a\nb,0,50\na,50,0\n"} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	got, err := placesim.Load(dir)
+	want := placesim.World{Sites: []placesim.Site{{Name: "a", Lat: 1, Lon: 2}, {Name: "b", Lat: 3, Lon: 4}}, RTT: [][]float64{{0, 0.05}, {0.05, 0}}}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, %v; want %v", got, err, want)
+	}
+}
