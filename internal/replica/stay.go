@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,7 +94,13 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 
 // run returns why the stay ended, once it has let go of everything.
 func (s *stay) run(ctx context.Context) error {
+	var scrubbing sync.WaitGroup
+	scrub, stopScrub := context.WithCancel(ctx)
+	scrubbing.Go(func() { s.scrubLog(scrub) })
 	err := s.watch(ctx)
+	stopScrub()
+	scrubbing.Wait()
+
 	clean := errors.Is(err, errShutdown)
 	if clean {
 		s.leave()

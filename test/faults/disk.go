@@ -53,8 +53,8 @@ var (
 			}
 			return b.start
 		}}
-	// RottenLog flips bits all over a running node's log. The reboot that mends it makes the node read them.
-	RottenLog = Fault{Name: "rotten-log", harm: destroys, occupies: true, sign: signLogDamaged, bitesOnReturn: true,
+	// RottenLog flips bits all over a running node's log. The reboot that mends it makes the node read them, if its scrub has not.
+	RottenLog = Fault{Name: "rotten-log", harm: destroys, occupies: true, sign: signLogDamaged,
 		strike: func(b *Blow) func() { b.rot(logFiles, 2048); return b.reboot }}
 	// RottenLogAtRest does the same.
 	RottenLogAtRest = Fault{Name: "rotten-log-at-rest", harm: destroys, occupies: true, sign: signLogDamaged, bitesOnReturn: true,
