@@ -103,6 +103,10 @@ func (o Order) String() string {
 	return fmt.Sprintf("an operator %sd placement", o.Verb)
 }
 
+func (m *Memory) regret(now time.Time) {
+	m.Regrets, m.Regretted = min(m.regrets(now)+1, maxRegrets), now
+}
+
 // regrets is the count, less one for each calm spell since the last.
 func (m *Memory) regrets(now time.Time) int {
 	return min(max(0, m.Regrets-int(now.Sub(m.Regretted)/calm)), maxRegrets)

@@ -191,8 +191,8 @@ func (p *Planner) Took(now time.Time, step Step) {
 	m := &p.Memory
 	switch step.Kind {
 	case Move:
-		if regrets := m.regrets(now); now.Sub(m.LastMove) < regretWithin*minWait<<regrets {
-			m.Regrets, m.Regretted = min(regrets+1, maxRegrets), now
+		if now.Sub(m.LastMove) < regretWithin*minWait<<m.regrets(now) {
+			m.regret(now)
 		}
 		m.LastMove, p.move = now, wish{}
 	case AddCopy:
@@ -238,8 +238,8 @@ func (p *Planner) noteBusy(s *survey, coming *model) {
 	}
 	if spell := s.Now.Sub(m.BusySince); known && spell < settled {
 		if spell < regretWithin*minWait && p.swinging(s) {
-			// Any move after such demand would be regretted, so none need be tried.
-			m.Regrets, m.Regretted = maxRegrets, s.Now
+			// A move after this demand would have been regretted, so none need be tried.
+			m.regret(s.Now)
 		}
 		m.Swung = s.Now
 	}
