@@ -5,7 +5,7 @@ SHELL := bash
 TAGS := -tags seccomp
 LINT := .cache/bin/golangci-lint
 
-.PHONY: bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
+.PHONY: test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -38,9 +38,46 @@ moves: can-run
 bench-reads: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Reads$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
 
+## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
+bench-bytes: can-run
+	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' -benchtime 1x $(BENCHFLAGS) || failed=1; \
+		go test $(TAGS) -count 1 -timeout 30m ./test/e2e -run TestBounds -v -parallel 1 -full-size && test -z "$$failed"
+
 ## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 6 minutes, 30 GB of disk)
 bench-move: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Move$$' -benchtime 1x $(BENCHFLAGS)
+
+## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
+RUNS ?= 1
+MAIN_JOB = go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -benchtime 1x $(JOBFLAGS) $(BENCHFLAGS)
+bench: can-run
+	rm -rf build/bench
+	for run in $$(seq $(RUNS)); do $(MAIN_JOB) -bench 'MainJob/bare|MainJob/linearizable|MainJob/session' || failed=1; done; \
+		$(MAIN_JOB) -bench MainJob/score && test -z "$$failed"
+
+## bench-short: the main job at full load in a 3-minute day, with 256 MiB and its copies made beforehand (12 minutes)
+bench-short: JOBFLAGS = -length 3m -state-mib 256 -settled
+bench-short: bench
+
+## bench-crowds: a flash crowd, and demand that swings every 2 minutes (45 minutes, 60 GB of disk)
+bench-crowds: can-run
+	$(MAIN_JOB) -bench 'FlashCrowd|Swing'
+
+## placesim: the planner on 70 simulated sites with 5,000 services
+placesim: setup
+	go run ./test/cmd/placesim $(SIMFLAGS)
+
+## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
+test-examples: example-images
+	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
+
+## bench-examples: what replication costs each of them
+bench-examples: example-images
+	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench . -benchtime 1x
+
+example-images:
+	@scripts/setup --examples
+	go run ./test/cmd/mkimage webdis dokuwiki miniflux pocketbase
 
 ## soak: 1,000 faults on real processes (about 20 minutes on 16 cores), and 100,000 simulated seeds
 soak: can-run build

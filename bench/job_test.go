@@ -1,0 +1,289 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
+)
+
+var (
+	outDir  = flag.String("out", "../build/bench", "where the main job keeps its runs, and where reports are drawn")
+	settled = flag.Bool("settled", false, "start the main job with its copies made, for a day too short to make them in")
+)
+
+const (
+	fullDay   = 30 * time.Minute
+	cutOffFor = 20 * time.Second
+	bareLeg   = "bare"
+)
+
+var (
+	continentNames = []string{"Asia", "Europe", "America"}
+	kindNames      = map[load.Kind]string{load.Read: "reads", load.Write: "writes"}
+	// meanTargets are the reference day's, as ratios to the bare container's mean wait.
+	meanTargets = map[string]float64{"linearizable": 0.55, "session": 0.18}
+)
+
+// outcome is what is kept of one run of one leg.
+type outcome struct {
+	Conditions string
+	// Figures are in milliseconds, or are counts.
+	Figures map[string]float64
+	Picture picture
+}
+
+// BenchmarkMainJob serves Quaystall through the reference day, bare and at both
+// levels. Each leg saves its outcome, so legs can be repeated or run apart, and
+// the last scores the medians of all that are saved.
+func BenchmarkMainJob(b *testing.B) {
+	must(b, os.MkdirAll(*outDir, 0o755))
+	b.Run(bareLeg, runBareDay)
+	for _, level := range levels {
+		b.Run(level, func(b *testing.B) { runDay(b, level) })
+	}
+	b.Run("score", scoreDays)
+}
+
+func runBareDay(b *testing.B) {
+	length := Length(fullDay)
+	curve := demandCurve(ReferenceDay(length))
+	home, _ := bestSite(curve, length)
+	app := startBareApp(b, Seed(b, StateBytes()))
+	Progressf("the bare container is at %s, the best single site", home)
+	path := filepath.Join(b.TempDir(), "record")
+	clients, err := load.Start(b.Context(), load.Config{Gateways: app.placeAt(home), Path: path, Bare: true, Demand: curve.scaled(), Mix: dayMix()})
+	must(b, err)
+	Hold(b, length-clients.Elapsed())
+	must(b, clients.Finish())
+	restart := app.restart()
+	_, report, waits := judge(b, path, length)
+	for i := range waits {
+		waits[i].Primary, waits[i].ServedBy = home, home
+	}
+	figures := waitFigures(report, waits, "linearizable", nil)
+	figures["restart"] = millis(restart)
+	save(b, bareLeg, outcome{Figures: figures, Picture: newPicture("the bare container at "+home, "linearizable", length, waits)})
+}
+
+func runDay(b *testing.B, level string) {
+	length, ctx := Length(fullDay), b.Context()
+	d := newDay(b, level)
+	c := d.Cluster
+	if *settled {
+		for _, site := range append(slices.Clone(Continents[1]), Continents[2][0]) {
+			c.Run("copy", "add", d.Name, "--site", site)
+		}
+		c.Run("placement", "resume", d.Name)
+	}
+	d.begin(ReferenceDay(length))
+	d.until(length / 3)
+	dead := d.strike("loses power", func(node string) error { return c.PowerOff(ctx, node) })
+	// It never returns, and its disk is as large as any.
+	d.until(length/3 + 2*faultGrace)
+	c.Must(c.Wipe(ctx, dead))
+	d.until(length * 2 / 3)
+	d.strike("is cut off", func(node string) error { return c.Isolate(ctx, node, false) })
+	Hold(b, cutOffFor)
+	c.Must(c.Heal(ctx))
+	d.until(length)
+	d.end()
+
+	figures := waitFigures(d.report, d.waits, level, d.faults)
+	for i, fault := range d.faults {
+		figures[fmt.Sprint("failover ", i)] = finiteMillis(failoverTime(d.waits, fault.At))
+	}
+	d.moveFigures(figures)
+	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
+	save(b, level, outcome{Figures: figures, Picture: d.picture()})
+}
+
+func excessName(continent int, kind load.Kind) string {
+	return fmt.Sprintf("p99 excess of %s in %s", kindNames[kind], continentNames[continent])
+}
+
+func waitFigures(report *check.Report, waits []check.Wait, level string, faults []mark) map[string]float64 {
+	figures := map[string]float64{
+		"requests": float64(len(waits)), "mean": meanWaitMillis(waits),
+		"lateness": finiteMillis(report.Lateness.P99), "broken": float64(len(report.Violations)),
+	}
+	topology := Reference(1)
+	excess := make([][load.Write + 1][]time.Duration, len(Continents))
+	for _, w := range waits {
+		if w.Wait == check.Forever {
+			figures["unanswered"]++
+		} else if slices.ContainsFunc(faults, func(f mark) bool { return span{f.At, f.At + faultGrace}.holds(w.Due) }) {
+			continue
+		}
+		list := &excess[ContinentOf(w.Site)][w.Kind]
+		*list = append(*list, Excess(topology, level, w))
+	}
+	for continent := range excess {
+		for kind := range kindNames {
+			p99 := finiteMillis(check.NewSpread(excess[continent][kind]).P99)
+			figures[excessName(continent, kind)], figures["score"] = p99, max(figures["score"], p99)
+		}
+	}
+	return figures
+}
+
+// failoverTime is how long after a fault every continent had had a new write answered.
+func failoverTime(waits []check.Wait, fault time.Duration) time.Duration {
+	// Writes due while the fault was still being injected may have reached the old primary.
+	const injection = 250 * time.Millisecond
+	first := slices.Repeat([]time.Duration{check.Forever}, len(Continents))
+	for _, w := range waits {
+		if continent := ContinentOf(w.Site); w.Kind == load.Write && w.Wait != check.Forever && w.Due >= fault+injection {
+			first[continent] = min(first[continent], w.Due+w.Wait-fault)
+		}
+	}
+	return slices.Max(first)
+}
+
+// moveFigures judges the planned moves that no fault overlapped.
+func (d *day) moveFigures(figures map[string]float64) {
+	// A remote client's answers, which are late by their journey, would hide a stop.
+	topology := Reference(1)
+	var writes []check.Wait
+	for _, w := range d.waits {
+		if w.Kind == load.Write && w.Wait != check.Forever {
+			w.Wait -= topology.RTT(w.Site, w.Primary) / 2
+			writes = append(writes, w)
+		}
+	}
+	for _, move := range d.marks("handover-started") {
+		around := span{max(0, move.At-time.Second), min(d.length, move.At+faultGrace)}
+		if slices.ContainsFunc(d.faults, func(f mark) bool { return span{around.from - faultGrace, around.to}.holds(f.At) }) {
+			continue
+		}
+		figures["moves"]++
+		figures["move stop"] = max(figures["move stop"], millis(around.longestStop(writes)))
+		figures["move failures"] += float64(failedIn(d.record, around))
+	}
+}
+
+func machineConditions() string {
+	return fmt.Sprintf("%s, %.0f%% load, %d cores", sizeName(StateBytes()), *loadShare*100, runtime.NumCPU())
+}
+
+func conditions() string {
+	text := fmt.Sprintf("%v, %s", Length(fullDay), machineConditions())
+	if *settled {
+		text += ", settled"
+	}
+	return text
+}
+
+func save(b *testing.B, leg string, o outcome) {
+	o.Conditions = conditions()
+	encoded, err := json.Marshal(o)
+	must(b, err)
+	must(b, os.WriteFile(filepath.Join(*outDir, fmt.Sprintf("%s-%d.json", leg, time.Now().Unix())), encoded, 0o644))
+}
+
+// runs is the saved outcomes of one leg, oldest first.
+type runs []outcome
+
+func savedRuns(b *testing.B, leg string) (saved runs) {
+	paths, err := filepath.Glob(filepath.Join(*outDir, leg+"-*.json"))
+	must(b, err)
+	for _, path := range paths {
+		encoded, err := os.ReadFile(path)
+		must(b, err)
+		var o outcome
+		must(b, json.Unmarshal(encoded, &o))
+		saved = append(saved, o)
+	}
+	if len(saved) == 0 {
+		b.Fatalf("%s holds no run of the %s leg", *outDir, leg)
+	}
+	return saved
+}
+
+func (r runs) sorted(figure string) (values []float64) {
+	for _, o := range r {
+		values = append(values, o.Figures[figure])
+	}
+	slices.Sort(values)
+	return values
+}
+
+func (r runs) median(figure string) float64 { return r.sorted(figure)[len(r)/2] }
+func (r runs) worst(figure string) float64  { return r.sorted(figure)[len(r)-1] }
+
+func scoreDays(b *testing.B) {
+	table, bare := NewTable(b), savedRuns(b, bareLeg)
+	table.Notef("conditions", "%s", bare[0].Conditions)
+	describeLeg(b, table, bareLeg, bare, bare)
+	table.Notef("bare: p99 excess", "%.1f ms", bare.median("score"))
+	table.Notef("bare: restart", "%.0f ms", bare.median("restart"))
+	var pictures []picture
+	for _, level := range levels {
+		r := savedRuns(b, level)
+		pictures = append(pictures, r[len(r)-1].Picture)
+		describeLeg(b, table, level, r, bare)
+		for continent := range Continents {
+			table.Notef(fmt.Sprintf("%s: p99 excess in %s", level, continentNames[continent]), "reads %.1f ms, writes %.1f ms",
+				r.median(excessName(continent, load.Read)), r.median(excessName(continent, load.Write)))
+		}
+		table.Notef(level+": steps", "%.0f moves, %.0f copies", r.median("moves"), r.median("copies"))
+		table.AtMost(level+": full copies at once", "%.0f", r.worst("most copies"), 5)
+		for i, fault := range []string{"power loss", "cut-off"} {
+			table.AtMost(level+": failover after the "+fault, "%.0f ms", r.median(fmt.Sprint("failover ", i)), 2000+bare.median("restart"))
+		}
+		table.AtMost(level+": longest stop for a move", "%.0f ms", r.median("move stop"), 500)
+		table.AtMost(level+": attempts failed by moves", "%.0f", r.worst("move failures"), 0)
+		table.AtMost(level+": mean wait against bare", "%.3f×", r.median("mean")/bare.median("mean"), meanTargets[level])
+		table.AtMost(level+": SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
+	}
+	draw(b, "day", bare[0].Conditions, append(pictures, bare[len(bare)-1].Picture))
+}
+
+func describeLeg(b *testing.B, table *Table, leg string, r, bare runs) {
+	for _, o := range r {
+		if o.Conditions != bare[0].Conditions {
+			b.Errorf("a run of the %s leg had other conditions: %s", leg, o.Conditions)
+		}
+	}
+	table.Notef(leg+": runs", "%d, of %.0f requests", len(r), r.median("requests"))
+	table.Notef(leg+": mean wait", "%.1f ms, %.0f unanswered", r.median("mean"), r.median("unanswered"))
+	table.AtMost(leg+": broken promises", "%.0f", r.worst("broken"), 0)
+	table.AtMost(leg+": generator's p99 lateness", "%.2f ms", r.worst("lateness"), 2)
+}
+
+// totals returns each site's share of all the requests of a run.
+func (curve demandCurve) totals(length time.Duration) map[string]float64 {
+	shares, all := map[string]float64{}, 0.0
+	for at := time.Duration(0); at < length; at += time.Second {
+		for _, site := range slices.Concat(Continents...) {
+			shares[site] += curve(site, at)
+			all += curve(site, at)
+		}
+	}
+	for site := range shares {
+		shares[site] /= all
+	}
+	return shares
+}
+
+// bestSite returns, with hindsight, the site nearest on average to all requests, and how near.
+func bestSite(curve demandCurve, length time.Duration) (site string, meanMillis float64) {
+	topology, shares := Reference(1), curve.totals(length)
+	mean := func(home string) (total float64) {
+		for site, share := range shares {
+			total += share * millis(topology.RTT(site, home))
+		}
+		return total
+	}
+	site = slices.MinFunc(slices.Concat(Continents...), func(a, b string) int { return cmp.Compare(mean(a), mean(b)) })
+	return site, mean(site)
+}
