@@ -277,6 +277,16 @@ func TestFreezeStopsEverythingAndKillStillWorks(t *testing.T) {
 	}
 }
 
+func TestFreezeCatchesAProcessThatIsReplacingItself(t *testing.T) {
+	c := start(t, probe("exec", ""))
+	for range 300 {
+		check(t, c.Freeze())
+		check(t, c.Thaw())
+		_, err := c.Pids() // long enough for it to get somewhere else
+		check(t, err)
+	}
+}
+
 func TestTheWatchdogThaws(t *testing.T) {
 	t.Parallel()
 	c, count := startCounter(t)

@@ -180,13 +180,27 @@ func (g Group) Pids() ([]int, error) {
 // [ErrNotSettled] and leaves the request in force.
 func (g Group) Freeze(timeout time.Duration) error {
 	dir, v2 := g.freezer()
-	return poll(timeout, func() (bool, error) {
-		if v2 {
-			return request(dir, "cgroup.freeze", "1", "cgroup.events", "frozen 1")
+	if v2 {
+		return poll(timeout, func() (bool, error) { return request(dir, "cgroup.freeze", "1", "cgroup.events", "frozen 1") })
+	}
+	// On v1, a thread in exec waits for the others to die, which they cannot while
+	// frozen. Only a thaw ends that.
+	deadline := time.Now().Add(timeout)
+	for patience := firstFreezePatience; ; patience *= 2 {
+		err := poll(min(patience, time.Until(deadline)), func() (bool, error) {
+			return request(dir, "freezer.state", "FROZEN", "freezer.state", "FROZEN")
+		})
+		if !errors.Is(err, ErrNotSettled) || time.Now().After(deadline) {
+			return err
 		}
-		return request(dir, "freezer.state", "FROZEN", "freezer.state", "FROZEN")
-	})
+		if err := g.Thaw(); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
 }
+
+const firstFreezePatience = 10 * time.Millisecond
 
 // request asks anew on every try, because v1 can miss a process that is forking.
 func request(dir, control, value, status, want string) (bool, error) {

@@ -59,6 +59,8 @@ func run(verb, arg string) {
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())
 		}
+	case "exec": // for ever, like a start-up script that never gets to its server
+		check(syscall.Exec("/probe", []string{"/probe", "exec", ""}, nil))
 	case "count": // by the size of a file
 		file, err := os.Create(arg)
 		for ; err == nil; _, err = file.Write([]byte{0}) {
