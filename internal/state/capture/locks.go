@@ -11,8 +11,9 @@ import (
 )
 
 // releaseGrace is how long the release of a closed file may take to arrive: the
-// kernel sends it in the background, after close has returned.
-const releaseGrace = 20 * time.Millisecond
+// kernel sends it in the background, after close has returned. Too short a
+// grace refuses a free lock on a busy machine; too long a one only delays a refusal.
+const releaseGrace = 500 * time.Millisecond
 
 // lockState is what a Mount knows of locks. Its flushMu guards it.
 type lockState struct {
