@@ -75,6 +75,8 @@ func (a *bareApp) placeAt(home string) (gateways []load.Gateway) {
 		Hosts: []relay.Host{{Name: "app", Site: home, IP: netip.AddrFrom4([4]byte{127, 1, 0, 100})}},
 		Delay: func(from, to string) time.Duration { return topology.RTT(from, to) / 2 },
 		Mbit:  1000,
+		// A gateway's connections overseas are open already, so these must be too.
+		Pooled: true,
 		Identify: func(_, target netip.AddrPort) string {
 			site, _ := clients.Load(target.String())
 			name, _ := site.(string)

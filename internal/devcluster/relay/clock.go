@@ -85,7 +85,7 @@ func (c *clock) arm() {
 	if len(c.sleepers) > 0 && c.fd >= 0 {
 		next := later(c.sleepers[0].until, c.fired.Add(leastInterval))
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(next)), 1))} // zero would disarm it
-		// Raw for the same reason as transfer. It can fail only on a bad descriptor or a bad time.
+		// Raw for the same reason as transmit. It can fail only on a bad descriptor or a bad time.
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(c.fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	}
 }

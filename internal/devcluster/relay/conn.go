@@ -25,10 +25,12 @@ type conn struct {
 	forgotten atomic.Bool // one end has restarted since it was opened
 }
 
-func limitBuffer(_, _ string, raw syscall.RawConn) error {
+func tuneSocket(_, _ string, raw syscall.RawConn) error {
 	var err error
 	return errors.Join(raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes)
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 	}), err)
 }
 
@@ -39,7 +41,7 @@ func (n *Network) Listen(name, target string) (string, error) {
 	if to == nil {
 		return "", errors.New("the network has no host " + name)
 	}
-	config := net.ListenConfig{Control: limitBuffer, KeepAlive: -1}
+	config := net.ListenConfig{Control: tuneSocket, KeepAlive: -1}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(n.ctx, "tcp4", "127.0.0.1:0")
 	if err != nil {
@@ -70,12 +72,12 @@ func (n *Network) serve(client *net.TCPConn, to *host, target string) {
 		return
 	}
 	out, back := from.paths[to.Name], to.paths[from.Name]
-	if !n.handshake(client, out, back) {
+	if !n.pooled && !n.handshake(client, out, back) {
 		return
 	}
 	c := &conn{}
 	defer n.track(c, from, to)()
-	dialer := net.Dialer{Control: limitBuffer, KeepAlive: -1}
+	dialer := net.Dialer{Control: tuneSocket, KeepAlive: -1}
 	dialed, err := dialer.DialContext(n.ctx, "tcp4", target)
 	if err != nil {
 		n.awaitOpen(client, back) // the host may have just lost power, and then refuses nothing

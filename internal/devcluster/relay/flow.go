@@ -20,6 +20,8 @@ const (
 	windowBytes        = 32 << 20
 	pieceOverheadBytes = 64
 	segmentBytes       = 1448
+	// maxAge bounds what a step of the wall clock, by which the kernel stamps arrivals, can take off a delay.
+	maxAge = time.Millisecond
 )
 
 // buffers are borrowed only while a socket is readable, so an idle flow holds none.
@@ -70,12 +72,15 @@ func (f *flow) collect(ctx context.Context) {
 		return
 	}
 	for {
-		data := receive(raw, f.path.state.Load().limit.pieceBytes())
+		data, age := receive(raw, f.path.state.Load().limit.pieceBytes())
 		state, err := f.path.await(ctx)
 		if err != nil {
 			return
 		}
 		sent, queued := state.limit.reserve(&f.share, len(data), time.Now())
+		if !queued {
+			sent = sent.Add(-age) // the time that this goroutine took to wake is part of the delay
+		}
 		p := piece{data: data, due: sent.Add(f.path.delay(state))}
 		if queued {
 			err = f.clock.sleepUntil(ctx, sent)
@@ -90,38 +95,47 @@ func (f *flow) collect(ctx context.Context) {
 	}
 }
 
-// receive waits for up to limit bytes. It returns none when the stream has ended, however it did.
-func receive(raw syscall.RawConn, limit int) (data []byte) {
+// receive waits for up to limit bytes, and says for how long the last of them has
+// been in the socket. It returns none when the stream has ended, however it did.
+func receive(raw syscall.RawConn, limit int) (data []byte, age time.Duration) {
 	_ = raw.Read(func(fd uintptr) bool {
 		buffer := buffers.Get().(*[maxPieceBytes]byte)
 		defer buffers.Put(buffer)
-		n, errno := transfer(unix.SYS_READ, fd, buffer[:limit])
+		var control struct {
+			unix.Cmsghdr
+			arrived unix.Timespec
+		}
+		vector := unix.Iovec{Base: &buffer[0]}
+		message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+		vector.SetLen(limit)
+		message.SetControllen(int(unsafe.Sizeof(control)))
+		n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
+		if errno != 0 {
+			return errno != unix.EAGAIN
+		}
 		data = bytes.Clone(buffer[:n])
-		return errno != unix.EAGAIN
+		if control.Type == unix.SCM_TIMESTAMPNS {
+			age = min(max(time.Since(time.Unix(control.arrived.Unix())), 0), maxAge)
+		}
+		return true
 	})
-	return data
+	return data, age
 }
 
-// transmit reports whether all of data could be written.
+// transmit reports whether all of data could be written. Its system calls are raw, like
+// those of receive: an ordinary one would wake Go's monitor thread, which costs more than the call.
 func transmit(raw syscall.RawConn, data []byte) bool {
 	_ = raw.Write(func(fd uintptr) bool {
-		n, errno := 0, unix.Errno(0)
-		for ; errno == 0 && len(data) > 0; data = data[n:] {
-			n, errno = transfer(unix.SYS_WRITE, fd, data)
+		for len(data) > 0 {
+			n, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+			if errno != 0 {
+				return errno != unix.EAGAIN
+			}
+			data = data[n:]
 		}
-		return errno != unix.EAGAIN
+		return true
 	})
 	return len(data) == 0
-}
-
-// transfer reads or writes a descriptor that never blocks. An ordinary call
-// would wake Go's monitor thread each time, which costs more than the call itself.
-func transfer(call, fd uintptr, buffer []byte) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
 }
 
 func (f *flow) push(p piece) {

@@ -37,6 +37,8 @@ type Config struct {
 	Delay func(from, to string) time.Duration
 	// Mbit limits each direction between each pair of sites. Zero means no limit.
 	Mbit float64
+	// Pooled makes a new connection cost no round trip, as if a proxy had kept one open.
+	Pooled bool
 	// Identify, if set, names the host that dialed from an address that is no host's IP.
 	Identify func(source, target netip.AddrPort) string
 }
@@ -101,6 +103,7 @@ type Network struct {
 	links []*link // between different sites
 
 	identify func(source, target netip.AddrPort) string
+	pooled   bool
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -115,7 +118,7 @@ func New(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{clock: clock, hosts: map[string]*host{}, byIP: map[netip.Addr]*host{}, identify: config.Identify}
+	n := &Network{clock: clock, hosts: map[string]*host{}, byIP: map[netip.Addr]*host{}, identify: config.Identify, pooled: config.Pooled}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for _, h := range config.Hosts {
 		n.hosts[h.Name] = &host{Host: h, paths: map[string]*path{}, conns: map[*conn]struct{}{}}

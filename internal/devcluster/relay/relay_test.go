@@ -144,6 +144,19 @@ func TestNothingArrivesEarly(t *testing.T) {
 	}
 }
 
+func TestTheRelaysOwnWakingNeverShortensADelay(t *testing.T) {
+	const delay = 2 * time.Millisecond
+	client, server := newWorld(t, delay, 1000).connect(0)
+	for range 200 {
+		start := time.Now()
+		send(t, client, "x")
+		expect(t, server, "x")
+		if took := time.Since(start); took < delay {
+			t.Fatalf("it took %v, and cannot take less than %v", took, delay)
+		}
+	}
+}
+
 func TestACutStallsOneWayAndHealsWithoutLoss(t *testing.T) {
 	w := newWorld(t, time.Millisecond, 1000)
 	client, server := w.connect(0)
