@@ -127,14 +127,17 @@ func TestNodesRestartAndFailOverWithoutTheCatalog(t *testing.T) {
 	s.judge()
 }
 
-// The others have only the log's word for what the lost disk held, and nobody to admit them.
+// Only the witness's log still has the last writes. The backup and the empty node are a quorum without it.
 func TestADiskIsLostInABlackout(t *testing.T) {
 	t.Parallel()
 	s := besiege(t, rig.Quaystall())
-	s.clients.Writes(50)
 	primary := s.Member(replica.RolePrimary)
+	behind := s.Strike(faults.Isolate, s.Member(replica.RoleBackup))
+	behind.AwaitBite()
+	s.clients.Writes(50)
 	blackout := s.Strike(faults.Blackout, primary)
 	s.Strike(faults.EmptyDisk, primary)
+	behind.Mend()
 	blackout.Mend()
 	blackout.AwaitBite()
 	s.Settle()
