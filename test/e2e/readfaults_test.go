@@ -37,7 +37,10 @@ func TestEveryLevelKeepsItsPromiseUnderFaults(t *testing.T) {
 			service := deployEverywhere(c, withEveryLevel(spec, staleness).With(rig.Spec{"limits": rig.Spec{"request_timeout": "5s"}}))
 			runs := map[consistency.Level]*rig.Load{}
 			for _, level := range consistency.Levels() {
-				runs[level] = at(service, level).Load(load.Config{Level: string(level), Staleness: staleness, Rate: 70, Mix: restlessMix})
+				runs[level] = at(service, level).Load(load.Config{
+					Level: string(level), Staleness: staleness, Rate: 70, Mix: restlessMix,
+					MaxInFlight: 300, // thirty runs share this process's sockets
+				})
 			}
 
 			nemesis := faults.New(service, runs[consistency.Session], rand.Uint64())

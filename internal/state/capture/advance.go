@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -18,6 +19,9 @@ import (
 // maxStoreBytes is how much one Advance copies into the page cache, which saves
 // the app a round trip for each page. Beyond it, pages are dropped instead.
 const maxStoreBytes = 4 << 20
+
+// Fewer spans than minSpansPerWorker take less time than waking a thread does.
+const refreshWorkers, minSpansPerWorker = 6, 32
 
 var (
 	// ErrLockHeld means that the app holds a lock which the primary's does not,
@@ -159,29 +163,55 @@ func (m *Mount) refreshKernel(changes []volume.Change) error {
 	return m.refreshPages(cached)
 }
 
+// span is bytes of a file that the kernel must be given anew, or made to drop.
+type span struct {
+	inode          volume.Inode
+	offset, length int64
+	store          bool
+}
+
+// refreshPages shares out a large move, such as a database's checkpoint, since all reads wait for it.
 func (m *Mount) refreshPages(changes []volume.Change) error {
+	var spans []span
 	budget := int64(maxStoreBytes)
-	var buf []byte
 	for _, c := range changes {
 		for _, r := range c.Blocks {
-			offset := r.First * volume.BlockSize
-			length := min(r.Count*volume.BlockSize, c.After.Size-offset)
-			var status fuse.Status
-			switch {
-			case length <= 0:
-			case length > budget:
-				status = m.server.InodeNotify(uint64(c.Inode), offset, length)
-			default:
-				budget -= length
-				buf = slices.Grow(buf[:0], int(length))[:length]
-				if _, err := m.fs.view.ReadAt(c.Inode, buf, offset); err != nil {
-					return err
-				}
-				status = m.server.InodeNotifyStoreCache(uint64(c.Inode), offset, buf)
+			s := span{inode: c.Inode, offset: r.First * volume.BlockSize}
+			if s.length = min(r.Count*volume.BlockSize, c.After.Size-s.offset); s.length <= 0 {
+				continue
 			}
-			if err := notified(status); err != nil {
+			if s.store = s.length <= budget; s.store {
+				budget -= s.length
+			}
+			spans = append(spans, s)
+		}
+	}
+	share := max(minSpansPerWorker, (len(spans)+refreshWorkers-1)/refreshWorkers)
+	if len(spans) <= share {
+		return m.refreshSpans(spans)
+	}
+	var workers errgroup.Group
+	for some := range slices.Chunk(spans, share) {
+		workers.Go(func() error { return m.refreshSpans(some) })
+	}
+	return workers.Wait()
+}
+
+func (m *Mount) refreshSpans(spans []span) error {
+	var buf []byte
+	for _, s := range spans {
+		var status fuse.Status
+		if s.store {
+			buf = slices.Grow(buf[:0], int(s.length))[:s.length]
+			if _, err := m.fs.view.ReadAt(s.inode, buf, s.offset); err != nil {
 				return err
 			}
+			status = m.server.InodeNotifyStoreCache(uint64(s.inode), s.offset, buf)
+		} else {
+			status = m.server.InodeNotify(uint64(s.inode), s.offset, s.length)
+		}
+		if err := notified(status); err != nil {
+			return err
 		}
 	}
 	return nil
