@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [seccomp]
+  build-tags: [seccomp, examples]
 linters:
   default: standard
   enable: [errorlint, misspell, unconvert]

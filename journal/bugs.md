@@ -145,3 +145,37 @@ version was quiet. Found by review. Regression test: `TestAnInheritedUnquietVers
 Found by the independent check. The fingerprint bound `Authorization` and nothing else about the caller. Binding cookies
 always would refuse honest retries whenever an app rotates one, so the spec's `idempotency.caller` names further headers,
 and the documents state the default's limit. Regression test: `TestAKeyBelongsToOneRequestAndCaller`.
+
+## deploy: the files that an image has in its state directory were hidden
+
+A new state began empty, where a new Docker volume begins as the image has it. Debian's DokuWiki keeps its plugins,
+templates and empty data directories there. Found by reading that package while writing its example. Regression test:
+`TestANewStateBeginsAsTheImageHasIt`.
+
+## reader: an app that flushes a log on a timer seldom had a reader
+
+PocketBase writes its request log every three seconds, which rightly ends a snapshot reader. Each end counted as a
+failure, so the next start soon waited 30 seconds. Found by `make test-examples`, which could not read 650 notes at a
+backup in two minutes. Regression test: `TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext`.
+
+## gateway: a subscription to server-sent events held a place in the app until its deadline
+
+It would have ended the reader that took it, and then held one of the primary's 256 places for reads. Found by reading,
+with PocketBase's realtime API in mind. It gets 501 now, which `internal/gateway/http_test.go` checks.
+
+## container: a process that had given up root could not open /dev/stdout
+
+The pipe belonged to the image's user alone. Found by reading, and confirmed by its regression test,
+`TestAServerThatGaveUpRootCanOpenItsOutput`.
+
+## cgroup: on v1, a freeze that met an exec never finished
+
+A thread in `exec` waits for its siblings to die, and frozen ones cannot. The app stood still for the two seconds of the
+timeout. Found by a rare failure of `TestEachHierarchyAlone`. Regression test:
+`TestFreezeCatchesAProcessThatIsReplacingItself`, which failed five times in five on v1.
+
+## capture: on a busy machine, flock refused the lock of a file that was closed
+
+With `readers: live`, a loop of open, `flock(LOCK_NB)` and close was refused 13 times in 160,000. The kernel releases a
+file in the background, and the mount waited only 20 ms for that. A second run showed none, so the cause is inferred.
+It waits 500 ms now. Regression test: `TestALockEndsWithCloseThoughTheReleaseIsLate`.

@@ -1,8 +1,8 @@
-// Package images builds container images of the repository's own apps, with
-// neither Docker nor a registry.
+// Package images builds container images with neither Docker nor a registry.
 //
-// An image is a `docker save` archive that holds one static binary. Results are
-// kept in build/ at the repository's root and remade only when the binary
+// An image is a `docker save` archive. That of an [App] holds one static binary
+// of ours, and that of an [Example] other people's programs. Results are kept in
+// build/ at the repository's root and remade only when what went into them
 // changes. Any number of processes may ask at once: a file lock orders them, and
 // results appear by rename, so a file that is in use never changes.
 package images
@@ -51,7 +51,7 @@ func (a App) Binary(ctx context.Context) (string, error) {
 	if dir := os.Getenv(prebuiltVariable); dir != "" {
 		return filepath.Abs(filepath.Join(dir, a.Name))
 	}
-	return a.locked(ctx, func(root string) (string, error) { return a.compile(ctx, root) })
+	return locked(ctx, a.Name, func(root string) (string, error) { return a.compile(ctx, root) })
 }
 
 // Archive returns the absolute path of the app's image, build/NAME.tar.
@@ -59,7 +59,7 @@ func (a App) Archive(ctx context.Context) (string, error) {
 	if dir := os.Getenv(prebuiltVariable); dir != "" {
 		return filepath.Abs(filepath.Join(dir, a.Name+".tar"))
 	}
-	return a.locked(ctx, func(root string) (string, error) {
+	return locked(ctx, a.Name, func(root string) (string, error) {
 		binary, err := a.compile(ctx, root)
 		if err != nil {
 			return "", err
@@ -72,7 +72,7 @@ func (a App) Archive(ctx context.Context) (string, error) {
 	})
 }
 
-func (a App) locked(ctx context.Context, build func(root string) (string, error)) (string, error) {
+func locked(ctx context.Context, name string, build func(root string) (string, error)) (string, error) {
 	out, err := goTool(ctx, "", "list", "-m", "-f", "{{.Dir}}")
 	if err != nil {
 		return "", err
@@ -81,7 +81,7 @@ func (a App) locked(ctx context.Context, build func(root string) (string, error)
 	if err := os.MkdirAll(filepath.Join(root, "build"), 0o755); err != nil {
 		return "", err
 	}
-	lock, err := os.Create(filepath.Join(root, "build", "."+a.Name+".lock"))
+	lock, err := os.Create(filepath.Join(root, "build", "."+name+".lock"))
 	if err != nil {
 		return "", err
 	}
@@ -91,7 +91,7 @@ func (a App) locked(ctx context.Context, build func(root string) (string, error)
 	}
 	path, err := build(root)
 	if err != nil {
-		return "", fmt.Errorf("build %s: %w", a.Name, err)
+		return "", fmt.Errorf("build %s: %w", name, err)
 	}
 	return path, nil
 }
@@ -118,12 +118,17 @@ func (a App) compile(ctx context.Context, root string) (string, error) {
 }
 
 func goTool(ctx context.Context, dir string, args ...string) (string, error) {
-	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Dir, cmd.Stderr, cmd.Env = dir, &stderr, append(os.Environ(), "CGO_ENABLED=1")
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=1")
+	return output(cmd)
+}
+
+func output(cmd *exec.Cmd) (string, error) {
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &stderr)
+		return "", fmt.Errorf("%s %s: %w\n%s", cmd.Args[0], cmd.Args[1], err, &stderr)
 	}
 	return string(out), nil
 }
@@ -139,26 +144,33 @@ func (a App) pack(binary, archive string) error {
 	if err != nil {
 		return err
 	}
-	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) {
-		return io.NopCloser(bytes.NewReader(files)), nil
-	}, tarball.WithCompressionLevel(gzip.BestSpeed), tarball.WithCompressedCaching)
+	layer, err := layerOf(files)
 	if err != nil {
 		return err
 	}
+	return writeImage(archive, a.Name, v1.Config{
+		Entrypoint: []string{"/" + a.Name}, Cmd: a.Args, WorkingDir: "/",
+		ExposedPorts: map[string]struct{}{"8080/tcp": {}},
+	}, layer)
+}
+
+func layerOf(tarFile []byte) (v1.Layer, error) {
+	return tarball.LayerFromOpener(func() (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(tarFile)), nil
+	}, tarball.WithCompressionLevel(gzip.BestSpeed), tarball.WithCompressedCaching)
+}
+
+func writeImage(archive, repository string, config v1.Config, layers ...v1.Layer) error {
 	image, err := mutate.ConfigFile(empty.Image, &v1.ConfigFile{
-		OS: "linux", Architecture: runtime.GOARCH, RootFS: v1.RootFS{Type: "layers"},
-		Config: v1.Config{
-			Entrypoint: []string{"/" + a.Name}, Cmd: a.Args, WorkingDir: "/",
-			ExposedPorts: map[string]struct{}{"8080/tcp": {}},
-		},
+		OS: "linux", Architecture: runtime.GOARCH, RootFS: v1.RootFS{Type: "layers"}, Config: config,
 	})
 	if err != nil {
 		return err
 	}
-	if image, err = mutate.AppendLayers(image, layer); err != nil {
+	if image, err = mutate.AppendLayers(image, layers...); err != nil {
 		return err
 	}
-	tag, err := name.NewTag(a.Name + ":latest")
+	tag, err := name.NewTag(repository + ":latest")
 	if err != nil {
 		return err
 	}

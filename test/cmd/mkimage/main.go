@@ -1,7 +1,7 @@
-// Mkimage builds images of the repository's apps and prints their paths. Each
-// app's static binary is left beside its image, in build/.
+// Mkimage builds images in build/ and prints their paths. The static binaries
+// of quaystall and hostile are left beside theirs.
 //
-//	mkimage quaystall|hostile...
+//	mkimage hostile|EXAMPLE...
 package main
 
 import (
@@ -21,17 +21,16 @@ func main() {
 }
 
 func run(names []string) error {
-	usage := errors.New("usage: mkimage quaystall|hostile [more]")
 	if len(names) == 0 {
-		return usage
+		return errors.New("usage: mkimage NAME..., where NAME is hostile or a directory in examples")
 	}
 	apps := map[string]images.App{images.Quaystall.Name: images.Quaystall, images.Hostile.Name: images.Hostile}
 	for _, name := range names {
-		app, ok := apps[name]
-		if !ok {
-			return usage
+		archive := images.Example(name).Archive
+		if app, ok := apps[name]; ok {
+			archive = app.Archive
 		}
-		path, err := app.Archive(context.Background())
+		path, err := archive(context.Background())
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,2 @@
+packages: [dokuwiki, apache2, libapache2-mod-php, php-mbstring]
+command: [/start]

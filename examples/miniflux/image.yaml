@@ -1,0 +1,3 @@
+packages: [postgresql]
+programs: {/usr/local/bin/miniflux: miniflux.app/v2}
+command: [/start]

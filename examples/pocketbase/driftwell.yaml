@@ -1,0 +1,9 @@
+name: pocketbase
+image: ../../build/pocketbase.tar # go run ./test/cmd/mkimage pocketbase
+port: 8090
+state: /pb_data
+env: {ADMIN_EMAIL: admin@example.com, ADMIN_PASSWORD: change-me-please}
+health: /api/health
+consistency: session
+reads:
+  - GET /

@@ -1,0 +1,3 @@
+packages: [webdis, redis-server]
+user: redis
+command: [/start]
