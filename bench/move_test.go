@@ -64,22 +64,22 @@ func BenchmarkMove(b *testing.B) {
 	service := Deploy(c, Quaystall().With(rig.Spec{"consistency": *moveLevel}), seed, "paris")
 	clients := service.Load(load.Config{Demand: demand})
 	began := time.Now().Add(-clients.Elapsed())
-	Hold(b, Length(30*time.Second)/2)
-	calm := span{from: clients.Elapsed()}
 	Hold(b, Length(30*time.Second))
+	calm := span{from: clients.Elapsed()}
+	Hold(b, Length(30*time.Second)*2/3)
 	stateBytes := service.AwaitRedundant().StateBytes
 	calm.to = clients.Elapsed()
 
 	Progressf("moving to tokyo")
 	c.Run("move", service.Name, "--primary", "tokyo")
 	moved := clients.Elapsed()
-	Hold(b, Length(30*time.Second)/2)
+	Hold(b, 8*time.Second)
 	primary, events := service.Primary(), c.Events(service.Name)
 
 	Progressf("cutting the power of %s", primary)
 	fault := span{from: clients.Elapsed()}
 	c.Must(c.PowerOff(b.Context(), primary))
-	Hold(b, 15*time.Second)
+	Hold(b, 12*time.Second)
 	fault.to = clients.Elapsed()
 	for _, e := range event.Merge(200, events[slices.IndexFunc(events, after(began.Add(calm.to))):],
 		slices.DeleteFunc(c.Events(service.Name), func(e event.Event) bool { return e.Time.Before(began.Add(fault.from)) })) {
@@ -98,6 +98,9 @@ func BenchmarkMove(b *testing.B) {
 	table.Notef("copy", "%d MiB in %.1f s; primary moved after %.1f s", stateBytes/MiB, copying.length().Seconds(), (moved - calm.to).Seconds())
 	table.AtMost("copy, against the link's time", "%.2f×", copying.length().Seconds()/linkSeconds, 1.3)
 	table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, handover.to})), 0)
+	unanswered := fault.spread(waits, load.Write).Unanswered + fault.spread(waits, load.Read).Unanswered
+	table.AtMost("requests after the power loss with no answer", "%.0f", float64(unanswered), 0)
+	table.Notef("writes that it left in doubt", "%d", span{handover.to, fault.from}.spread(waits, load.Write).Unanswered)
 	offered := events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == "handover" })].Time.Sub(began)
 	table.Notef("p99 excess from the handover", "%s", p99s(waits, offered-time.Second))
 	table.Notef("and from the power loss", "%s", p99s(waits, fault.from))
@@ -183,11 +186,7 @@ func (s span) firstWrite(waits []check.Wait) time.Duration {
 // lastSlowAnswer is how long it took for the last request of a backlog to be answered.
 func (s span) lastSlowAnswer(waits []check.Wait) (last time.Duration) {
 	for _, w := range waits {
-		switch {
-		case !s.holds(w.Due) || w.Wait <= backlogWait:
-		case w.Wait == check.Forever:
-			return check.Forever
-		default:
+		if s.holds(w.Due) && w.Wait > backlogWait && w.Wait != check.Forever {
 			last = max(last, w.Due+w.Wait-s.from)
 		}
 	}

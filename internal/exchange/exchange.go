@@ -59,8 +59,8 @@ type Request struct {
 	// start, and does not limit queueing, the app or the commit.
 	MaxWait time.Duration
 	// Unreachable is the last known primary, if the gateway has lost touch with
-	// it. Naming it is no help, so a member that would do so holds the request
-	// as if there were no primary.
+	// it or been turned away by it. Naming it is no help, so a member that would
+	// do so holds the request as if there were no primary.
 	Unreachable id.Node
 }
 

@@ -36,6 +36,7 @@ type route struct {
 	news chan struct{} // holds a token when the primary may have changed
 
 	mu             sync.Mutex
+	deposed        id.Node // the last to deny being the primary
 	primary        id.Node // may be down; empty if it denied being the primary
 	catalogPrimary id.Node
 	catalogMembers []id.Node
@@ -142,9 +143,18 @@ func (r *route) pick(c choice) (target, bool) {
 		}
 	}
 	if works {
-		return target{node: r.primary, maxWait: holdFor}, c.allows(r.primary)
+		return target{node: r.primary, maxWait: holdFor, unreachable: r.justDeposed()}, c.allows(r.primary)
 	}
 	return r.pickScout(c)
+}
+
+// justDeposed returns a node that its heir may still take for the primary. Being
+// sent back to it would cost a request two more trips.
+func (r *route) justDeposed() id.Node {
+	if m := r.members[r.deposed]; m != nil && r.deposed != r.primary && time.Since(m.refused) < doubtFor {
+		return r.deposed
+	}
+	return ""
 }
 
 // pickScout returns the primary if that is only slow to start, and otherwise the
@@ -190,7 +200,7 @@ func (r *route) answered(t target, need consistency.Need, primary id.Node, versi
 	}
 	// An old primary's answer may be overtaken by its successor's.
 	firstHand := primary == t.node && version > r.version
-	if primary != "" && (firstHand || t.node == r.primary || !r.primaryAlive()) {
+	if primary != "" && (firstHand || t.node == r.primary && !t.nearby || !r.primaryAlive()) {
 		r.setPrimary(primary)
 	}
 	r.version = max(r.version, version)
@@ -217,7 +227,7 @@ func (r *route) refused(t target, refusal *exchange.Refused) {
 			return
 		}
 		if t.node == r.primary && refusal.Code != exchange.Unreachable {
-			r.primary = ""
+			r.primary, r.deposed = "", t.node
 		}
 	}
 	if refusal.Primary != "" && refusal.Primary != t.node && !r.primaryAlive() {

@@ -322,7 +322,7 @@ func (c *census) memberStatus(m driver.MemberStatus, newest id.Version) MemberSt
 	r, lag := c.reports[m.Node], c.reports[c.best].Lag[m.Node]
 	status := MemberStatus{
 		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
-		Role: roleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
+		Role: roleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Keeper)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 	}
 	if m.Node == c.best && r.Role == RolePrimary {
 		status.Role = RolePrimary

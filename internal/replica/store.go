@@ -15,6 +15,8 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -23,6 +25,11 @@ const (
 	// checkpointInterval bounds the log that a restarted member must replay.
 	checkpointInterval = 5 * time.Second
 	checkpointPoll     = 100 * time.Millisecond
+
+	// A new primary's cache is warmed with what has changed in the last one or two
+	// recentPeriods, up to maxWarmBytes.
+	recentPeriod = 2 * time.Minute
+	maxWarmBytes = 1 << 30
 
 	// The scrub reads 16 MiB/s, and rests between passes for as long as the last
 	// took, or scrubRest if that is longer.
@@ -69,6 +76,9 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 	}
 	// Any full copy may be the next primary, which must not start with a cold index.
 	follower.Warm(s.encoder)
+	if m.spec.Readers == spec.ReadersLive {
+		locks.Prepare()
+	}
 	s.show()
 
 	ctx, s.cancel = context.WithCancel(context.Background())
@@ -108,7 +118,7 @@ func (s *store) watch(ctx context.Context) error {
 
 // checkpointLoop sleeps without a timer while nothing is committed.
 func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byte)) error {
-	for changed := s.committed.Wait(); ; {
+	for changed, aged := s.committed.Wait(), time.Now(); ; {
 		var tidy <-chan time.Time
 		if s.bloated() {
 			tidy = time.After(checkpointInterval)
@@ -123,6 +133,10 @@ func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byt
 			if !sleep(ctx, checkpointPoll) {
 				return nil
 			}
+		}
+		if time.Since(aged) >= recentPeriod {
+			aged = time.Now()
+			s.volume.Age()
 		}
 		changed = s.committed.Wait()
 		mark, err := s.follower.Checkpoint()

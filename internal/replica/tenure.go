@@ -173,6 +173,7 @@ func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	t.goroutines.Go(func() { mount.Warm(t.store.volume.Recent(maxWarmBytes / volume.BlockSize)) })
 	launcher := t.store.launcher
 	launcher.HeldFor = mount.HeldFor
 	p, err := primary.Start(primary.Config{

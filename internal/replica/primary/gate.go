@@ -14,6 +14,8 @@ const (
 	// patience is how long a cut waits for a write to finish. One that takes
 	// longer is slow: cuts go ahead without it, and list it as running.
 	patience = 20 * time.Millisecond
+	// backlogPatience is the most that it waits while other writes keep finishing.
+	backlogPatience = 4 * patience
 	// maxPromptWrites bounds the running writes that are not yet slow. Letting a
 	// whole backlog into the app would make all of them slow, and a failover
 	// would then leave all of them in doubt.
@@ -32,6 +34,7 @@ type gate struct {
 	waiting []*write
 	running []*write // oldest first
 	left    notify.Signal
+	leftAt  time.Time
 	retry   *time.Timer // set while waiting for a write to turn slow
 }
 
@@ -68,7 +71,7 @@ func (g *gate) leave(w *write) (listed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	i := slices.Index(g.running, w)
-	g.running = slices.Delete(g.running, i, i+1)
+	g.running, g.leftAt = slices.Delete(g.running, i, i+1), time.Now()
 	g.left.Broadcast()
 	g.admit()
 	return w.listed
@@ -141,21 +144,31 @@ func (g *gate) waitAnswered(ctx context.Context) error {
 func (g *gate) settle() {
 	for {
 		g.mu.Lock()
-		var wait time.Duration
-		if n := len(g.running); n > 0 {
-			wait = time.Until(g.running[n-1].admittedAt.Add(patience))
-		}
+		wait, left := time.Until(g.slowAt()), g.left.Wait()
+		g.mu.Unlock()
 		if wait <= 0 {
-			g.mu.Unlock()
 			return
 		}
-		left := g.left.Wait()
-		g.mu.Unlock()
 		select {
 		case <-left:
 		case <-time.After(wait):
 		}
 	}
+}
+
+// slowAt returns when the running writes will all be slow. Those that only queue
+// behind each other in the app, as a backlog does, get longer: a cut without them
+// is hidden from live readers, and would leave them in doubt after a failover.
+func (g *gate) slowAt() time.Time {
+	if len(g.running) == 0 {
+		return time.Time{}
+	}
+	slow := g.running[len(g.running)-1].admittedAt.Add(patience)
+	stalled, limit := g.leftAt.Add(patience), g.running[0].admittedAt.Add(backlogPatience)
+	if stalled.After(slow) && limit.After(stalled) {
+		return stalled
+	}
+	return slow
 }
 
 // list returns the running writes that no earlier call returned, and whether

@@ -142,6 +142,9 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return errors.Join(syscall.Setgroups(nil), syscall.Setgid(c.Flags), syscall.Setuid(c.Flags))
 	case "socket":
 		return talkOverSocket(c.Path)
+	case "cached":
+		o.Text, err = cachedPages(p.fds[c.Slot])
+		return err
 	case "munmap":
 		mapping := p.mappings[c.Slot]
 		delete(p.mappings, c.Slot)

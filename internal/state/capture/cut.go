@@ -112,9 +112,10 @@ func (m *Mount) flush() error {
 	var held []locks.Lock
 	var err error
 	if files, changed := m.fs.nodes.takeTracked(); changed {
-		m.tracking = len(files) > 0
+		m.tracked = files
 		held, err = m.link.Track(files)
-	} else if m.tracking {
+		m.warmTracked()
+	} else if len(m.tracked) > 0 {
 		held, err = m.link.Pass()
 	}
 	m.locks.report.Held = locks.Merge(append(held, flocks...))
@@ -154,7 +155,7 @@ func (m *Mount) probe() {
 				m.fs.activity.raise()
 			}
 		}
-		idle := !m.tracking && m.fs.nodes.countTracked() == 0
+		idle := len(m.tracked) == 0 && m.fs.nodes.countTracked() == 0
 		m.flushMu.Unlock()
 
 		gap = min(2*gap, maxProbeGap)

@@ -71,9 +71,10 @@ type Mount struct {
 	served, probed, closing chan struct{}
 	close                   func() error
 
-	flushMu  sync.Mutex // held for a whole cut, probe or advance
-	tracking bool       // the flusher has files open
-	locks    lockState
+	flushMu sync.Mutex                // held for a whole cut, probe or advance
+	tracked []flusher.File            // that the flusher has open
+	cold    map[uint64][]flusher.Span // by file, what is yet to be warmed
+	locks   lockState
 
 	cuts, passes, freezes atomic.Uint64
 }

@@ -46,6 +46,7 @@ type Restorer struct {
 	store   *store   // from the first plan on
 	want    draft    // the manifests so far; its refs have no slots
 	stamp   *stamp   // nil while a manifest is incomplete
+	first   *state   // the first manifest
 	have    draft    // blocks alone
 	err     error    // ends the restorer
 }
@@ -167,7 +168,7 @@ func (r *Restorer) start() error {
 		r.store.spare.remove(x)
 		r.store.hollow.add(x)
 	}
-	r.have.store, r.salvage = r.store, nil
+	r.have.store, r.salvage, r.first = r.store, nil, r.want.freeze()
 	return nil
 }
 
@@ -243,7 +244,9 @@ func (r *Restorer) Finish() (*Volume, error) {
 	r.store.trim()
 	r.store.cacheSlots = int(r.options.memoryBytes() / BlockSize)
 	r.err = ErrClosed
-	return newVolume(r.index, r.store, c, r.options), nil
+	v := newVolume(r.index, r.store, c, r.options)
+	v.periods = [2]*state{r.first, r.first}
+	return v, nil
 }
 
 // Close leaves the blocks for a later restorer. After Finish it does nothing.

@@ -58,7 +58,8 @@ type Volume struct {
 	committed  *snapshot // it and each newer one has a pin of the volume's own
 	mark       []byte
 	newest     *snapshot
-	writer     *View // the head, or a builder's view
+	periods    [2]*state // how the last two began, for Recent; they pin no blocks
+	writer     *View     // the head, or a builder's view
 }
 
 // Create makes a volume in dir, at version 0 with both roots empty and no mark.
@@ -167,7 +168,7 @@ func newVolume(x *index, store *store, c checkpoint, o Options) *Volume {
 		store: store, failed: make(chan struct{}),
 		memoryBytes: o.memoryBytes(), maxMetaBytes: cmp.Or(o.MetaBytes, defaultMetaBytes),
 		index: x, indexBytes: x.size, durable: c,
-		committed: c.snapshot, mark: c.mark, newest: c.snapshot,
+		committed: c.snapshot, mark: c.mark, newest: c.snapshot, periods: [2]*state{c.state, c.state},
 	}
 	v.quotaBytes.Store(o.QuotaBytes)
 	store.maySpill = o.MaySpill

@@ -62,6 +62,9 @@ type File struct {
 	Writable bool
 }
 
+// Span is a part of a file, in bytes.
+type Span struct{ Offset, Length int64 }
+
 // Link is the flusher's hold on one mount. Its calls must not overlap, and end
 // when the mount answers or is aborted.
 type Link struct {
@@ -111,6 +114,12 @@ func (l *Link) Hold(held []locks.Lock) error {
 // Stat makes the kernel fetch the attributes of files.
 func (l *Link) Stat(files []File) error {
 	_, err := l.call(request{op: opStat, files: files})
+	return err
+}
+
+// Prefetch has the kernel read parts of a tracked file, and does not wait for it.
+func (l *Link) Prefetch(f File, spans []Span) error {
+	_, err := l.call(request{op: opPrefetch, files: []File{f}, spans: spans})
 	return err
 }
 

@@ -34,6 +34,8 @@ func (m *mount) do(r request) ([]locks.Lock, error) {
 		return nil, m.stat(r.files)
 	case opHold:
 		return nil, m.hold(r.locks, r.mode)
+	case opPrefetch:
+		return nil, m.prefetch(r.files[0].Node, r.spans)
 	case opTrack:
 		m.track(r.files)
 	}
@@ -134,6 +136,29 @@ func (m *mount) flush() error {
 			return err
 		}
 	}
+	return nil
+}
+
+// prefetch works on a goroutine of its own, because the kernel takes only so many
+// reads at a time, and passes must not wait their turn. An abort cuts it short.
+func (m *mount) prefetch(node uint64, spans []Span) error {
+	const maxAdviceBytes = 128 << 10 // the kernel ignores what is beyond its readahead
+	f := m.files[node]
+	if f == nil || f.fd == notOpen {
+		return nil
+	}
+	fd, err := unix.FcntlInt(uintptr(f.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer func() { _ = unix.Close(fd) }()
+		for _, s := range spans {
+			for done := int64(0); done < s.Length; done += maxAdviceBytes {
+				_ = unix.Fadvise(fd, s.Offset+done, min(s.Length-done, maxAdviceBytes), unix.FADV_WILLNEED) // only advice
+			}
+		}
+	}()
 	return nil
 }
 

@@ -20,12 +20,14 @@ const (
 	opTrack
 	opHold
 	opStat
+	opPrefetch
 )
 
 type request struct {
 	op    op
 	mode  Mode
 	files []File
+	spans []Span
 	locks []locks.Lock
 }
 
@@ -67,6 +69,11 @@ func (c conn) writeRequest(r request) error {
 		w.Uint(f.Node)
 		w.Bool(f.Writable)
 	}
+	w.Uint(uint64(len(r.spans)))
+	for _, s := range r.spans {
+		w.Uint(uint64(s.Offset))
+		w.Uint(uint64(s.Length))
+	}
 	locks.WriteList(&w, r.locks)
 	return c.write(w)
 }
@@ -79,6 +86,9 @@ func (c conn) readRequest() (request, error) {
 	r := request{op: op(in.Byte()), mode: Mode(in.Byte())}
 	for range in.Count() {
 		r.files = append(r.files, File{in.Uint(), in.Bool()})
+	}
+	for range in.Count() {
+		r.spans = append(r.spans, Span{int64(in.Uint()), int64(in.Uint())})
 	}
 	r.locks = locks.ReadList(in)
 	return r, in.Finish()

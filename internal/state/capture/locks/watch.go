@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -18,6 +19,8 @@ const (
 	maxRecordBytes = 512
 	// sampleOffset is where a tracepoint's fields begin: after a header and a length.
 	sampleOffset = 12
+
+	allProcesses, noGroup = -1, -1
 )
 
 // Watch records the fcntl write locks taken on one filesystem. The kernel writes
@@ -56,6 +59,18 @@ func NewWatch(major, minor uint32) (*Watch, error) {
 	}
 }
 
+// Prepare makes every later [NewWatch] quick. The kernel takes about 100 ms to
+// switch a tracepoint on, which a new primary cannot spare, so this holds it on
+// for the life of the process, with an event that records nothing.
+var Prepare = sync.OnceFunc(func() {
+	if tracepoint, err := findTracepoint(); err == nil {
+		attr := unix.PerfEventAttr{
+			Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: tracepoint.id, Bits: unix.PerfBitDisabled,
+		}
+		_, _ = unix.PerfEventOpen(&attr, allProcesses, 0, noGroup, unix.PERF_FLAG_FD_CLOEXEC) // NewWatch reports what is wrong
+	}
+})
+
 var errNoSuchCPU = errors.New("no such CPU")
 
 func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
@@ -63,7 +78,6 @@ func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
 		Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: tracepointID,
 		Sample: 1, Sample_type: unix.PERF_SAMPLE_RAW,
 	}
-	const allProcesses, noGroup = -1, -1
 	fd, err := unix.PerfEventOpen(&attr, allProcesses, cpu, noGroup, unix.PERF_FLAG_FD_CLOEXEC)
 	if errors.Is(err, unix.EINVAL) {
 		return ring{}, errNoSuchCPU

@@ -1,0 +1,65 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestADrainedPrimaryProposesNothingUntilItResumes(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.holdCommits()
+		last := r.post("a", "/")
+		r.expect(last, "held")
+		resume, err := r.primary.Drain(context.Background())
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		write, read := r.post("b", "/"), r.get()
+		r.releaseCommits()
+		r.expect(last, "1")
+		r.expect(write, "held")
+		r.expect(read, "held")
+		resume()
+		r.expect(write, "2")
+		r.expect(read, "1")
+	})
+}
+
+func TestADrainGivesUpOnASlowWrite(t *testing.T) {
+	withRig(t, func(r *rig) {
+		slow := r.post("a", "/slow")
+		r.expect(slow, "held")
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		resume, err := r.primary.Drain(ctx)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			r.t.Fatalf("the drain ended with %v", err)
+		}
+		resume()
+		r.expect(r.post("b", "/"), "2")
+		close(r.finishSlow)
+		r.expect(slow, "1")
+	})
+}
+
+func TestABacklogThatKeepsMovingIsCutQuietly(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var backlog []*attempt
+		for i := range maxPromptWrites {
+			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
+		}
+		for range backlog {
+			<-time.After(3 * patience / 2 / maxPromptWrites)
+			r.finishSlow <- struct{}{}
+		}
+		for _, a := range backlog {
+			<-a.done
+		}
+		if stats := r.primary.Stats(); stats.UnquietCuts > 0 {
+			r.t.Errorf("%d of %d cuts were made with writes running", stats.UnquietCuts, stats.Cuts)
+		}
+	})
+}

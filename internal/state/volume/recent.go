@@ -1,0 +1,26 @@
+package volume
+
+// Age begins a new period for [Volume.Recent].
+func (v *Volume) Age() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.periods = [2]*state{v.periods[1], v.committed.state}
+}
+
+// Recent returns up to maxBlocks of the app's blocks that have changed in this
+// period or the last, in order. They are the best guess at what it will use next.
+// The first period began when the volume was opened, or when its copy did.
+func (v *Volume) Recent(maxBlocks int) (recent []Extent) {
+	v.mu.Lock()
+	then, now := v.periods[0], v.committed.state
+	v.mu.Unlock()
+	diffBlocks(then, now, func(ino Inode, n int64, before, after ref) {
+		if maxBlocks == 0 || ino.tree() != RootInode.tree() || after.isHole() || before.checksum == after.checksum {
+			return
+		}
+		if maxBlocks--; len(recent) == 0 || !recent[len(recent)-1].extend(ino, n) {
+			recent = append(recent, Extent{ino, Range{n, 1}})
+		}
+	})
+	return recent
+}
