@@ -62,7 +62,9 @@ func (h *Host) chart(ctx context.Context) chart {
 	defer cancel()
 	free, measured := map[id.Node]placement.Resources{}, map[[2]id.Site]time.Duration{}
 	for _, r := range askAll[vitals](ctx, h, slices.Collect(maps.Keys(siteOf)), methodVitals, struct{}{}) {
-		free[r.node] = r.value.Free
+		if r.err == nil {
+			free[r.node] = r.value.Free
+		}
 		for site, rtt := range r.value.RTT {
 			keepLeast(measured, sitePair(siteOf[r.node], site), rtt)
 		}

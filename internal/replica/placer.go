@@ -57,21 +57,21 @@ func newPlacer(t *tenure) *placer { return &placer{tenure: t, steward: t.steward
 func (p *placer) automatic() bool { return p.member.spec.Placement == spec.PlacementAuto }
 
 func (p *placer) run(ctx context.Context) {
-	// A new primary looks once, for a pin or for copies to give back.
-	for wake := time.After(pendingPoll); p.automatic() && !p.tenure.machine.retired.Load(); {
+	// A new primary looks once by itself, for a pin or for copies to give back.
+	reported, wake := p.member.demand.reported.Wait(), time.After(pendingPoll)
+	for pending := false; p.automatic() && !p.tenure.machine.retired.Load(); {
 		select {
-		case <-p.member.demand.reported.Wait():
+		case <-reported:
 		case <-wake:
-			if p.idle() {
-				wake = nil
+			if !pending && p.idle() {
 				continue
 			}
 		case <-ctx.Done():
 			return
 		}
-		wake = time.After(sparePoll)
+		reported, wake = p.member.demand.reported.Wait(), time.After(sparePoll)
 		seen := p.look(ctx)
-		if len(seen.Steps) > 0 {
+		if pending = len(seen.Steps) > 0; pending && !seen.Orders.Paused {
 			wake = time.After(pendingPoll)
 		}
 		if step, due := seen.Due(); due {
@@ -155,8 +155,10 @@ func (p *placer) situation(g mover.Group, chart chart) placement.Situation {
 		},
 	}
 	for _, n := range g.Nodes {
+		free, known := chart.free[n.Name]
+		full := known && free.DiskBytes < 2*writeReserveBytes
 		s.Nodes = append(s.Nodes, placement.Node{
-			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining, Free: chart.free[n.Name],
+			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
 		})
 	}
 	return s

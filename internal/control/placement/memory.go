@@ -29,6 +29,14 @@ type Memory struct {
 	Regrets   int       `json:"regrets,omitempty"`
 	Regretted time.Time `json:"regretted,omitzero"`
 
+	// MovedTo is where the last move went, for as long as the primary stays there.
+	// Bounces counts the moves in a row that failed or did not last, and the site
+	// of the last of them is Avoided until AvoidUntil.
+	MovedTo    id.Site   `json:"moved_to,omitempty"`
+	Bounces    int       `json:"bounces,omitempty"`
+	Avoided    id.Site   `json:"avoided,omitempty"`
+	AvoidUntil time.Time `json:"avoid_until,omitzero"`
+
 	// Paid is, roughly, when each site's copy last paid for its keep.
 	Paid map[id.Site]time.Time `json:"paid,omitempty"`
 }

@@ -44,6 +44,10 @@ const (
 	// A move is regretted if the next comes within regretWithin times that.
 	regretWithin, maxRegrets = 6, 2
 
+	// A site that did not keep the primary is passed over for firstAvoid, which
+	// doubles with each bounce in a row, up to maxBounces times.
+	firstAvoid, maxBounces = 15 * time.Second, 8
+
 	// settled is how long a region must stay the busiest for it not to be a swing.
 	settled = 150 * time.Second
 	// calm is the time between copies while demand swings, and wipes out one regret.
@@ -156,6 +160,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 	rates, window := s.History.present(s.Now, s.Network, p.Memory.regrets(s.Now))
 	present := newModel(s.Network, rates, s.commit, pin)
 	coming := newModel(s.Network, s.History.forecast(s.Now, s.Network, window, s.copyTime()), s.commit, pin)
+	p.noteBounce(s)
 	p.noteBusy(s, coming)
 	p.notePaid(s, present, coming)
 
@@ -194,7 +199,7 @@ func (p *Planner) Took(now time.Time, step Step) {
 		if now.Sub(m.LastMove) < regretWithin*minWait<<m.regrets(now) {
 			m.regret(now)
 		}
-		m.LastMove, p.move = now, wish{}
+		m.LastMove, m.MovedTo, p.move = now, step.Site, wish{}
 	case AddCopy:
 		m.LastCopy, p.copy = now, wish{}
 	case DropCopy:
@@ -202,7 +207,11 @@ func (p *Planner) Took(now time.Time, step Step) {
 }
 
 func (p *Planner) movePrimary(s *survey, present, _ *model) (Step, bool) {
-	to := present.best(s.ready, -1)
+	heirs := s.ready
+	if avoided, known := s.Network.index[p.Memory.Avoided]; known && avoided != s.primary && s.Now.Before(p.Memory.AvoidUntil) {
+		heirs = without(heirs, avoided)
+	}
+	to := present.best(heirs, -1)
 	gain, trips := present.primary[s.primary]-present.primary[to], present.total.Writes+present.total.PrimaryReads
 	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to]}
 	switch {
@@ -217,6 +226,20 @@ func (p *Planner) movePrimary(s *survey, present, _ *model) (Step, bool) {
 	step.Waiting = p.move.waiting(movePrice+moveStall*trips, gain, minWait<<p.Memory.regrets(s.Now))
 	step.Reason = fmt.Sprintf("%s; %s", p.move.demand(s, present), change(present.mean(s.primary, s.ready), present.mean(to, s.ready)))
 	return step, true
+}
+
+// noteBounce sees that the primary is not where it was sent. The app may be unable
+// to run there, and then every try is an outage.
+func (p *Planner) noteBounce(s *survey) {
+	switch m := &p.Memory; {
+	case m.MovedTo == "":
+	case s.Now.Sub(m.LastMove) >= calm:
+		m.MovedTo, m.Bounces = "", 0
+	case s.Obstacle == "" && m.MovedTo != s.Network.sites[s.primary]:
+		m.Bounces = min(max(m.Bounces, 0), maxBounces)
+		m.Avoided, m.AvoidUntil = m.MovedTo, s.Now.Add(firstAvoid<<m.Bounces)
+		m.MovedTo, m.Bounces = "", m.Bounces+1
+	}
 }
 
 // noteBusy follows which region has most demand, and so tells days from swings.

@@ -183,6 +183,23 @@ func TestRegretOutlivesItsPlanner(t *testing.T) {
 	}
 }
 
+func TestASiteThatHandsThePrimaryBackIsTriedLessAndLess(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	tries := 0
+	for end := w.Now.Add(time.Hour); w.Now.Before(end); {
+		step, _ := w.run(strongCrowd, end.Sub(w.Now))
+		w.planner.Took(w.Now, step)
+		if step.Kind == placement.Move {
+			tries++
+		} else if step.Kind == placement.AddCopy {
+			w.node(step.Node).Holds = placement.Arriving
+		}
+	}
+	if tries < 2 || tries > 10 {
+		t.Errorf("%d tries in an hour", tries)
+	}
+}
+
 func TestGatewaysAddUpWheneverTheyReport(t *testing.T) {
 	w := newWorld(t, "a1", "a2")
 	for i := range 600 {

@@ -35,7 +35,7 @@ type Node struct {
 	Name  id.Node
 	Site  id.Site
 	Holds Holding
-	// Usable is set if it is up and not being drained.
+	// Usable is set if it is up, is not being drained, and has disk enough to lead.
 	Usable bool
 	Free   Resources
 }
