@@ -167,7 +167,11 @@ func moveThroughFault(t *testing.T, phase movePhase, victim moveVictim, fault mo
 	clients.Writes(50)
 
 	awaitPhase := watchLog(c, phase.node, phase.text)
-	inBackground(c, "move", service.Name, "--primary", "tokyo")
+	commanded := make(chan error, 1)
+	go func() {
+		_, err := c.Try("move", service.Name, "--primary", "tokyo")
+		commanded <- err
+	}()
 	if awaitPhase(); phase.name == "copying" {
 		awaitCopying(c, "london", "tokyo")
 	}
@@ -178,9 +182,12 @@ func moveThroughFault(t *testing.T, phase movePhase, victim moveVictim, fault mo
 
 	// The plan is in the log, so it is carried out whoever was lost. But a new
 	// primary that fails is replaced like any other.
+	mayBeUndone := phase.targetLeads && victim.name == "target"
+	if err := <-commanded; err != nil && !mayBeUndone {
+		t.Error(err)
+	}
 	service.Await("the end of the move", func(s replica.Status) bool {
-		return planOver(s) && memberAt(s, "tokyo-1").Role != replica.RoleCopying &&
-			(s.Primary.Site == "tokyo" || phase.targetLeads && victim.name == "target")
+		return planOver(s) && memberAt(s, "tokyo-1").Role != replica.RoleCopying && (s.Primary.Site == "tokyo" || mayBeUndone)
 	})
 	clients.Writes(50)
 	t.Log(clients.Check(check.Options{}).Summary)

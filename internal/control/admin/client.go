@@ -133,16 +133,20 @@ func isLost(err error) bool {
 	return lost
 }
 
-// ask makes a request that is safe to repeat, and turns to another node if the
-// one that it chose is lost.
-func ask[T any](ctx context.Context, c *Client, method, path string, request any) (result T, err error) {
+// ask makes a request that is safe to repeat.
+func ask[T any](ctx context.Context, c *Client, method, path string, request any) (T, error) {
+	return atAnyNode(ctx, c, func(address string) (T, error) { return call[T](ctx, c, address, method, path, request) })
+}
+
+// atAnyNode calls try with a node's address, and with another if that node is lost.
+func atAnyNode[T any](ctx context.Context, c *Client, try func(address string) (T, error)) (result T, err error) {
 	var tried []string
 	for len(tried) < min(maxTries, len(c.config.Endpoints)) {
 		address, failure := c.pick(ctx, tried)
 		if failure != nil {
 			return result, cmp.Or(err, failure)
 		}
-		if result, err = call[T](ctx, c, address, method, path, request); !isLost(err) {
+		if result, err = try(address); !isLost(err) {
 			break
 		}
 		tried = append(tried, address)

@@ -32,11 +32,9 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 
 // Drain marks a node as draining, and waits until it holds nothing.
 func (c *Client) Drain(ctx context.Context, node id.Node, progress func(replica.Progress)) error {
-	address, err := c.pick(ctx, nil)
-	if err != nil {
-		return err
-	}
-	_, err = follow[struct{}](ctx, c, address, drainPath(node), nil, progress)
+	_, err := atAnyNode(ctx, c, func(address string) (struct{}, error) {
+		return follow[struct{}](ctx, c, address, drainPath(node), nil, progress)
+	})
 	return err
 }
 
@@ -100,17 +98,16 @@ func (c *Client) Delete(ctx context.Context, name string, force bool) error {
 	return err
 }
 
-// Change moves a service's primary, or adds or drops a copy, and waits for it.
+// Change moves a service's primary, or adds or drops a copy, and waits for it. A
+// change names an outcome, so asking again through another node does no harm.
 func (c *Client) Change(ctx context.Context, name string, change mover.Request, progress func(replica.Progress)) (replica.Status, error) {
-	address, err := c.pick(ctx, nil)
-	if err != nil {
-		return replica.Status{}, err
-	}
 	request, err := json.Marshal(change)
 	if err != nil {
 		return replica.Status{}, err
 	}
-	return follow[replica.Status](ctx, c, address, servicePath(name)+"/changes", bytes.NewReader(request), progress)
+	return atAnyNode(ctx, c, func(address string) (replica.Status, error) {
+		return follow[replica.Status](ctx, c, address, servicePath(name)+"/changes", bytes.NewReader(request), progress)
+	})
 }
 
 // Export gives unpack a tar of the service's state at one version. Only if

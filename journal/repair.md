@@ -1,0 +1,55 @@
+# Repair, pacing and dropped copies
+
+## Steps, not procedures
+
+`mover.Next` looks at the group and the plan and names one step. It keeps nothing, so there is no half-done procedure
+for a new primary to recover, and "the plan survives whoever began it" needed no code of its own. The first run of the
+whole matrix (`make moves`: 6 phases, 5 victims, 3 faults) passed 90 of 90, as did 100 handovers in a row.
+
+## How soon to replace a voter
+
+The first rule was 10 s for any voter. But when the lost voter was the only near one, every write crosses an ocean for
+those 10 s, and a witness costs almost nothing. So it is 1 s if no f other voters are within twice its round trip.
+
+**A wrong first version** measured that against the voters as they stood. Once the replacement had its vote there was a
+near voter again, the lost one was back within its 10 s, and the replacement was demoted, for ever. The mover's test
+caught it before it ran anywhere. A lost voter now also has only 1 s while there is a voter too many.
+
+A node can be up while its member will not run, as on a full disk. It would be added, found silent, removed and added
+again every 3 s (seen by reading, not in a run), so it is passed over for a minute.
+
+## Pacing a copy
+
+A copy keeps 48 MiB in flight, twice what 1 Gbit/s and 200 ms hold. On a link with one queue the other half waits in it,
+in front of every commit. Nobody knows a link's rate, so `transfer/pace` sizes a window by the heartbeats' round trip.
+
+`go test ./internal/state/transfer/pace -v` runs 70 s on a virtual clock, over **a model** of a first-in, first-out link:
+
+| Link | Used | Other traffic queued, p98 | At worst |
+|---|---|---|---|
+| 1 Gbit/s, 200 ms | 97% | 8.7 ms | 100 ms, once, as the window first finds the limit |
+| 1 Gbit/s, 20 ms | 98% | 5.2 ms | 13 ms |
+| 400 Mbit/s, 100 ms | 96% | 9.5 ms | 42 ms |
+
+What went wrong on the way:
+
+- A fixed tolerance of 4 ms used 75% of the slower link, where one 256 KiB answer takes 5 ms by itself.
+- The first version took any delay for its own doing. On a machine with a load average of 90, a copy of 1 GiB took 135 s.
+  It now regains its window after one calm step, and takes a delay that outlasts three cuts of the window for the link's
+  new round trip. In the model, a 50 ms stall every 5 s leaves it 69% of the link, and a longer route 81%.
+
+The development cluster's links queue each flow apart, so there the pacer only costs its start: 1 GiB took 12.2 s, where
+the link needs 8.6 s.
+
+## Room
+
+A node reports one figure: its free space, plus its dropped copies, plus whatever it has of this service already. The
+same test, 1.25 times the state and a reserve, then refuses a move beforehand and abandons one halfway, and needs no
+memory of what the copy has done. The copy itself stops above the level at which the node refuses writes, because the
+target may be a voting witness, and other services share its log.
+
+## Dropped copies
+
+A dropped volume is renamed into `spares/`, where nothing looks for a volume. When the service returns it is marked as
+untrusted and renamed back, and the [copy](copies.md) treats it like a damaged one. Opening it and catching up from the
+log would be cheaper still, but then a copy that the group has written off could be taken for one that counts (I7).
