@@ -46,12 +46,7 @@ func (m *Mesh) Call(ctx context.Context, to id.Node, method string, req []byte) 
 	if err != nil {
 		return nil, err
 	}
-	lane := s.requestLane()
-	if len(req) > bulkCallBytes {
-		var release func()
-		lane, release = s.bulkLane()
-		defer release()
-	}
+	lane := s.callLane(len(req))
 	if err := lane.wait(ctx); err != nil {
 		return nil, notSent(to, err)
 	}

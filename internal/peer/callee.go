@@ -1,11 +1,12 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"sync"
-
-	"google.golang.org/grpc"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -13,32 +14,31 @@ import (
 // maxCalls bounds the calls being handled for one connection. More are not sent.
 const maxCalls = 1 << 16
 
-// callee is the answering end of one link's calls. Each has a goroutine of its own.
+// callee is the answering end of a connection for calls. Each call has a goroutine of its own.
 type callee struct {
 	server *server
 	from   id.Node
-
-	sending sync.Mutex
-	stream  grpc.ServerStream // nil once gRPC has taken it back
+	conn   net.Conn // TLS, which takes one whole write at a time
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
 }
 
-func (s *server) answerCalls(from id.Node, stream grpc.ServerStream) error {
-	c := &callee{server: s, from: from, stream: stream, running: map[uint64]context.CancelFunc{}}
-	defer func() {
-		c.sending.Lock()
-		defer c.sending.Unlock()
-		c.stream = nil
-	}()
-	for {
-		f, err := receiveCallFrame(stream)
+// answerCalls returns when conn fails, and then cancels the calls that are left.
+func (s *server) answerCalls(from id.Node, conn net.Conn) {
+	c := &callee{server: s, from: from, conn: conn, running: map[uint64]context.CancelFunc{}}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if conn.SetDeadline(time.Time{}) != nil { // the handshake's
+		return
+	}
+	for r := bufio.NewReaderSize(conn, callBufferBytes); ; {
+		f, err := receiveCallFrame(r)
 		switch {
 		case err != nil:
-			return err
+			return
 		case f.kind == kindRequest:
-			c.start(stream.Context(), f)
+			c.start(ctx, f)
 		case f.kind == kindCancel:
 			c.cancel(f.number)
 		}
@@ -103,10 +103,6 @@ func (c *callee) finish(number uint64) {
 }
 
 func (c *callee) send(number uint64, kind callKind, data []byte) {
-	frame := callFrame{kind: kind, number: number, data: data}.encode()
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	if c.stream != nil {
-		_ = c.stream.SendMsg(frame) // a failure ends the stream, at both ends
-	}
+	frame := callFrame{kind: kind, number: number, data: data}
+	_, _ = c.conn.Write(frame.withLength()) // a failure ends the connection, at both ends
 }

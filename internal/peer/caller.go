@@ -1,20 +1,27 @@
 package peer
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// All calls on a link share one gRPC stream, because opening a stream for each
-// costs more than all the rest of forwarding a request.
-const callsPath = "/peer/calls"
+const (
+	// callsProtocol is bare TLS, on which each frame follows its length. gRPC would
+	// hand every forwarded request and answer through four more goroutines.
+	callsProtocol   = "driftwell-calls/1"
+	callBufferBytes = 16 << 10
+)
 
-// callKind says what a frame of that stream is.
+// callKind says what a frame is.
 type callKind byte
 
 const (
@@ -41,9 +48,21 @@ func (f callFrame) encode() []byte {
 	return w
 }
 
-func receiveCallFrame(stream frames) (callFrame, error) {
-	data, err := receive(stream)
+func (f callFrame) withLength() []byte {
+	var w wire.Writer
+	w.Bytes(f.encode())
+	return w
+}
+
+func receiveCallFrame(r *bufio.Reader) (callFrame, error) {
+	length, err := binary.ReadUvarint(r)
 	if err != nil {
+		return callFrame{}, err
+	} else if length > maxFrameBytes {
+		return callFrame{}, fmt.Errorf("a frame of %d bytes is too large", length)
+	}
+	data := make([]byte, length)
+	if _, err := io.ReadFull(r, data); err != nil {
 		return callFrame{}, err
 	}
 	return decodeCallFrame(data)
@@ -56,8 +75,8 @@ func decodeCallFrame(data []byte) (callFrame, error) {
 	return f, r.Finish()
 }
 
-// caller is the calling end of a link's calls. It owns a goroutine that sends and
-// one that receives, which end with the link.
+// caller is the calling end of a connection for calls. It owns a goroutine that sends and
+// one that receives, which end with the connection.
 type caller struct {
 	session *session
 	// outgoing has no buffer, so a call that gives up waiting was not sent.
@@ -70,28 +89,38 @@ type caller struct {
 	waiting map[uint64]chan callFrame
 }
 
-func startCaller(s *session, l *link) (*caller, error) {
-	stream, err := l.open(l.ctx, callsPath)
-	if err != nil {
-		l.close()
-		return nil, err
-	}
+// startCaller takes over conn, for no longer than the session lasts.
+func startCaller(s *session, conn *tls.Conn) *caller {
 	c := &caller{session: s, outgoing: make(chan []byte), ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
-	go c.send(stream)
+	ctx, end := context.WithCancel(s.ctx)
+	// Only the socket is closed: a polite goodbye would wait for a dead peer.
+	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	go func() {
-		c.err = s.broken(c.receive(stream))
-		l.close()
+		defer end()
+		c.send(conn)
+	}()
+	go func() {
+		c.err = s.broken(c.receive(bufio.NewReaderSize(conn, callBufferBytes)))
 		close(c.ended)
 	}()
-	return c, nil
+	return c
 }
 
-func (c *caller) send(stream frames) {
+func (c *caller) hasEnded() bool {
+	select {
+	case <-c.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *caller) send(conn io.Writer) {
 	for {
 		select {
 		case frame := <-c.outgoing:
-			if stream.SendMsg(frame) != nil {
-				return // receive learns the reason
+			if _, err := conn.Write(frame); err != nil {
+				return // which closes the connection, and so ends receive
 			}
 		case <-c.ended:
 			return
@@ -99,9 +128,9 @@ func (c *caller) send(stream frames) {
 	}
 }
 
-func (c *caller) receive(stream frames) error {
+func (c *caller) receive(r *bufio.Reader) error {
 	for {
-		f, err := receiveCallFrame(stream)
+		f, err := receiveCallFrame(r)
 		if err != nil {
 			return err
 		}
@@ -132,7 +161,7 @@ func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 		return err
 	}
 	select {
-	case c.outgoing <- f.encode():
+	case c.outgoing <- f.withLength():
 		return nil
 	case <-c.ended:
 		return c.err

@@ -97,7 +97,7 @@ func (r *remote) runSession(ctx context.Context) error {
 		return heartbeats.err
 	}
 	s := &session{ctx: ctx, remote: r}
-	s.requestLane() // so that the first call does not wait for handshakes
+	s.callLane(0) // so that the first call does not wait for handshakes
 
 	var wg sync.WaitGroup
 	// Losing messages takes the peer down, which tells their senders to repeat.

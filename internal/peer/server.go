@@ -41,14 +41,16 @@ type server struct {
 func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
-	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol}
+	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol}
 	s.inbound = &inbound{
 		TransportCredentials: credentials.NewTLS(secure),
-		boot:                 boot,
-		conns:                map[net.Conn]id.Node{},
+		bare: map[string]func(id.Node, net.Conn){
+			heartbeatProtocol: func(_ id.Node, conn net.Conn) { answerHeartbeats(conn, boot) },
+			callsProtocol:     s.answerCalls,
+		},
+		conns: map[net.Conn]id.Node{},
 	}
 	s.handlers = map[string]handler{
-		callsPath:    s.answerCalls,
 		messagesPath: func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
 	}
 	s.grpc = grpc.NewServer(
@@ -120,11 +122,11 @@ func nodeOf(auth credentials.AuthInfo) id.Node {
 	return id.Node(pki.Remote(info.State).Name)
 }
 
-// inbound does the server's TLS handshakes and answers heartbeats. It keeps each
+// inbound does the server's TLS handshakes and answers the protocols that are not gRPC. It keeps each
 // accepted socket, so that it can be closed without waiting for the other end.
 type inbound struct {
 	credentials.TransportCredentials
-	boot uint64
+	bare map[string]func(from id.Node, conn net.Conn)
 
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
@@ -139,8 +141,9 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	in.track(raw, nodeOf(auth))
-	if info, _ := auth.(credentials.TLSInfo); info.State.NegotiatedProtocol == heartbeatProtocol {
-		answerHeartbeats(conn, in.boot)
+	info, _ := auth.(credentials.TLSInfo)
+	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
+		answer(nodeOf(auth), conn)
 		in.forget(raw)
 		_ = raw.Close()
 		return nil, nil, credentials.ErrConnDispatched

@@ -15,9 +15,9 @@ type session struct {
 	ctx    context.Context
 	remote *remote
 
-	mu       sync.Mutex
-	requests lane
-	bulk     [bulkLanes]lane
+	mu                sync.Mutex
+	calls, largeCalls lane
+	bulk              [bulkLanes]lane
 }
 
 // lane is a connection that is dialled when needed. Its session's mu guards it.
@@ -29,15 +29,15 @@ type lane struct {
 // dialing is a link that may not be ready yet.
 type dialing struct {
 	done   chan struct{} // closed once the rest is set
-	link   *link
-	caller *caller
+	link   *link         // of a bulk lane
+	caller *caller       // of a lane for calls
 	err    error
 }
 
 func (d *dialing) failed() bool {
 	select {
 	case <-d.done:
-		return d.err != nil || d.link.ctx.Err() != nil
+		return d.err != nil || d.link != nil && d.link.ctx.Err() != nil || d.caller != nil && d.caller.hasEnded()
 	default:
 		return false
 	}
@@ -52,34 +52,53 @@ func (d *dialing) wait(ctx context.Context) error {
 	}
 }
 
-// dial makes one more connection, to a peer whose distance may be known.
+// handshake makes one more connection, to a peer whose distance may be known.
+func (s *session) handshake(protocol string) handshake {
+	return s.remote.dialer.dial(s.ctx, protocol, redialInterval+3*time.Duration(s.remote.rtt.Load()))
+}
+
 func (s *session) dial() (*link, error) {
-	h := s.remote.dialer.dial(s.ctx, grpcProtocol, redialInterval+3*time.Duration(s.remote.rtt.Load()))
+	h := s.handshake(grpcProtocol)
 	if h.err != nil {
 		return nil, h.err
 	}
 	return newLink(s.ctx, h.conn)
 }
 
+func (s *session) openLink(d *dialing) (err error) {
+	d.link, err = s.dial()
+	return err
+}
+
+func (s *session) openCaller(d *dialing) error {
+	h := s.handshake(callsProtocol)
+	if h.err == nil {
+		d.caller = startCaller(s, h.conn)
+	}
+	return h.err
+}
+
 // connect makes sure that l has a link, or will have. The caller holds s.mu.
-func (s *session) connect(l *lane) *dialing {
+func (s *session) connect(l *lane, open func(*dialing) error) *dialing {
 	if l.dialing == nil || l.dialing.failed() {
 		d := &dialing{done: make(chan struct{})}
 		l.dialing = d
 		go func() {
 			defer close(d.done)
-			if d.link, d.err = s.dial(); d.err == nil {
-				d.caller, d.err = startCaller(s, d.link)
-			}
+			d.err = open(d)
 		}()
 	}
 	return l.dialing
 }
 
-func (s *session) requestLane() *dialing {
+// callLane keeps large calls from holding up the small ones.
+func (s *session) callLane(requestBytes int) *dialing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.connect(&s.requests)
+	if requestBytes > bulkCallBytes {
+		return s.connect(&s.largeCalls, s.openCaller)
+	}
+	return s.connect(&s.calls, s.openCaller)
 }
 
 // bulkLane returns the lane with the fewest users, and counts one more until
@@ -94,7 +113,7 @@ func (s *session) bulkLane() (d *dialing, release func()) {
 		}
 	}
 	best.users++
-	return s.connect(best), func() {
+	return s.connect(best, s.openLink), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		best.users--
