@@ -179,3 +179,42 @@ timeout. Found by a rare failure of `TestEachHierarchyAlone`. Regression test:
 With `readers: live`, a loop of open, `flock(LOCK_NB)` and close was refused 13 times in 160,000. The kernel releases a
 file in the background, and the mount waited only 20 ms for that. A second run showed none, so the cause is inferred.
 It waits 500 ms now. Regression test: `TestALockEndsWithCloseThoughTheReleaseIsLate`.
+
+## group: an heir that had missed its peers' return could never be handed the lead
+
+Followers hear when another member stops, but do not talk to each other, so one lost message left that mark for good. With
+enough such marks a follower reported that it had no quorum, and every handover to it was dropped. Found by `test/sim` with
+the real mover, once in 900 seeds. Regression test: `TestAHandoverSucceedsAfterARollingRestart`.
+
+## mover: two copies at one site counted as two
+
+The group counts copies by site and the mover counted nodes. It asked for ever to drop a copy that I7 still needed, and with
+`copies` used up by the pair it never replaced one lost elsewhere. Found by `test/sim`, once in 100,000 seeds. Regression
+test: `TestTwoCopiesAtOneSiteDoNotStandInForTwoSites`.
+
+## replica: a primary that was deposed in the middle of a large cut failed for want of its log
+
+It replays the committed parts. It read them together with the uncommitted end of the log, which its successor was replacing
+(found by review; `TestReplayIsNotUpsetByAChangingTail`), and it tried even after its removal had emptied the log (found by
+`test/sim`, 4 times in 100,000 seeds; `TestAPrimaryRemovedInTheMiddleOfACutNeedsNoLog`). Either restarted the member.
+
+## primary: a write with a gateway's key could run again after `recover`
+
+Keys of another incarnation were looked up among clients' keys only, but had been recorded among gateways' own. A client that
+retried with the key from its 504 would have run a surviving write twice. Found by review. Regression test:
+`TestAGatewaysKeyOutlivesARecovery`.
+
+## replica: `recover` chose the longest log and not the latest
+
+A deposed primary's uncommitted entries could outrank its successor's acknowledged ones, and the warning was silent about
+those. Found by review. Regression test: `TestRecoveryPrefersALaterTermToALongerLog`.
+
+## replica: becoming a witness under load could crash the member
+
+The copy could be erased while the driver was in the middle of a batch, whose next entry then ended the stay. Found by
+review. Regression test: `TestAnEntryForACopyThatWasGivenUpIsNoFailure`.
+
+## replica: a primary that could not mount its state kept the lead for ever
+
+It tried again five times a second while healthy copies stood by. It now hands over after five restarts in a row. Found by
+review. Regression test: `TestAPrimaryThatCannotMountItsStateGivesWay` in `test/e2e`.

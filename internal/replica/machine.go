@@ -151,10 +151,15 @@ func (m *machine) rollBack(s *store) error {
 	if interrupted := s.follower.Reset(); !interrupted {
 		return nil
 	}
-	return driver.Replay(m.stay.log(), s.follower.Mark(), m.applied, func(e driver.Entry) error {
+	err := driver.Replay(m.stay.log(), s.follower.Mark(), m.applied, func(e driver.Entry) error {
 		_, err := s.follower.Apply(e.Term, e.Data, e.Mark)
 		return err
 	})
+	// A primary that was removed, or left far behind, has given up those entries with its copy.
+	if errors.Is(err, driver.ErrGap) && !m.stay.group().Status().HasCopy {
+		return nil
+	}
+	return err
 }
 
 // Lead implements [driver.Machine].

@@ -1,0 +1,47 @@
+package e2e_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+func TestAPrimaryThatCannotMountItsStateGivesWay(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "dublin"))
+	service := c.Deploy(rig.Quaystall())
+	status := service.AwaitRedundant()
+	backup := status.Members[slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.Role == replica.RoleBackup })]
+	old := service.Primary()
+
+	for _, node := range c.Nodes() {
+		if node.Name != string(backup.Node) {
+			continue
+		}
+		services, err := filepath.Glob(filepath.Join(node.Dir, "services", "*"))
+		if err != nil || len(services) != 1 {
+			t.Fatalf("the backup's node holds %v: %v", services, err)
+		}
+		mounts := filepath.Join(node.Dir, "mounts", filepath.Base(services[0]))
+		c.Must(os.MkdirAll(mounts, 0o700))
+		c.Must(os.WriteFile(filepath.Join(mounts, "primary"), nil, 0o600))
+	}
+	c.Must(c.Kill(t.Context(), old))
+	c.Eventually("the backup fails as the primary", func() error {
+		if !slices.ContainsFunc(c.Events("quaystall"), func(e event.Event) bool { return e.Kind == "primary-restarted" }) {
+			return errors.New("no event says so")
+		}
+		return nil
+	})
+	c.Must(c.Start(t.Context(), old))
+
+	service.Await("the old primary again", func(s replica.Status) bool { return s.Redundant && string(s.Primary.Node) == old })
+	service.Expect("201", old, "POST /stalls/1/bookings", aBooking)
+}
