@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // Bug is a mistake that a simulated node can be told to make, to show that the
 // checks would find it.
 type Bug int
@@ -17,3 +19,18 @@ const (
 	SkipsCheckpoints         // I7: checkpoints are reported and not made
 	DriftsTooFar             // I9: clocks run at half speed, or at double
 )
+
+// provoke adds the circumstances in which a bug shows, if they are otherwise so
+// rare that finding it would take hundreds of seeds.
+func (w *world) provoke() {
+	switch w.Bug {
+	case SkipsConfirm, DriftsTooFar:
+		w.every(time.Second, func() {
+			if leader := w.leader(); leader != nil && w.storm {
+				w.suspect(leader)
+			}
+		})
+	case SkipsCheckpoints:
+		w.every(200*time.Millisecond, w.checker.drill)
+	}
+}

@@ -161,10 +161,14 @@ func (r *replica) stopPrimary() error {
 		return nil
 	}
 	r.w.note("replayed parts", "%s", r.n.name)
-	return driver.Replay(r.n.log(), r.follower.Mark(), r.n.applied, func(e group.Entry) error {
+	err := driver.Replay(r.n.log(), r.follower.Mark(), r.n.applied, func(e group.Entry) error {
 		_, err := r.follower.Apply(e.Term, e.Data, e.Mark)
 		return err
 	})
+	if errors.Is(err, driver.ErrGap) && !r.n.group.Standing().HasCopy {
+		return nil
+	}
+	return err
 }
 
 // restartPrimary replaces a primary that has failed, within its term.
@@ -206,14 +210,32 @@ func (r *replica) checkpoint() ([]byte, error) {
 	if errors.Is(err, syscall.ENOSPC) && r.volume.Err() == nil {
 		return nil, errNoRoomYet
 	}
+	// The timer that cuts background writes, such as those of an app that has only started.
+	if r.primary != nil && !r.w.clients && r.volume.Stats().UnsealedBytes > 0 {
+		r.primary.wantCut()
+	}
 	// Just after a checkpoint, and with nothing uncommitted, a scrub reads all that
 	// the disk will be asked for again.
 	if s := r.volume.Stats(); err == nil && r.n.disk.rotten && s.TentativeBytes+s.UnsealedBytes == 0 && r.rng.IntN(2) == 0 {
-		if _, err = r.volume.Scrub(math.MaxInt64); err == nil {
-			r.n.disk.rotten = false
-		}
+		err = r.scrub()
 	}
 	return mark, err
+}
+
+// scrub clears the disk of suspicion, or finds the damage.
+func (r *replica) scrub() error {
+	// A checkpoint overwrites the index's header, and any rot in it, but leaves that
+	// for the kernel to write back.
+	index, err := r.n.disk.Open(volumeDir + "/index")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(index.Sync(), index.Close()); err != nil {
+		return err
+	}
+	_, err = r.volume.Scrub(math.MaxInt64)
+	r.n.disk.rotten = err != nil
+	return err
 }
 
 func (r *replica) digest() uint64 { return digestOf(r.volume, r.follower) }

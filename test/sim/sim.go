@@ -104,6 +104,7 @@ func Run(config Config) (Result, error) {
 
 	w.storm = true
 	w.scheduleFaults()
+	w.provoke()
 	if config.GroupOnly {
 		w.runFor(groupStorm)
 	} else {

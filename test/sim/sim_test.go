@@ -108,7 +108,7 @@ func TestASeedReplays(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
-	const maxSeeds = 1000
+	const maxSeeds = 100
 	for name, c := range map[string]struct {
 		bug  Bug
 		want string

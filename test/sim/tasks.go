@@ -20,6 +20,9 @@ func (n *node) scheduleTask() {
 		return
 	}
 	n.busy = true
+	if task.Kind == group.Lead {
+		n.w.checker.leads(n, task.Term)
+	}
 	if task.Kind == group.Fetch {
 		if n.mark = nil; n.check(n.machine.close()) {
 			n.fetchLater(task.Sources, 2*time.Second)
@@ -37,7 +40,6 @@ func (n *node) perform(g *group.Group, task group.Task) {
 	case group.Apply:
 		n.apply(g, task)
 	case group.Lead:
-		n.w.checker.leads(n, task.Term)
 		n.leading = task.Term
 		n.check(n.machine.lead(task.Term))
 	case group.Follow:
