@@ -218,3 +218,10 @@ review. Regression test: `TestAnEntryForACopyThatWasGivenUpIsNoFailure`.
 
 It tried again five times a second while healthy copies stood by. It now hands over after five restarts in a row. Found by
 review. Regression test: `TestAPrimaryThatCannotMountItsStateGivesWay` in `test/e2e`.
+
+## app: one client's odd request made the app refuse everyone else's
+
+After a method that it cannot parse, Webdis keeps the connection and answers 400 to all that follows. The connection
+went back into the pool, and as the most recently used it took the next requests, of any client. Found by sending odd
+requests to Webdis by hand. A connection is now closed after such a status, and after any error on a request with a
+body. Regression test: `TestARejectedRequestDoesNotSpoilTheNext`.

@@ -113,6 +113,9 @@ func (e example) try(t *testing.T, tr trial) {
 
 	users.awaitNotes(e.notes)
 	old := service.Primary()
+	// Webdis cannot parse this, nor anything after it on that connection. No user must suffer for it.
+	service.Send(old, "PATCH /", "")
+	users.awaitNotes(crowdSize)
 	c.Must(c.PowerOff(t.Context(), old))
 	users.awaitNotes(e.notes)
 	c.Must(c.Start(t.Context(), old))

@@ -74,8 +74,7 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 	answer, reusable, err := c.receive(cn, req.Method)
 	select {
 	case sendErr := <-sent:
-		// An app that ignored a body may be about to hang up rather than skip it.
-		if reusable && sendErr == nil && req.Body.Len() <= maxInlineBytes {
+		if reusable && sendErr == nil && leavesInStep(req, answer) {
 			c.put(cn)
 		} else {
 			_ = cn.Close()
@@ -88,6 +87,21 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 		err = ErrTimeout
 	}
 	return answer, err
+}
+
+// leavesInStep reports whether an exchange can be trusted to leave its connection
+// fit for the next request, which is another client's.
+func leavesInStep(req *exchange.Request, answer *exchange.Answer) bool {
+	switch answer.Status {
+	case http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestURITooLong,
+		http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
+		return false // some servers keep the connection, with a parser that fails ever after
+	}
+	// An app that ignored a body may be about to hang up, or to take it for a request.
+	if answer.Status >= http.StatusBadRequest {
+		return req.Body.Len() == 0
+	}
+	return req.Body.Len() <= maxInlineBytes
 }
 
 func (cn *conn) send(req *exchange.Request) error {

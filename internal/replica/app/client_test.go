@@ -113,6 +113,27 @@ func TestAnAppMayAnswerWithoutReadingTheBody(t *testing.T) {
 	}
 }
 
+func TestARejectedRequestDoesNotSpoilTheNext(t *testing.T) {
+	for status, body := range map[int]string{
+		http.StatusBadRequest: "",                      // the app's parser has given up
+		http.StatusForbidden:  "GET / HTTP/1.1\r\nX: ", // left unread, it would swallow the next request's first line
+	} {
+		var requests, dials atomic.Int32
+		c := serve(t, func(*http.Request) (string, bool) {
+			if requests.Add(1) == 1 {
+				return fmt.Sprintf("HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n", status), false
+			}
+			return ok, false
+		})
+		dial := c.dial
+		c.dial = func(ctx context.Context) (net.Conn, error) { dials.Add(1); return dial(ctx) }
+		_, first := post(c, []byte(body))
+		if got, err := post(c, nil); first != nil || got != "200 ok" || dials.Load() != 2 {
+			t.Errorf("after a %d: got %q on connection %d, with errors %v and %v", status, got, dials.Load(), first, err)
+		}
+	}
+}
+
 func TestOutputIsBounded(t *testing.T) {
 	var o Output
 	for i := range 3 * maxLines {
