@@ -49,6 +49,9 @@ large fleet will want slower beats between nodes that share no group.
 Sharing a stream has a price: a large reply to a call holds up the small ones behind it. Forwarded bodies over 256 KiB
 therefore travel on the bulk connections, and a large answer costs one more round trip to collect.
 
+Calls later left gRPC altogether, for frames on bare TLS: 46 µs and 34 allocations became 42 and 17 (`-bench 'Call$'`,
+medians of 3). [readers.md](readers.md) has what that did for a forwarded read.
+
 ## Messages and streams
 
 - A message costs 38 bytes over its payload when sent alone (TLS, HTTP/2 and gRPC framing, one byte of topic), and
