@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// leastInterval lets a busy network deliver several pieces on one wake-up.
-const leastInterval = 250 * time.Microsecond
+// leastInterval lets a busy network deliver several pieces on one wake-up. On average
+// half of it is added to each delay.
+const leastInterval = 100 * time.Microsecond
 
 // clock wakes goroutines on time. Go's own timers wait in epoll, which counts
 // whole milliseconds; this one is a timerfd, which epoll reports at once.
