@@ -142,7 +142,7 @@ func planProgress(plan mover.Plan, status Status) Progress {
 	if m := status.member(plan.Add); m.Role == RoleCopying {
 		return Progress{Phase: "copying", Node: m.Node, Done: m.CopiedBytes, Total: m.TotalBytes}
 	}
-	if plan.Primary != "" {
+	if role := status.member(plan.Primary).Role; role == RoleBackup || role == RolePrimary {
 		return Progress{Phase: "handing over", Node: plan.Primary}
 	}
 	return Progress{Phase: "changing the group"}
