@@ -225,3 +225,10 @@ After a method that it cannot parse, Webdis keeps the connection and answers 400
 went back into the pool, and as the most recently used it took the next requests, of any client. Found by sending odd
 requests to Webdis by hand. A connection is now closed after such a status, and after any error on a request with a
 body. Regression test: `TestARejectedRequestDoesNotSpoilTheNext`.
+
+## primary: one write that passed the quota restarted the app 45 times
+
+Found by the independent check. Bytes in the page cache cannot be refused, so a request that took the state past
+`resources.disk` failed the cut, and with it the primary. The gateway saw an unknown outcome and sent it again, for 20 s.
+Such a write is in no cut, so it is now refused with 503 `full`, and the app restarts once. The app still never sees
+`ENOSPC`. Regression test: `TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt`.

@@ -107,6 +107,13 @@ func (b *batches) hold(sealed *batch) {
 	b.release()
 }
 
+// sealed reports whether a cut was made for that batch, which may then commit.
+func (b *batches) sealed(which *batch) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !which.sealedAt.IsZero()
+}
+
 func (b *batches) commit(entryBytes int, version id.Version) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

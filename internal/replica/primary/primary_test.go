@@ -120,6 +120,21 @@ func TestAFailoverSettlesEveryKey(t *testing.T) {
 	})
 }
 
+func TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		listed := r.post("listed", "/slow")
+		r.expect(listed, "held")
+		r.holdCommits()
+		sealed := r.post("sealed", "/")
+		r.expect(sealed, "held")
+
+		r.full.Store(true)
+		r.expect(r.post("too much", "/"), "refused full")
+		r.expect(listed, "unknown")
+		r.expect(sealed, "unknown")
+	})
+}
+
 func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expect(r.post("a", "/"), "1")

@@ -31,6 +31,7 @@ type rig struct {
 	service id.Service
 	primary *Primary
 
+	full       atomic.Bool
 	deposed    atomic.Bool
 	launches   atomic.Int32
 	finishSlow chan struct{}
@@ -121,11 +122,17 @@ func (r *rig) Confirm(context.Context) error {
 	return nil
 }
 
-func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error { return seal() }
-func (r *rig) Activity() <-chan struct{}                                         { return nil }
-func (r *rig) Locks() []byte                                                     { return nil }
-func (r *rig) LocksDue() bool                                                    { return false }
-func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error         { return emit(nil, true) }
+func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error {
+	if r.full.Load() {
+		return syscall.ENOSPC
+	}
+	return seal()
+}
+
+func (r *rig) Activity() <-chan struct{}                                 { return nil }
+func (r *rig) Locks() []byte                                             { return nil }
+func (r *rig) LocksDue() bool                                            { return false }
+func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { return emit(nil, true) }
 
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.

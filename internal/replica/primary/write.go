@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -17,6 +18,7 @@ import (
 var (
 	errLedgerFull = errors.New("the ledger of request IDs is full until older ones expire")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
+	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
 	errStaleKey   = errors.New("the request's ID is older than the ledger remembers")
 )
 
@@ -192,11 +194,16 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 		record.State, fate = ledger.Running, exchange.InDoubt
 	}
 	b := p.batches.join(&result{w.key, record})
-	p.gate.leave(w)
+	listed := p.gate.leave(w)
 
 	answer, err = p.release(b, answer, fate)
-	if err == nil {
+	switch {
+	case err == nil:
 		answer.Timing = timing(arrived, began, finished)
+	case errors.Is(p.Err(), syscall.ENOSPC) && !listed && !p.batches.sealed(b):
+		// No cut has this write's ID, so none has its effects (I3), and the Primary
+		// has ended. A gateway that tried again would only end the next one.
+		return nil, &exchange.Refused{Code: exchange.Full, Reason: errNoSpace.Error()}
 	}
 	return answer, err
 }
