@@ -232,3 +232,8 @@ Found by the independent check. Bytes in the page cache cannot be refused, so a 
 `resources.disk` failed the cut, and with it the primary. The gateway saw an unknown outcome and sent it again, for 20 s.
 Such a write is in no cut, so it is now refused with 503 `full`, and the app restarts once. The app still never sees
 `ENOSPC`. Regression test: `TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt`.
+
+## replica: verify waited 30 seconds for a copy that had just been found damaged
+
+It went on waiting for its version from a store that had closed, and then blamed lag. Found by the soak's note of a
+slow return to redundancy (seed 50008). Regression test: `TestAVerificationDoesNotWaitForACopyThatHasGone`.

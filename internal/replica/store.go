@@ -50,6 +50,7 @@ type store struct {
 	committed notify.Signal
 	pins      pins
 
+	closing    <-chan struct{}
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -82,6 +83,7 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 	s.show()
 
 	ctx, s.cancel = context.WithCancel(context.Background())
+	s.closing = ctx.Done()
 	for _, work := range []func() error{
 		func() error { return s.checkpointLoop(ctx, owner.checkpointed) },
 		func() error { return s.scrubLoop(ctx) },

@@ -118,6 +118,8 @@ func (s *store) awaitPin(ctx context.Context, name string) (*volume.View, error)
 		}
 		select {
 		case <-committed:
+		case <-s.closing:
+			return nil, errNoCopy
 		case <-ctx.Done():
 			return nil, fmt.Errorf("wait for the version: %w", context.Cause(ctx))
 		}

@@ -18,7 +18,7 @@ import (
 
 // trio deploys Quaystall with its primary at london-1, a backup at paris-1 and a witness at rome-1.
 func trio(t *testing.T) (*rig.Cluster, *rig.Service) {
-	topology := rig.Sites(20*time.Millisecond, "london", "paris", "rome")
+	topology := rig.Sites(60*time.Millisecond, "london", "paris", "rome")
 	topology.RTTMillis["london"]["paris"] = 2
 	c := rig.UpWith(t, devcluster.Options{Topology: topology, Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
 	s := c.Deploy(rig.Quaystall(), "--primary", "london")

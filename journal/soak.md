@@ -1,0 +1,77 @@
+# Faults on real processes
+
+The soak ran on five virtual machines of 8 cores, four clusters at a time on each, so they were often saturated. No
+figure here says anything about speed.
+
+## How the faults are chosen
+
+The problem: a random mixture is only a test if the service is *obliged* to survive it, and a mixture that is always
+within f is too gentle to reach the code that compares logs after everything has crashed.
+
+The choice: two kinds of harm. Faults that **disable** a node (kill, power loss, pause, partitions, a full or failing
+disk) are not limited at all, since no number of them may lose a write. Faults that **destroy** data (an empty, old or
+rotten disk) are limited to f nodes between two moments at which `verify` has passed. So the soak is a series of storms
+of up to eight overlapping faults. While at most f nodes are harmed it may demand writes. At the end it mends what an
+operator would, and demands redundancy and identical copies. It never runs `recover`.
+
+Each fault names the line in a node's log that shows that it bit. The cluster tests demand that line. The soak only
+counts it, because a pause of 20 ms or a crash of an app that is not running rightly leaves none: about three faults in
+four are seen to bite.
+
+Linux has no namespace for the wall clock, and `LD_PRELOAD` does not reach Go, which calls the vDSO itself. So the
+clock fault rewrites the pointer through which Go does that, in the one process, and reads the result from the
+gateway's `Date` header. It works on amd64 only.
+
+Wrong guesses:
+
+- Flipping a bit in *every* block of a young service's copy did nothing: all its blocks were still in memory. Services
+  now start with a file that no app touches.
+- Five load generators in one process ran out of its 20,000 file descriptors during an outage, and took the harness
+  down with them. Each is now bounded.
+
+## Can the tests fail?
+
+Each of these was put into the program with `go build -overlay`, and one or two of the cluster tests run against it.
+
+| Planted bug | Result |
+|---|---|
+| The log is never synced | `TestEachFaultAlone/crashes`: the service never came back from the blackout |
+| A primary always believes its lease | `TestEachFaultAlone/partitions`: `linearizable` broken 21 times |
+| The ledger finds no key | `TestEachFaultAlone/f=0`: `key-is-private` broken |
+| Blocks' checksums are not checked | `TestAReadNeverShowsAFlippedBit`: the app met a wrong byte |
+| Readers ignore the token | `TestEachFaultAlone/crashes`: `read-your-writes` broken 222 times |
+| After a crash a member votes for a log that is not the best | **Passed.** `TestADiskIsLostInABlackout` now makes the backup lag first, and caught it in one run of two. |
+
+## Runs
+
+`go test ./test/soak -v -parallel 4 -rounds 16 -faults 25 -seed N -race-binary …` on each machine. One round in five uses
+a binary built with `-race`. What the early runs found is in [bugs.md](bugs.md).
+
+| Commit | Seeds | Rounds passed | Faults | Seen to bite | Writes | Reads |
+|---|---|---|---|---|---|---|
+| about `3d53560` | 30000, 31000 … 34000 | 80 of 80 | 2,117 | 1,581 | 482,746 | 2,106,945 |
+| about `72bc25b` | 40001, 41001 … 44001 | 80 of 80 | 2,126 | 1,589 | 306,686 | 1,271,934 |
+
+"About" means a working tree with other changes in progress.
+
+## Separate machines
+
+Three machines of 4 cores ran one node and one member of the catalog each, set up as in
+[operating.md](../docs/operating.md). Round trips were 80, 150 and 220 ms, with 5 ms of jitter and 0.1% loss. A fourth ran
+`driftload`. Power losses dropped what was not synced, and clocks were stepped with `date -s`. All were virtual, and their
+traffic went through tunnels.
+
+At `b5bce49`, Quaystall (`linearizable`, live readers) took 2,000 requests/s for 290 s through: a power loss; a node cut
+off; a one-way partition; two clocks stepped by two hours in opposite directions, with a pause meanwhile; all three losing
+power; a power loss behind a partition; one link cut; a power loss and an empty disk; all three cut off from each other;
+and a clean restart. **Every promise held** over 110,927 writes and 449,753 reads, and the copies were identical.
+
+Writes stopped for more than two seconds only when all three had no power (8.3 s, of which 6 were the fault), when all
+were cut off (7.5 s, of which 6), and at the one gateway that had lost its link to the primary (10.8 s, of which 10).
+That last is a real limit: a gateway does not relay through a third node, and its health check still passes.
+
+An earlier run had three services (also `session` and `bounded-staleness`, on two of the test apps), six generators and
+4,400 requests/s in all, through much the same faults. Every promise held there too, over 210,683 writes. But a third of
+its requests to Quaystall or more got no answer, and throughput stayed low long after the faults. The generators were
+sending up to 17 s late, so their one machine was overloaded. With one generator, each backlog was gone within the next
+five-second sample. Whether the nodes would have kept up with the larger load is not known.
