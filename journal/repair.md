@@ -37,6 +37,8 @@ What went wrong on the way:
 - The first version took any delay for its own doing. On a machine with a load average of 90, a copy of 1 GiB took 135 s.
   It now regains its window after one calm step, and takes a delay that outlasts three cuts of the window for the link's
   new round trip. In the model, a 50 ms stall every 5 s leaves it 69% of the link, and a longer route 81%.
+- That was not enough where the delays never let up: on a starved machine, copies still ran at 8 MB/s. There is now a
+  floor of 25 MB/s, so a link slower than that is not protected.
 
 The development cluster's links queue each flow apart, so there the pacer only costs its start: 1 GiB took 12.2 s, where
 the link needs 8.6 s.

@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// The least window keeps a copy moving when the delay is somebody else's doing.
-	minWindowBytes   = 1 << 20
-	firstWindowBytes = 4 << 20
+	// The least window and rate keep a copy moving when the delay is somebody
+	// else's doing, such as a busy machine's. So a slower link is not protected.
+	minBytesPerSecond = 25e6
+	minWindowBytes    = 1 << 20
+	firstWindowBytes  = 4 << 20
 
 	// tolerance is the delay that is put down to noise.
 	tolerance = 4 * time.Millisecond
@@ -154,7 +156,7 @@ func (p *Pacer) shrink(rtt time.Duration) {
 		p.queuedBytes = p.windowBytes
 	}
 	p.calmBytes = min(p.calmBytes, p.windowBytes)
-	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes)
+	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes, minBytesPerSecond*p.base.Seconds())
 	p.growth = growthStep
 }
 

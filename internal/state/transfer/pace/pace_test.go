@@ -109,6 +109,14 @@ func TestDelaysFromElsewhereDoNotStarveATransfer(t *testing.T) {
 	}
 }
 
+func TestATransferKeepsMovingOnABusyMachine(t *testing.T) {
+	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
+	used := l.transfer(t, func(at time.Duration) time.Duration { return at / probeInterval % 3 * 20 * time.Millisecond })
+	if rate := used * l.bytesPerSecond; rate < 0.9*minBytesPerSecond {
+		t.Errorf("%.0f MB/s", rate/1e6)
+	}
+}
+
 func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := New(func() time.Duration { return 0 })
