@@ -166,10 +166,14 @@ func gatewayAt(c *rig.Cluster, site string) []load.Gateway {
 func startWriters(service *rig.Service, rate float64) *rig.Load {
 	mix := load.DefaultMix
 	mix.Writes = bookingsPerSecond / (1 - mix.Invalid) / rate
-	return service.Load(load.Config{Gateways: gatewayAt(service.Cluster, homeSite), Rate: rate, Mix: mix})
+	return service.Load(load.Config{Gateways: gatewayAt(service.Cluster, homeSite), Rate: rate, Mix: mix, MaxInFlight: maxInFlightWriters})
 }
 
-const checkTimeout = 20 * time.Minute
+const (
+	checkTimeout = 20 * time.Minute
+	// maxInFlightWriters keeps the clients of an app that falls behind from taking the whole machine.
+	maxInFlightWriters = 2000
+)
 
 func reportClients(table *Table, writers *rig.Load) {
 	report := writers.Check(check.Options{Timeout: checkTimeout})

@@ -100,8 +100,8 @@ func (a *Applier) begin(parent id.Version) error {
 }
 
 func (u *unfinished) add(part []byte) error {
-	ws := workspaces.Get().(*workspace)
-	defer workspaces.Put(ws)
+	ws := borrowWorkspace()
+	defer ws.giveBack()
 	ws.source.Reset(baseOf(u.builder.Base()))
 	defer ws.source.Reset(nil)
 	w := &ws.decoded

@@ -168,11 +168,39 @@ type workspace struct {
 	body            wire.Writer
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+// maxIdleWorkspaces bounds what a node keeps of them. Each can grow to 4 MiB.
+const maxIdleWorkspaces = 16
+
+// idle is a stack, so that the workspace in use is the one in the processor's
+// cache. A sync.Pool would keep one for each CPU, however few are used at once.
+var idle struct {
+	sync.Mutex
+	workspaces []*workspace
+}
+
+func borrowWorkspace() *workspace {
+	idle.Lock()
+	defer idle.Unlock()
+	last := len(idle.workspaces) - 1
+	if last < 0 {
+		return new(workspace)
+	}
+	ws := idle.workspaces[last]
+	idle.workspaces = slices.Delete(idle.workspaces, last, last+1)
+	return ws
+}
+
+func (ws *workspace) giveBack() {
+	idle.Lock()
+	defer idle.Unlock()
+	if len(idle.workspaces) < maxIdleWorkspaces {
+		idle.workspaces = append(idle.workspaces, ws)
+	}
+}
 
 func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, error) {
-	ws := workspaces.Get().(*workspace)
-	defer workspaces.Put(ws)
+	ws := borrowWorkspace()
+	defer ws.giveBack()
 	if err := ws.load(cut, j); err != nil {
 		return encoded{}, err
 	}
