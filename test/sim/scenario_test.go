@@ -110,6 +110,7 @@ func (s *scene) expectWrites() {
 }
 
 func TestFailoverTakesOneElection(t *testing.T) {
+	t.Parallel()
 	for f := 1; f <= 2; f++ {
 		s := newScene(t, f)
 		s.primary.powerOff()
@@ -120,6 +121,7 @@ func TestFailoverTakesOneElection(t *testing.T) {
 }
 
 func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.network.link(s.primary, s.backup).cut = true
 	s.wait(300 * time.Millisecond)
@@ -129,6 +131,7 @@ func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
 }
 
 func TestHandoverTakesAnOfferAndACommit(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.clients = false
 	s.until("drain", func() bool { return s.checker.commit() == s.primary.log().Last() })
@@ -141,6 +144,7 @@ func TestHandoverTakesAnOfferAndACommit(t *testing.T) {
 }
 
 func TestOneCutLinkUnseatsNobody(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.network.setCut(s.backup, s.primary, true)
 	s.wait(20 * time.Second)
@@ -152,6 +156,7 @@ func TestOneCutLinkUnseatsNobody(t *testing.T) {
 }
 
 func TestALeaderThatCannotHearStepsDownForGood(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.network.setCut(s.backup, s.primary, true)
 	s.network.setCut(s.witness, s.primary, true)
@@ -162,6 +167,7 @@ func TestALeaderThatCannotHearStepsDownForGood(t *testing.T) {
 }
 
 func TestAWitnessThatAloneHasAQuorumKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 2)
 	for _, a := range s.nodes {
 		for _, b := range s.nodes {
@@ -177,6 +183,7 @@ func TestAWitnessThatAloneHasAQuorumKeepsTheLead(t *testing.T) {
 }
 
 func TestALeaseAnswersReadsAndIsNotRenewedWithoutThem(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	for range 200 {
 		s.primary.step(func(g *group.Group) { g.WantLease(s.primary.now()) })
@@ -192,6 +199,7 @@ func TestALeaseAnswersReadsAndIsNotRenewedWithoutThem(t *testing.T) {
 }
 
 func TestAProofOfACleanStopWorksOnce(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	n := s.backup
 	s.checker.leaving(n)
@@ -215,6 +223,7 @@ func TestAProofOfACleanStopWorksOnce(t *testing.T) {
 // The primary and the backup alone have the last entries. The backup forgets them
 // while the primary is away, and must not form a quorum with the witness.
 func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.copyDisk(s.backup)
 	s.network.setCut(s.primary, s.witness, true)
@@ -237,6 +246,7 @@ func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
 
 // Both followers restart within the lease of a primary that is paused.
 func TestARestartedMemberKeepsThePromiseThatItHasForgotten(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.setDelays(time.Millisecond)
 	s.wait(time.Second)
@@ -259,6 +269,7 @@ func TestARestartedMemberKeepsThePromiseThatItHasForgotten(t *testing.T) {
 // A lost witness is demoted, and comes back in time to acknowledge that. If this
 // committed the change, it would be on one voter's disk alone.
 func TestALeavingVoterCannotCommitItsOwnDeparture(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	s.network.setCut(s.witness, s.primary, true)
 	s.wait(time.Second)
@@ -279,6 +290,7 @@ func TestALeavingVoterCannotCommitItsOwnDeparture(t *testing.T) {
 }
 
 func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 1)
 	spare := s.nodes[3]
 	s.change(group.Change{Op: group.Add, Node: spare.name, Site: spare.site, Kind: group.Full})
@@ -298,6 +310,7 @@ func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
 // Followers do not talk to each other. The heir hears each of three say farewell,
 // and misses the one message that would have told it of the return.
 func TestAHandoverSucceedsAfterARollingRestart(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 2)
 	for _, n := range s.nodes[2:5] {
 		out, back := s.network.link(n, s.backup), s.network.link(s.backup, n)

@@ -125,13 +125,21 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(maxSeeds) {
-				if _, err := Run(Config{Seed: seed, Bug: c.bug}); err != nil && strings.Contains(err.Error(), c.want) {
-					t.Log(err)
-					return
-				}
+			runs, found := errgroup.WithContext(t.Context())
+			runs.SetLimit(4)
+			for seed := uint64(0); seed < maxSeeds && found.Err() == nil; seed++ {
+				runs.Go(func() error {
+					if _, err := Run(Config{Seed: seed, Bug: c.bug}); err != nil && strings.Contains(err.Error(), c.want) {
+						return err
+					}
+					return nil
+				})
 			}
-			t.Errorf("no run said %q", c.want)
+			if finding := runs.Wait(); finding != nil {
+				t.Log(finding)
+			} else {
+				t.Errorf("no run said %q", c.want)
+			}
 		})
 	}
 }
