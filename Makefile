@@ -79,7 +79,7 @@ example-images:
 	@scripts/setup --examples
 	go run ./test/cmd/mkimage webdis dokuwiki miniflux pocketbase
 
-## soak: 1,000 faults on real processes (about 20 minutes on 16 cores), and 100,000 simulated seeds
+## soak: 1,000 faults on real processes, and 100,000 simulated seeds
 soak: can-run build
 	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
 	DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \

@@ -51,6 +51,7 @@ a binary built with `-race`. What the early runs found is in [bugs.md](bugs.md).
 |---|---|---|---|---|---|---|
 | about `3d53560` | 30000, 31000 … 34000 | 80 of 80 | 2,117 | 1,581 | 482,746 | 2,106,945 |
 | about `72bc25b` | 40001, 41001 … 44001 | 80 of 80 | 2,126 | 1,589 | 306,686 | 1,271,934 |
+| `b5bce49` | 50001, 51001 … 54001 | 80 of 80 | 2,122 | 1,620 | 329,232 | 1,376,135 |
 
 "About" means a working tree with other changes in progress.
 
@@ -66,9 +67,10 @@ off; a one-way partition; two clocks stepped by two hours in opposite directions
 power; a power loss behind a partition; one link cut; a power loss and an empty disk; all three cut off from each other;
 and a clean restart. **Every promise held** over 110,927 writes and 449,753 reads, and the copies were identical.
 
-Writes stopped for more than two seconds only when all three had no power (8.3 s, of which 6 were the fault), when all
+The longest gaps between writes came when all three had no power (8.3 s, of which 6 were the fault), when all
 were cut off (7.5 s, of which 6), and at the one gateway that had lost its link to the primary (10.8 s, of which 10).
-That last is a real limit: a gateway does not relay through a third node, and its health check still passes.
+That last is a real limit: a gateway does not relay through a third node. At the other two sites no further gap reached
+two seconds.
 
 An earlier run had three services (also `session` and `bounded-staleness`, on two of the test apps), six generators and
 4,400 requests/s in all, through much the same faults. Every promise held there too, over 210,683 writes. But a third of

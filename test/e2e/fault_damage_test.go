@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
@@ -112,4 +114,36 @@ func TestAPrimaryThatCannotStartTheAppHandsOver(t *testing.T) {
 	s.Strike(faults.AppCrash, old)
 	s.service.Await("another primary", func(status replica.Status) bool { return status.Redundant && string(status.Primary.Node) != old })
 	s.judge()
+}
+
+// Every checksum of such a copy is right. Only the log can tell that it is of another history.
+func TestADivergedCopyIsFoundAndRebuilt(t *testing.T) {
+	t.Parallel()
+	c, s := trio(t)
+	stranger := c.Deploy(rig.Quaystall().With(rig.Spec{"name": "stranger"}), "--primary", "paris")
+	book(stranger, "paris-1", 2, "theirs")
+	c.Must(c.Kill(t.Context(), "paris-1")) // a clean stop would hand over, and the new term would give the copy away
+	for i := range 30 { // so that the log reaches past where the stranger's copy stands
+		book(s, "london-1", 1, fmt.Sprint(i))
+	}
+	status, err := c.Status(t.Context())
+	c.Must(err)
+	volumeOf := func(name string) string {
+		return filepath.Join(status.Node("paris-1").Dir, "services", name+"@1", "volume")
+	}
+	c.Must(errors.Join(os.RemoveAll(volumeOf(s.Name)), os.Rename(volumeOf(stranger.Name), volumeOf(s.Name))))
+	c.Must(c.Start(t.Context(), "paris-1"))
+
+	c.Eventually("the divergence to be found", func() error {
+		if events := c.Events(s.Name); !slices.ContainsFunc(events, func(e event.Event) bool { return e.Kind == "copy-damaged" }) {
+			return fmt.Errorf("the events are %+v", events)
+		}
+		return nil
+	})
+	s.Verify()
+	c.Must(c.Kill(t.Context(), "london-1"))
+	book(s, "paris-1", 3, "after")
+	if ours, theirs := countBookings(s, "paris-1", 1), countBookings(s, "paris-1", 2); ours != 30 || theirs != 0 {
+		t.Errorf("the rebuilt copy has %d of our bookings and %d of the stranger's", ours, theirs)
+	}
 }

@@ -68,7 +68,8 @@ func TestEachFaultAlone(t *testing.T) {
 			{faults.AppCrash, primary}, {faults.AppHang, primary}, {faults.RottenImage, primary}, {faults.PowerLoss, primary},
 		}},
 		{"failing disks", rig.Hostile("journal").With(rig.Spec{"consistency": "bounded-staleness", "staleness": "1s"}), []blow{
-			{faults.FullDisk, primary}, {faults.FullDiskAtRest, backup}, {faults.FailingDisk, primary}, {faults.FailingDisk, witness},
+			// The witness goes first, for it may be given a copy while another disk is full.
+			{faults.FailingDisk, witness}, {faults.FullDisk, primary}, {faults.FullDiskAtRest, backup}, {faults.FailingDisk, primary},
 		}},
 		{"lost disks", rig.Hostile("renames").With(rig.Spec{"consistency": "causal"}), []blow{
 			{faults.EmptyDisk, primary}, {faults.OldDisk, primary}, {faults.EmptyDisk, witness}, {faults.OldDisk, witness},
