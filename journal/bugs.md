@@ -154,9 +154,12 @@ templates and empty data directories there. Found by reading that package while 
 
 ## reader: an app that flushes a log on a timer seldom had a reader
 
-PocketBase writes its request log every three seconds, which rightly ends a snapshot reader. Each end counted as a
-failure, so the next start soon waited 30 seconds. Found by `make test-examples`, which could not read 650 notes at a
-backup in two minutes. Regression test: `TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext`.
+PocketBase writes its request log every three seconds or 200 requests, which rightly ends a snapshot reader. Each end
+counted as a failure, so the next start soon waited 30 seconds, and a gateway could wait four more before it tried the
+new reader. Found by reading, after `make test-examples` could not read 650 notes at a backup in two minutes. That
+failure also had a cause that is no bug: see [real-apps.md](real-apps.md). Regression tests:
+`TestARefusalSaysThatAReaderIsOnItsWay`, `TestAReaderIsTriedSoonAfterItHasStarted`,
+`TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext`.
 
 ## gateway: a subscription to server-sent events held a place in the app until its deadline
 
@@ -237,3 +240,14 @@ Such a write is in no cut, so it is now refused with 503 `full`, and the app res
 
 It went on waiting for its version from a store that had closed, and then blamed lag. Found by the soak's note of a
 slow return to redundancy (seed 50008). Regression test: `TestAVerificationDoesNotWaitForACopyThatHasGone`.
+
+## node: a crowd of clients stopped every member on the node
+
+When writes fell behind, clients' connections took all 20,000 of the node's descriptors, and checkpoints failed with
+"too many open files". Found by `BenchmarkBytesQuaystall` on an overloaded machine. The gateway now takes at most half.
+Regression test: `TestClientsPastTheLimitWaitTheirTurn`.
+
+## patch: a workspace for every CPU
+
+A primary held over 100 MB of idle workspaces during a VACUUM. Found by `TestBoundsHoldThroughAVacuumAndAnUpload` with
+`-full-size`, which is also its regression test. See [bounds.md](bounds.md).

@@ -13,7 +13,7 @@ const (
 	NotPrimary Code = "not-primary"
 	// NotMember comes from a node that has no member of that incarnation.
 	NotMember Code = "not-member"
-	// Starting comes from a primary whose app is not ready.
+	// Starting comes from a primary whose app is not ready, or a copy whose reader soon will be.
 	Starting Code = "starting"
 	// NoQuorum comes from a member that cannot reach enough of its group.
 	NoQuorum Code = "no-quorum"

@@ -105,8 +105,8 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 	}
 	d.obstacle = fmt.Sprintf("node %s: %v", t.node, err)
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
-	// Learning that this node is only a witness has cost the read nothing.
-	free := isRefusal && t.node == d.cfg.Self && refused.Code == exchange.NoReader
+	// Learning that this node is only a witness, or not ready, has cost the read nothing.
+	free := isRefusal && t.node == d.cfg.Self && (refused.Code == exchange.NoReader || refused.Code == exchange.Starting)
 	d.choice.detoured = d.choice.detoured || t.nearby && !free
 	if isRefusal {
 		d.route.refused(t, refused)

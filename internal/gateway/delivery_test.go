@@ -290,6 +290,24 @@ func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
 	})
 }
 
+func TestAReaderIsTriedSoonAfterItHasStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, read := readers(t)
+		w.svc.Members = []id.Node{"a", "b"}
+		w.set("b", refusing(exchange.NoReader))
+		for range 10 {
+			read("/session", 30, "b a")
+			time.Sleep(maxAvoid)
+		}
+		w.set("b", refusing(exchange.Starting))
+		read("/session", 30, "b a")
+		read("/session", 30, "a")
+		w.set("b", copyAt(30))
+		time.Sleep(minAvoid)
+		read("/session", 30, "b")
+	})
+}
+
 func TestFewReadsPayForADetour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, _ := readers(t)

@@ -12,7 +12,7 @@ const (
 	// minSaving is how much nearer than the primary a member must be to be tried.
 	minSaving = time.Millisecond
 	// minAvoid and maxAvoid bound how long a member is spared the reads that it
-	// has refused. A copy that is behind soon catches up; a witness never answers.
+	// has refused. A copy that is behind or starting soon catches up; a witness never answers.
 	minAvoid = 100 * time.Millisecond
 	maxAvoid = 4 * time.Second
 )
@@ -34,7 +34,7 @@ func (d *detour) appliesTo(need consistency.Need) bool {
 func (d *detour) failed(refusal *exchange.Refused) {
 	d.behind, d.reached = refusal.Code == exchange.Behind, refusal.Version
 	d.tried = time.Now()
-	if d.behind {
+	if d.behind || refusal.Code == exchange.Starting {
 		d.avoid = minAvoid
 	} else {
 		d.avoid = min(max(2*d.avoid, minAvoid), maxAvoid)

@@ -33,6 +33,8 @@ type browser struct {
 	// header goes with every request.
 	header  http.Header
 	cookies map[string]string
+	// frozen keeps the cookies as they are.
+	frozen bool
 
 	sent int
 	// servedBy counts the sites whose containers answered its GETs.
@@ -145,8 +147,12 @@ func (b *browser) attempt(ctx context.Context, r request, key string) (rig.Answe
 	}
 	defer resp.Body.Close()
 	for _, cookie := range resp.Cookies() {
-		if b.cookies[cookie.Name] = cookie.Value; cookie.MaxAge < 0 {
+		switch {
+		case b.frozen:
+		case cookie.MaxAge < 0:
 			delete(b.cookies, cookie.Name)
+		default:
+			b.cookies[cookie.Name] = cookie.Value
 		}
 	}
 	if method == http.MethodGet && resp.Header.Get("Driftwell-Error") == "" {

@@ -32,6 +32,10 @@ type trial struct {
 	name, level, readers string
 	// local is whether a backup's reader must be able to answer every read.
 	local bool
+	// readsWrite marks an app whose reads make new versions at the primary. A session
+	// that reads there stays ahead of every snapshot, so the last reads, at a backup,
+	// keep the token that covers all of the notes and take no later one.
+	readsWrite bool
 	// env is added to the spec's.
 	env map[string]any
 }
@@ -43,7 +47,7 @@ var (
 	// An unsuitable reader must cost only speed.
 	uselessSnapshots = trial{name: "snapshot", level: "session", readers: "snapshot"}
 	// PocketBase writes its request log every few seconds, at readers too.
-	requestLog = trial{name: "logged", level: "session", readers: "snapshot", local: true, env: map[string]any{"LOG_DAYS": "5"}}
+	requestLog = trial{name: "logged", level: "session", readers: "snapshot", local: true, readsWrite: true, env: map[string]any{"LOG_DAYS": "5"}}
 )
 
 type example struct {
@@ -128,6 +132,9 @@ func (e example) try(t *testing.T, tr trial) {
 	users.stop()
 
 	users.readEverything(service.Primary(), "")
+	for _, u := range users.users {
+		u.frozen = tr.readsWrite
+	}
 	for _, m := range service.AwaitRedundant().Members {
 		if m.Role == replica.RoleBackup && tr.local {
 			users.readEverything(string(m.Node), string(m.Site))

@@ -33,13 +33,13 @@ type instance struct {
 	moved time.Time     // when it came there
 	taken locks.History // the primary's write locks from at to the newest point
 
-	reads    map[*read]struct{}
-	useful   bool      // it has been given a read
-	answered bool      // and some answer of its has been used
-	paused   bool      // it admits none, so that it can move
-	stuck    time.Time // since when slow reads have kept it from moving, if they do
-	retired  bool      // it will admit none again
-	cause    error     // of an untimely end
+	reads   map[*read]struct{}
+	useful  bool      // it has been given a read
+	answers int       // that were fit to use
+	paused  bool      // it admits none, so that it can move
+	stuck   time.Time // since when slow reads have kept it from moving, if they do
+	retired bool      // it will admit none again
+	cause   error     // of an untimely end
 }
 
 func (in *instance) admits(atLeast id.Version) bool {
@@ -182,7 +182,7 @@ func (r *Reader) condemn(now time.Time, in *instance, cause error) {
 	case EventRestarted:
 		r.stats.Restarts++
 		if !in.live { // a live one is restarted through no fault of its own
-			r.pace.tampered(now, age, in.answered)
+			r.pace.tampered(now, age, in.answers)
 		}
 	default:
 		r.stats.Failed++

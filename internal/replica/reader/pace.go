@@ -23,6 +23,8 @@ const (
 	minBackoff, maxBackoff = 100 * time.Millisecond, 30 * time.Second
 	// provenAge is how long a container must last for earlier failures to be forgotten.
 	provenAge = 30 * time.Second
+	// provenAnswers make a snapshot worth its start, however soon it ends.
+	provenAnswers = 20
 
 	// A live reader gets another chance, since it may have met the primary's app
 	// at a bad moment.
@@ -94,10 +96,10 @@ func (p *pace) failed(now time.Time, age time.Duration) {
 }
 
 // tampered notes a snapshot that changed its files. Many apps do so on a timer, to
-// flush a log or take a checkpoint. One that was of use until its rest was over
-// cost no more than one that writes had overtaken, and is not held against the next.
-func (p *pace) tampered(now time.Time, age time.Duration, answered bool) {
-	if answered && !now.Before(p.restUntil) {
+// flush a log or take a checkpoint. One that was of use cost no more than one that
+// writes had overtaken, and is not held against the next.
+func (p *pace) tampered(now time.Time, age time.Duration, answers int) {
+	if answers >= provenAnswers || answers > 0 && !now.Before(p.restUntil) {
 		p.failures = 0
 		return
 	}

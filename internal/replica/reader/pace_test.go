@@ -9,19 +9,20 @@ func TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext(t *testing.T) {
 	const start = 100 * time.Millisecond
 	for name, c := range map[string]struct {
 		life     time.Duration
-		answered bool
+		answers  int
 		wantRest time.Duration
 	}{
-		"a log flushed every few seconds": {3 * time.Second, true, 0},
-		"every read writes":               {3 * time.Second, false, maxBackoff},
-		"the second read writes":          {time.Millisecond, true, maxBackoff},
+		"a log flushed every few seconds":  {3 * time.Second, 1, 0},
+		"a log flushed every 200 requests": {start, 200, (restFactor - 1) * start},
+		"every read writes":                {3 * time.Second, 0, maxBackoff},
+		"the second read writes":           {time.Millisecond, 1, maxBackoff},
 	} {
 		p, now, rest := newPace(), time.Unix(0, 0), time.Duration(0)
 		for range 20 {
 			now = now.Add(rest + start)
 			p.started(now, start)
 			now = now.Add(c.life)
-			p.tampered(now, start+c.life, c.answered)
+			p.tampered(now, start+c.life, c.answers)
 			rest = max(0, p.restUntil.Sub(now))
 		}
 		if rest != c.wantRest {

@@ -66,6 +66,15 @@ func TestContainersComeAndGoWithDemand(t *testing.T) {
 	})
 }
 
+func TestARefusalSaysThatAReaderIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersSnapshot, "JOURNAL=wal")
+	_, _, err := g.read(count, 0, 0)
+	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Starting {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestReadsThatNeedNothingStillCatchUp(t *testing.T) {
 	bothKinds(t, func(t *testing.T, g *rig) {
 		g.write("/sql", insert)

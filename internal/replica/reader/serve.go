@@ -145,7 +145,7 @@ func (r *Reader) finish(rd *read, appErr error) error {
 	}
 	if err == nil {
 		r.stats.Served++
-		in.answered = true
+		in.answers++
 	} else {
 		r.stats.Refused++
 	}
@@ -164,6 +164,9 @@ func (r *Reader) refusal(atLeast id.Version) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stats.Refused++
+	if r.current == nil && (r.starting != nil || r.newest != nil && !time.Now().Before(r.pace.restUntil)) {
+		return &exchange.Refused{Code: exchange.Starting, Reason: "the reader at this site is starting"}
+	}
 	if r.current == nil {
 		return &exchange.Refused{Code: exchange.NoReader, Reason: "no reader is running at this site yet"}
 	}

@@ -1,0 +1,36 @@
+# Real apps
+
+Until now only our own Go programs had run. The question was what else an app needs of its directory and its container.
+`make test-examples` holds the answer for four of them, and [docs/apps.md](../docs/apps.md) has the figures.
+
+## The filesystem was not the problem
+
+We expected trouble from FUSE: Redis's forked rewrite, `initdb`, PHP's many processes. None came. A shell script and
+some Python then did about 35 unusual things on ext4 and on each kind of mount: `git gc`, running a binary from the
+state, set-user-ID bits, sparse files, sockets, `inotify`, `renameat2`, OFD locks, leases, `O_DIRECT`, times around
+`mmap`. They differed in six: extended attributes, `O_TMPFILE`, `SEEK_HOLE`, `ioctl`, the blocks that `fallocate`
+reports, and that `epoll` accepts a file. Programs meet the first four on other network filesystems, so they stay.
+
+What went wrong was around the files, and is in [bugs.md](bugs.md): the image's own state directory, a pooled
+connection that the app had given up on, the pacing of readers, and the v1 freezer.
+
+## Reads write more often than we thought
+
+Three of the four change files when they are read. Miniflux records the time of each request, DokuWiki updates a page's
+metadata on its first view, and PocketBase keeps a request log in a database beside its data. So `readers: live`, which
+suits Quaystall, suits none of them: each was demoted or, for Redis, shown wrong by `driftwell check`.
+
+With PocketBase's log on, a test that waited for a backup to answer every read failed. We blamed the backoff between
+readers, mended it, blamed the gateway's detours, mended those, and it still failed. Only then did we measure. With eight
+clients without tokens, each reader answered about 250 reads and was replaced. With 24 that had tokens, a backup answered
+for one second in fifteen, while the version rose by 97 without a single write request: reads at the primary flush its
+log, which moves the session on, which is then ahead of the next snapshot. That is the level doing its job, because
+nothing tells a log from data. The example turns the log off.
+
+Letting `scratch` name single files would mend this for an app that cannot turn its log off. It is not built.
+
+## Images
+
+They come from `mmdebstrap` and the Go module proxy, in one to two and a half minutes each on a busy machine. Each Go app has a module
+of its own, so its dependencies are pinned and stay out of ours. `mmdebstrap` empties `/run`, which cost PostgreSQL
+its first start.
