@@ -79,11 +79,12 @@ example-images:
 	@scripts/setup --examples
 	go run ./test/cmd/mkimage webdis dokuwiki miniflux pocketbase
 
-## soak: 1,000 faults on real processes, and 100,000 simulated seeds
+## soak: 1,000 faults on real processes, CLUSTERS at a time on two cores each, and 100,000 simulated seeds
+CLUSTERS ?= 4
 soak: can-run build
 	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
 	DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
-		go test $(TAGS) -count 1 -v -timeout 0 -parallel $$((($$(nproc) + 1) / 2)) ./test/soak \
+		go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
 		-rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
 	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
 
