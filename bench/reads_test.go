@@ -132,7 +132,7 @@ func reportReaders(table *Table, c *rig.Cluster, before, after rig.Sample) {
 			continue
 		}
 		was, is := before.Nodes[node.Name], after.Nodes[node.Name]
-		table.Notef(fmt.Sprint("reader at ", node.Site), "%.0f starts, %.0f advances; %.1f + %.1f cores",
-			total("starts"), total("advances"), (is.CPU-was.CPU).Seconds()/seconds, (is.AppCPU-was.AppCPU).Seconds()/seconds)
+		table.Notef(fmt.Sprint("reader at ", node.Site), "%.0f starts, %.0f advances; the node took %.1f cores",
+			total("starts"), total("advances"), (is.CPU-was.CPU).Seconds()/seconds)
 	}
 }

@@ -22,7 +22,7 @@ included (`-bench PacedWrites`), and the supervisor alone took 0.8 of a core for
 real load. The profile was system calls and thread wake-ups; fewer processors (`-cpu 1,2,4`) helped little. Raw
 system calls, which do not wake Go's monitor thread, and at most one timer expiry in 250 µs brought the
 benchmark to 0.94 cores. The supervisor then took 0.4 of a core for the same 4,900 writes a second, though on a
-less busy machine.
+less busy machine. The 250 µs became 100 when it showed in the waits of forwarded reads ([readers.md](readers.md)).
 
 Busy connections take turns on a link, a millisecond at most. With turns alone a commit would wait behind
 every stream of a bulk copy, so a connection below its even share goes first.

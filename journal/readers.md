@@ -73,6 +73,61 @@ read needs the newest version and will wait 20 ms. Medians of three of
 
 Under steady writes a snapshot reader is no use to a read that needs the newest version, and says so at once.
 
+## On three continents
+
+`make bench-reads BENCHFLAGS='-length 15s'`: Quaystall with 1 GiB, 6,000 requests/s spread evenly over the six
+reference sites, the primary in Tokyo and copies in Seoul, Paris and New York. All of it, clients and network included,
+ran on one 32-core virtual machine with nothing else on it. **Each row is one run**, and every answer passed the checker.
+
+| Readers, level | On the client's continent | Straight after its own write | Median excess | p99 | Generator late, p99 |
+|---|---|---|---|---|---|
+| live, session | 100.00% | 100.00% | **2.12 ms** (5.3 after a write) | 26 ms | 1.9 ms |
+| live, linearizable | | | **3.04 ms** | 11.5 ms | 1.7 ms |
+| snapshot, session | 85.9% | 34.8% | 3.2 ms (204 after a write) | 297 ms | 3.1 ms |
+| snapshot, linearizable | | | 54 ms | 94 ms | 2.3 ms |
+
+The target of 99% is met. **The target of 2 ms is missed**, narrowly for session reads and clearly for linearizable ones.
+At half the rate, with 128 MiB on 8 cores, session reads took 1.5 ms. The generator was too late in the two snapshot runs
+for their small waits to mean much, and snapshot-session ran before the last two changes below. The session figures
+include clients that change continent in no time, and then wait for a commit that is still on its way: that is the p99.
+
+With snapshots a linearizable read runs in the primary's container, and waits for a commit, here to Seoul and back. A
+snapshot lasted about 0.4 s, so two thirds of the reads that followed a write went to a primary overseas.
+
+**Where the time goes.** Medians from temporary probes, in the first such run of linearizable reads (256 MiB; 3.8 ms):
+
+| | |
+|---|---|
+| the generator, and HTTP between it and the gateway | 0.85 ms |
+| forwarding, beyond the round trip: two nodes, and the relay each way | 1.7 ms |
+| the app | 0.87 ms |
+| one move of the reader, 172 times a second, after its reads have drained | 1.1 ms, of which 0.7 is two calls to the flusher |
+
+Little of that is work. A forwarded read wakes a sleeping thread about ten times, and an almost empty call to the
+flusher, which is two such wakings, took 0.2 ms. We guessed that readers made FUSE requests for each read. They make
+almost none: 45 reads and 4 `getattr` a second, beside 800 requests.
+
+| Change | Measured at 3,000 requests/s on 8 cores, one run each |
+|---|---|
+| The relay counts its own waking as part of the delay, by the kernel's time of arrival. | forwarding 1.2 → 0.9 ms |
+| Calls between nodes use bare TLS in place of gRPC. | 0.9 → 0.8 ms |
+| A large move stores its pages from several threads. | its p99 3.5 → 3.0 ms, which is within the noise |
+| The relay's timer may fire every 100 µs, not 250. | not measured alone |
+
+The second and fourth together took linearizable reads from 3.33 to 3.04 ms at the full rate. The first and fourth
+make the test network truer, and do nothing for a real one.
+
+Not tried: two live readers that take turns, with a write's answer held until the idle one has moved. No read would
+wait for a move, which we estimate at 0.7 ms of the median, for twice the page cache and 1 ms more on each write.
+
+## Which copy, and how fresh
+
+- **On the primary's node** a live reader takes every read. A snapshot takes those that are not linearizable, and only
+  while a commit is pending: otherwise the primary answers as soon, and an idle service keeps to one container.
+- **Bounded staleness** uses the oldest confirmation that is still within the bound. The first version used the
+  newest, which would have outdated a snapshot at every ask. It also waited for the ask, which takes as long as forwarding.
+- **A write lock that is never let go** hides every cut from a live reader, so after 3 s snapshots stand in.
+
 ## Can the tests fail?
 
 Each of these was taken out in turn:
@@ -88,5 +143,9 @@ Each of these was taken out in turn:
 | flushing the reader's mapped pages | the same test; not SQLite's, probably as the primary rewrites that page each time |
 | the fence | a torn read in `TestBackgroundJobNeverSeesHalfAnAdvance` |
 | the check for a full ring | `TestBurstOfLocksHidesNone` |
+| the lease, after a live reader's answer | a stale answer in `TestAPausedLeaseholderAnswersNothingStale` |
+| waiting to be admitted | a stale answer in `TestACopyOnAnOldDiskIsSilentUntilItHasCaughtUp` |
+| the end of the staleness bound | a stale answer in `TestACutOffSiteServesWhatEachLevelAllows` |
 
-An app that keeps its own cache breaks no rule and answers wrongly from a live reader. Only comparing answers finds that.
+An app that keeps its own cache breaks no rule and answers wrongly from a live reader. Only comparing answers finds that
+([trial.md](trial.md)). LMDB has not been tried.
