@@ -145,7 +145,7 @@ func TestBackupMatchesPlainDirectory(t *testing.T) {
 			check(t, os.Chmod(w.plainDir, 0o755))
 			w.primary = startPrimary(t, newVolume(t, volume.Options{}), opts)
 			w.plain = startApp(t, "puppet", w.plainDir)
-			for range 5000 {
+			for range 10_000 {
 				switch n := r.IntN(1000); {
 				case n < 1:
 					w.failOver()
