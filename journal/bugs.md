@@ -251,3 +251,10 @@ Regression test: `TestClientsPastTheLimitWaitTheirTurn`.
 
 A primary held over 100 MB of idle workspaces during a VACUUM. Found by `TestBoundsHoldThroughAVacuumAndAnUpload` with
 `-full-size`, which is also its regression test. See [bounds.md](bounds.md).
+
+## reader: a live reader that needed a lock to start waited a minute for one long since let go
+
+It held the primary's read locks as they were at its version, and could not move on until it had started. An app that
+takes an exclusive lock at start-up, and shared ones for reads, then served nothing at its site, cut off or not. Found
+by a black-box check of the promises under load. A starting reader now lets go of what the primary has, and the primary
+reports any release even if no file changed. Regression test: `TestRule4LocksThatThePrimaryLetsGoDoNotKeepAReaderFromStarting`.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -17,8 +18,12 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// eventGap is the least time between two events of one kind.
-const eventGap = time.Minute
+const (
+	// eventGap is the least time between two events of one kind.
+	eventGap = time.Minute
+	// releasePoll is how often a starting reader looks for locks that the primary has let go.
+	releasePoll = 100 * time.Millisecond
+)
 
 // instance is one container with its mount. The Reader's lock guards the fields
 // after app, which like mount is set before the instance becomes current.
@@ -102,7 +107,9 @@ func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volum
 			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
 		}
 	}()
-	if err := awaitReady(ctx, in); err != nil {
+	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
+	err = awaitReady(ctx, in)
+	if stopReleasing(); err != nil {
 		return err
 	}
 	r.install(in)
@@ -114,6 +121,32 @@ func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volum
 		r.condemn(time.Now(), in, in.app.Err())
 	}
 	return nil
+}
+
+// releaseLocksWithPrimary lets go of each of the primary's locks once the primary
+// has. A reader cannot move until it has started, and may need a lock to start.
+func (r *Reader) releaseLocksWithPrimary(mount *capture.Mount, held []locks.Lock) (stop func()) {
+	done := make(chan struct{})
+	var releasing sync.WaitGroup
+	releasing.Go(func() {
+		for tick := time.Tick(releasePoll); len(held) > 0; {
+			select {
+			case <-done:
+				return
+			case <-tick:
+			}
+			r.mu.Lock()
+			if r.newest != nil {
+				held = locks.Common(held, r.newest.held)
+			}
+			r.mu.Unlock()
+			_ = mount.HoldLocks(held) // a failure fails the mount, and so the start
+		}
+	})
+	return func() {
+		close(done)
+		releasing.Wait()
+	}
 }
 
 // errLocksShutOut stands for a live reader that would not start beside the primary's locks.

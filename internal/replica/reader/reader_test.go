@@ -198,6 +198,28 @@ func TestRule2StoreThatIsAlwaysLockedGetsSnapshots(t *testing.T) {
 	g.wantEvent(EventDemoted, "keeps a write lock")
 }
 
+func TestRule4LocksThatThePrimaryLetsGoDoNotKeepAReaderFromStarting(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=wal", "START_LOCK=1")
+	g.write("/sql", insert)
+	version := g.write("/flock", "")
+	g.wantRefusal(count, version, 0)
+	eventually(t, "a reader is starting", func() bool { return g.Stats().Starts == 1 })
+
+	g.post("/unflock", "")
+	// No file has changed, so only this makes a primary send the news.
+	check(t, g.mount.Cut(t.Context(), g.primary, func() error {
+		if !g.mount.LocksDue() {
+			t.Error("the release is not worth a report")
+		}
+		return nil
+	}))
+	g.wantRead(count, g.commit(true), "1")
+	if stats := g.Stats(); stats.Starts != 1 || stats.Demotions > 0 {
+		t.Error("the reader that was starting did not go on")
+	}
+}
+
 func TestRule5RestartedPrimary(t *testing.T) {
 	g := startSQL(t, spec.ReadersLive)
 	g.write("/sql", insert)

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,10 +21,10 @@ type lockState struct {
 	// report is as of the last pass's start. While an empty pass starts, the app's
 	// files stand still, so a store in mid-change holds its lock throughout.
 	// Later it may have finished and unlocked, with its writes still in the cache.
-	report    locks.Report
-	writeHeld bool         // in the last report that was sent
-	watch     *locks.Watch // on a primary's mount
-	proxies   []locks.Lock // on a reader's
+	report   locks.Report
+	reported []locks.Lock // held, by the last report
+	watch    *locks.Watch // on a primary's mount
+	proxies  []locks.Lock // on a reader's
 }
 
 func (m *Mount) watchLocks() {
@@ -52,14 +53,17 @@ func (m *Mount) Locks() []byte {
 		return nil
 	}
 	report := m.locks.report
-	m.locks.report.Taken, m.locks.writeHeld = locks.History{}, report.WriteHeld()
+	m.locks.report.Taken, m.locks.reported = locks.History{}, report.Held
 	return report.Encode()
 }
 
 // LocksDue reports, inside seal, whether the report is worth sending even if no
-// file has changed: the last one kept live readers waiting, and this one would
-// not. [Mount.Activity] receives when that comes about.
-func (m *Mount) LocksDue() bool { return m.locks.writeHeld && !m.locks.report.WriteHeld() }
+// file has changed: the last one listed a lock that has been let go, and for which
+// live readers may be waiting. [Mount.Activity] receives when that comes about.
+func (m *Mount) LocksDue() bool {
+	now := m.locks.report
+	return !now.WriteHeld() && slices.ContainsFunc(m.locks.reported, func(l locks.Lock) bool { return !now.Covers(l) })
+}
 
 // SetLkw serves flock. The kernel keeps fcntl locks to itself.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {

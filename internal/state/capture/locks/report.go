@@ -170,3 +170,16 @@ func ReadList(in *wire.Reader) (locks []Lock) {
 	}
 	return locks
 }
+
+// Common returns what two lists of read locks both hold, sorted and merged.
+func Common(a, b []Lock) (both []Lock) {
+	for _, x := range a {
+		for _, y := range b {
+			y.Start, y.End = max(x.Start, y.Start), min(x.End, y.End)
+			if x.Inode == y.Inode && x.Flock == y.Flock && !y.Write && y.Start <= y.End {
+				both = append(both, y)
+			}
+		}
+	}
+	return Merge(both)
+}

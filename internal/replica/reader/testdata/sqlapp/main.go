@@ -6,9 +6,11 @@
 //	GET  /stall     prints "stalled", and waits in a read transaction until /resume
 //	POST /file      replaces a file by rename
 //	GET  /file      reads that file, through a descriptor that it never closes
+//	POST /flock     shares the lock that START_LOCK asks for, until POST /unflock
 //	GET  /exit      ends the process
 //
 // The environment's JOURNAL is the journal mode; its SETUP is run on each new connection, and START once.
+// With START_LOCK, a process does not start until it has had a file to itself for a moment.
 package main
 
 import (
@@ -20,6 +22,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mattn/go-sqlite3"
@@ -46,6 +49,16 @@ func handle(pattern string, serve func(r *http.Request, body []byte) (string, er
 	})
 }
 
+func lockAtStart() {
+	file, err := os.OpenFile("/data/lock", os.O_CREATE, 0o644)
+	flock := func(how int) error { return syscall.Flock(int(file.Fd()), how) }
+	if err := errors.Join(err, flock(syscall.LOCK_EX), flock(syscall.LOCK_UN)); err != nil {
+		log.Fatal(err)
+	}
+	handle("POST /flock", func(*http.Request, []byte) (string, error) { return "", flock(syscall.LOCK_SH) })
+	handle("POST /unflock", func(*http.Request, []byte) (string, error) { return "", flock(syscall.LOCK_UN) })
+}
+
 func main() {
 	sql.Register("app", &sqlite3.SQLiteDriver{ConnectHook: func(c *sqlite3.SQLiteConn) error {
 		_, err := c.Exec(os.Getenv("SETUP")+";SELECT 1", nil)
@@ -62,6 +75,9 @@ func main() {
 			err = tx.QueryRow("SELECT count(*) FROM t").Scan(&count)
 		}
 		return tx, count, err
+	}
+	if os.Getenv("START_LOCK") != "" {
+		lockAtStart()
 	}
 	resumed := make(chan struct{})
 	kept := sync.OnceValues(func() (*os.File, error) { return os.Open("/data/file") })
