@@ -258,3 +258,8 @@ It held the primary's read locks as they were at its version, and could not move
 takes an exclusive lock at start-up, and shared ones for reads, then served nothing at its site, cut off or not. Found
 by a black-box check of the promises under load. A starting reader now lets go of what the primary has, and the primary
 reports any release even if no file changed. Regression test: `TestRule4LocksThatThePrimaryLetsGoDoNotKeepAReaderFromStarting`.
+
+## mover: a witness that was being given a copy counted as a lost voter
+
+So the planner took the copy for a repair, and the primary stayed in Europe through America's morning until a slow copy
+had arrived. Found by the main job on an overloaded machine. Regression test: `TestAPlannedMoveDoesNotWaitForACopy`.

@@ -1,7 +1,10 @@
 package e2e_test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -173,4 +176,27 @@ func TestServicesTakeTurnsOnALink(t *testing.T) {
 	for _, f := range services {
 		f.clients.Check(check.Options{})
 	}
+}
+
+// The copy goes to the voting witness, which is then no longer caught up as what it is meant to be.
+func TestAPlannedMoveDoesNotWaitForACopy(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, eastAndWest())
+	seed := t.TempDir()
+	ballast := make([]byte, 64<<20)
+	_, _ = rand.Read(ballast) // never fails
+	c.Must(os.WriteFile(filepath.Join(seed, "ballast"), ballast, 0o644))
+	spec := rig.Quaystall().With(rig.Spec{"placement": "auto", "sites": []id.Site{"east1", "east2", "west1"}})
+	s := c.Deploy(spec, "--import", seed, "--primary", "east1")
+	for _, site := range []string{"east1", "east2"} {
+		c.Must(c.Slow(t.Context(), site, "west1", devcluster.Slowness{Mbit: 2}))
+	}
+	copying := func(status replica.Status) bool { return memberAt(status, "west1-1").Role == replica.RoleCopying }
+
+	c.Run("placement", "pin", s.Name, "--primary", "west1")
+	s.Await("a copy in transit", copying)
+	c.Run("placement", "pin", s.Name, "--primary", "east2")
+	s.Await("a move beside the copy", func(status replica.Status) bool { return status.Primary.Site == "east2" && copying(status) })
+	c.Must(c.Heal(t.Context()))
+	s.Verify()
 }

@@ -66,6 +66,8 @@ type Node struct {
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
 	Member, Voter, Full, HasCopy, CaughtUp bool
+	// Returning marks a voter that crashed, and has yet to be given its vote back.
+	Returning bool
 }
 
 // Group is all that the mover knows.
@@ -123,9 +125,12 @@ func Next(g Group) Step {
 	return Step{Action: Rest}
 }
 
-// Redundant reports whether the group could lose f members now.
+// Redundant reports whether the group could lose f members now. A witness
+// that is being given a copy still keeps the log, and still counts as a voter.
 func (g Group) Redundant() bool {
-	return g.count(func(n Node) bool { return n.Voter && n.current() }) >= 2*g.F+1 &&
+	return g.count(func(n Node) bool {
+		return n.Voter && (n.current() || n.Down == 0 && n.Full && !n.HasCopy && !n.Returning)
+	}) >= 2*g.F+1 &&
 		g.count(func(n Node) bool { return n.Voter && n.readyCopy() }) >= g.F+1
 }
 
