@@ -37,9 +37,12 @@ func main() {
 	case "late":
 		n.memory, _ = os.ReadFile(n.path)
 	case "ticks":
+		file, err := os.OpenFile("/data/tick", os.O_CREATE|os.O_WRONLY, 0o644)
+		must(err)
 		go func() {
 			for range time.Tick(10 * time.Millisecond) {
-				replace("/data/tick", []byte(rand.Text()))
+				_, err := file.WriteAt([]byte(rand.Text()), 0)
+				must(err)
 			}
 		}()
 	}
