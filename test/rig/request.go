@@ -24,7 +24,11 @@ func (a Answer) Outcome() string {
 func (a Answer) Decode(v any) error { return json.Unmarshal([]byte(a.Body), v) }
 
 // client uses each connection once, because net/http may resend a request on a reused one.
-var client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: Patience}
+// It follows no redirect, which would name the service and not a gateway.
+var client = &http.Client{
+	Transport: &http.Transport{DisableKeepAlives: true}, Timeout: Patience,
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
 
 // Gateway returns the URL of a node's gateway.
 func (c *Cluster) Gateway(node string) string {
