@@ -27,6 +27,10 @@ for one second in fifteen, while the version rose by 97 without a single write r
 log, which moves the session on, which is then ahead of the next snapshot. That is the level doing its job, because
 nothing tells a log from data. The example turns the log off.
 
+With the token held still, it failed once more, at a load of 200. A trace showed gaps of 4 and 12 seconds between readers
+that could have started at once: the eight reads that one ending dropped each doubled the gateway's absence, and the
+thrift earned under writes was never forgiven. A refusal now says when the next reader is near.
+
 Letting `scratch` name single files would mend this for an app that cannot turn its log off. It is not built.
 
 ## Images

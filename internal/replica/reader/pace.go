@@ -101,6 +101,7 @@ func (p *pace) failed(now time.Time, age time.Duration) {
 func (p *pace) tampered(now time.Time, age time.Duration, answers int) {
 	if answers >= provenAnswers || answers > 0 && !now.Before(p.restUntil) {
 		p.failures = 0
+		p.replaced(now, true)
 		return
 	}
 	p.failed(now, age)

@@ -71,7 +71,11 @@ func TestARefusalSaysThatAReaderIsOnItsWay(t *testing.T) {
 	g := newRig(t, imageOf(t, sqlApp), spec.ReadersSnapshot, "JOURNAL=wal")
 	_, _, err := g.read(count, 0, 0)
 	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Starting {
-		t.Errorf("got %v", err)
+		t.Errorf("before the first: got %v", err)
+	}
+	_, _, err = g.read(sneakyWrite, 0, patience)
+	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Starting {
+		t.Errorf("as it is replaced: got %v", err)
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 // maxReads bounds the reads that wait, and those that run in one container.
 const maxReads = 1024
 
+// soon is longer than a gateway stays away from a member that has no reader.
+const soon = 5 * time.Second
+
 // read is a request's turn in a container, which shows one version until it ends.
 type read struct {
 	in      *instance
@@ -59,7 +62,9 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		if answer != nil {
 			answer.Body.Close()
 		}
-		return nil, &exchange.Refused{Code: exchange.NoReader, Reason: "the reader gave no usable answer: " + err.Error()}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return nil, &exchange.Refused{Code: r.absence(), Reason: "the reader gave no usable answer: " + err.Error()}
 	}
 	answer.Version = rd.version
 	answer.Timing = exchange.Timing{Queue: rd.began.Sub(arrived), App: time.Since(rd.began)}
@@ -160,15 +165,21 @@ func (r *Reader) finish(rd *read, appErr error) error {
 	return err
 }
 
+// absence tells a gateway whether to come back soon. If it stayed away, a reader
+// with a short life could begin and end unseen.
+func (r *Reader) absence() exchange.Code {
+	if r.current == nil && r.newest != nil && (r.starting != nil || time.Until(r.pace.restUntil) < soon) {
+		return exchange.Starting
+	}
+	return exchange.NoReader
+}
+
 func (r *Reader) refusal(atLeast id.Version) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stats.Refused++
-	if r.current == nil && (r.starting != nil || r.newest != nil && !time.Now().Before(r.pace.restUntil)) {
-		return &exchange.Refused{Code: exchange.Starting, Reason: "the reader at this site is starting"}
-	}
 	if r.current == nil {
-		return &exchange.Refused{Code: exchange.NoReader, Reason: "no reader is running at this site yet"}
+		return &exchange.Refused{Code: r.absence(), Reason: "no reader is running at this site yet"}
 	}
 	reason := fmt.Sprintf("the reader at this site shows version %d, and the read needs %d", r.current.at.version, atLeast)
 	if r.current.at.version >= atLeast {
