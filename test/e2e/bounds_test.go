@@ -35,6 +35,8 @@ const (
 	leastFreeBytes  = 32 * mebibyte
 	// The index and the tree of blocks come on top: 21 MB for each GB, and as much again for the collector.
 	storedPerMemoryByte = 24
+	// At the usual sizes they are small, and a backlog on disk must not raise the bound.
+	usualMemoryBytes = 640 * mebibyte
 
 	writerNode, standbyNode, witnessNode = "paris-1", "amsterdam-1", "london-1"
 )
@@ -88,7 +90,14 @@ func (b *bounded) checkUsage() {
 	for _, node := range []string{writerNode, standbyNode, witnessNode} {
 		peak := rig.Peak(samples, node)
 		b.t.Logf("%s took at most %d MiB of memory and %d MiB of disk", node, peak.MemoryBytes/mebibyte, peak.DiskBytes/mebibyte)
-		if peak.MemoryBytes > nodeMemoryBytes+peak.DiskBytes/storedPerMemoryByte || peak.FreeDiskBytes < leastFreeBytes {
+		limit := nodeMemoryBytes + peak.DiskBytes/storedPerMemoryByte
+		if !*fullSize {
+			limit = min(limit, usualMemoryBytes)
+		}
+		if peak.MemoryBytes == 0 {
+			b.t.Errorf("the memory of %s was not measured", node)
+		}
+		if peak.MemoryBytes > limit || peak.FreeDiskBytes < leastFreeBytes {
 			b.t.Errorf("%s passed its bounds: %+v", node, peak)
 		}
 	}
