@@ -61,7 +61,7 @@ func round(t *testing.T, seed uint64) (map[string]faults.Tally, *check.Report) {
 	options := devcluster.Options{Topology: drawTopology(random, spec["f"].(int))}
 	rate := draw(random, 200.0, 300, 600)
 	if seed%5 == 0 && *raceBinary != "" {
-		options.Binary, rate = *raceBinary, rate/4 // it is that much slower
+		options.Binary = *raceBinary
 	}
 	t.Logf("spec %v\noptions %+v", spec, options)
 
