@@ -83,7 +83,7 @@ example-images:
 CLUSTERS ?= 4
 soak: can-run build
 	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
-	DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
+	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
 		go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
 		-rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
 	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000

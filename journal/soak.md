@@ -52,8 +52,12 @@ a binary built with `-race`. What the early runs found is in [bugs.md](bugs.md).
 | about `3d53560` | 30000, 31000 … 34000 | 80 of 80 | 2,117 | 1,581 | 482,746 | 2,106,945 |
 | about `72bc25b` | 40001, 41001 … 44001 | 80 of 80 | 2,126 | 1,589 | 306,686 | 1,271,934 |
 | `b5bce49` | 50001, 51001 … 54001 | 80 of 80 | 2,122 | 1,620 | 329,232 | 1,376,135 |
+| `def60d9`, 12 rounds each | 60001, 61001 … 64001 | 60 of 60 | 1,589 | 1,231 | 304,482 | 1,280,275 |
 
-"About" means a working tree with other changes in progress.
+"About" means a working tree with other changes in progress. A run takes 7 to 11 minutes.
+
+`make fuzz` gave each of the 43 fuzz tests 10,000 inputs, and found nothing. It counts inputs, because with a duration
+one test failed with nothing but "context deadline exceeded" at the moment its time was up.
 
 ## Separate machines
 
