@@ -122,8 +122,10 @@ func TestADivergedCopyIsFoundAndRebuilt(t *testing.T) {
 	c, s := trio(t)
 	stranger := c.Deploy(rig.Quaystall().With(rig.Spec{"name": "stranger"}), "--primary", "paris")
 	book(stranger, "paris-1", 2, "theirs")
-	c.Must(c.Kill(t.Context(), "paris-1")) // a clean stop would hand over, and the new term would give the copy away
-	for i := range 30 { // so that the log reaches past where the stranger's copy stands
+	// A clean stop would hand over, and the new term would give the copy away.
+	c.Must(c.Kill(t.Context(), "paris-1"))
+	// The log must reach past where the stranger's copy stands.
+	for i := range 30 {
 		book(s, "london-1", 1, fmt.Sprint(i))
 	}
 	status, err := c.Status(t.Context())
