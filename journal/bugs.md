@@ -263,3 +263,11 @@ reports any release even if no file changed. Regression test: `TestRule4LocksTha
 
 So the planner took the copy for a repair, and the primary stayed in Europe through America's morning until a slow copy
 had arrived. Found by the main job on an overloaded machine. Regression test: `TestAPlannedMoveDoesNotWaitForACopy`.
+
+## group: a large cut on a narrow link unseated a healthy primary
+
+A follower with an uncommitted entry gave up on its leader after 3 s without a whole message. At 2 Mbit/s a 1 MiB part
+takes 4.2 s, and the leader's pings wait behind it. No promise was broken, but the cut was lost. Found when a reviewer ran
+`TestBoundsHoldBackABackgroundFloodOnANarrowLink`, which could also pass by way of that very failover. The wait is now
+20 s, which only delays a backstop, since lost nodes and stopped members are noticed otherwise. That test now forbids an
+election. Below about 0.5 Mbit/s the fault would return.

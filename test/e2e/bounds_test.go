@@ -288,7 +288,7 @@ func TestBoundsHoldBackABackgroundFloodOnANarrowLink(t *testing.T) {
 		}
 	}
 	// The link has carried next to nothing, so this is how far the app got ahead.
-	if ahead := b.Cluster.Sample().Nodes[writerNode].AppFileBytes; ahead > 256*mebibyte {
+	if ahead := b.Cluster.Sample().Nodes[writerNode].AppFileBytes; ahead <= 0 || ahead > 256*mebibyte {
 		t.Errorf("the app has written %d MiB", ahead/mebibyte)
 	}
 
@@ -301,6 +301,7 @@ func TestBoundsHoldBackABackgroundFloodOnANarrowLink(t *testing.T) {
 	})
 	b.Expect("404", writerNode, strings.NewReplacer("POST", "GET", "?bytes=1", "/sum").Replace(refused.request), "")
 	b.succeed(refused)
+	b.expectNoEvents(b.samples()[0].At, "elected")
 	b.checkBounds()
 }
 

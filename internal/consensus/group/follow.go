@@ -13,8 +13,10 @@ import (
 const maxLag = time.Second
 
 // maxSilence is how long a follower with uncommitted entries believes in a leader
-// whose node is alive. A leader would have pinged it by then.
-const maxSilence = maxRetryInterval + time.Second
+// whose node is alive. It is only a backstop, for a leader whose word that it has
+// stopped was lost. A ping can queue behind a 1 MiB entry, so too short a wait
+// unseats a healthy leader on a narrow link; this one allows for 0.5 Mbit/s.
+const maxSilence = maxRetryInterval + 18*time.Second
 
 // catchUp measures how far a follower lags, in time and by its own clock, so
 // that the measure holds at any rate of writes and on any link.
