@@ -49,6 +49,8 @@ type member struct {
 	// damaged is set while the volume must not be opened, even if the disk is
 	// too broken to record that.
 	damaged atomic.Bool
+	// gaveUpAt is when it last handed over because the app kept failing.
+	gaveUpAt atomic.Pointer[time.Time]
 	// roster is the members that the last stay knew of.
 	roster atomic.Pointer[[]id.Node]
 	// changed is broadcast when the stay, the leader or the primary changes.

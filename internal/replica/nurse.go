@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -13,6 +14,10 @@ const (
 	doubtImageAfter = 3
 	giveUpAppAfter  = 8
 )
+
+// giveUpInterval keeps an app that fails everywhere from being passed round for
+// ever, which would also start its back-off afresh each time.
+const giveUpInterval = 5 * time.Minute
 
 // nurse first repairs the image of an app that keeps failing, if it has rotted,
 // and then lets another copy try. It wakes only when the app fails.
@@ -33,13 +38,21 @@ func (t *tenure) nurse(ctx context.Context) {
 		case !doubted:
 			doubted = true
 			t.member.doubtImage(ctx)
-		case stats.AppFailures >= giveUpAppAfter && stats.AppError != nil:
+		case stats.AppFailures >= giveUpAppAfter && stats.AppError != nil && !t.member.gaveUpLately():
 			why := fmt.Errorf("the app keeps failing here: %w", stats.AppError)
-			if err := t.stepDown(ctx, why, func(id.Node) bool { return true }); err != nil {
+			// A handover that succeeds may end ctx before it returns.
+			if err := t.stepDown(ctx, why, func(id.Node) bool { return true }); err != nil && ctx.Err() == nil {
 				t.member.logger.Info("no other copy can try the app", "error", err)
+			} else {
+				t.member.gaveUpAt.Store(new(time.Now()))
 			}
 		}
 	}
+}
+
+func (m *member) gaveUpLately() bool {
+	at := m.gaveUpAt.Load()
+	return at != nil && time.Since(*at) < giveUpInterval
 }
 
 // report records an event of the primary's.

@@ -116,6 +116,24 @@ func TestAPrimaryThatCannotStartTheAppHandsOver(t *testing.T) {
 	s.judge()
 }
 
+func TestAnAppThatFailsEverywhereIsNotPassedRoundForEver(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(rig.Hostile("journal"))
+	for _, node := range c.Nodes() {
+		containers := filepath.Join(node.Dir, "containers")
+		c.Must(errors.Join(os.Rename(containers, containers+".gone"), os.WriteFile(containers, nil, 0o600)))
+	}
+	s.Send("rome-1", "POST /faults/crash", "")
+	// Only a primary that stays put backs off this far.
+	c.Eventually("the longest back-off", func() error {
+		if !slices.ContainsFunc(c.Events(s.Name), func(e event.Event) bool { return strings.HasSuffix(e.Message, "again in 10s") }) {
+			return errors.New("it has not been reached")
+		}
+		return nil
+	})
+}
+
 // Every checksum of such a copy is right. Only the log can tell that it is of another history.
 func TestADivergedCopyIsFoundAndRebuilt(t *testing.T) {
 	t.Parallel()
