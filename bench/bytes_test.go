@@ -29,6 +29,9 @@ const (
 	homeNode, nearNode, farNode = homeSite + "-1", nearSite + "-1", farSite + "-1"
 )
 
+// readersMix has about one write a second, which the checker needs and the links do not notice.
+var readersMix = load.Mix{Writes: 0.001, Boards: 0.1}
+
 var thirdCopy = flag.Bool("third-copy", true, "give the third site a full copy in BenchmarkBytesQuaystall, rather than a disk too small for one")
 
 // BenchmarkBytesQuaystall is half an hour at the peak rate. A sixth of it is on
@@ -48,7 +51,7 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	writers := startWriters(service, float64(requestsPerSecond-len(backups)*readsPerBackup))
 	var readers []*rig.Load
 	for _, site := range backups {
-		readers = append(readers, service.Load(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: load.Mix{Boards: 0.1}}))
+		readers = append(readers, service.Load(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: readersMix}))
 	}
 	began, stopSampling := time.Now(), c.SampleEvery(time.Second)
 	Hold(b, length/60)

@@ -3,10 +3,61 @@
 **Problem.** Quaystall writes about 50 KB for a booking of 200 bytes, and at most 1/40 of that may cross a link, with
 all overheads. The encoder may know no file format, and has 10 ms of CPU for each MB written and 25 MB of index for each GB.
 
-## Results
+## On the running system
+
+`make bench-bytes`: three sites 10–14 ms apart, 1,200 bookings/s, every answer checked. Unless it says otherwise, each
+figure is one run on an 8-core AMD EPYC virtual machine that ran nothing else, with all three nodes and the clients on it.
+
+**Written** is what the app passed to `write` calls, from `/proc`, less *all* bytes on its network in both directions. So it is a
+lower bound, and the ledger is not in it. **Sent** is all that the relay carried from the primary's site to a backup's, plus 52
+bytes for each packet and for an acknowledgement of each packet the other way. Bookings are made at the primary's site, so their
+bodies are not on the link. **CPU** is every profile sample under `patch`, with the volume's reads and the self-check.
+
+| `-state-mib 7680 -third-copy=false` | Bookings/s | Written, B a booking | Sent | Ratio (target 40) | CPU, ms a MB (10) | Index, MB a GB (25) |
+|---|---|---|---|---|---|---|
+| Quaystall, 6,000 requests/s, live reader | 1,200 | 49,733 | 882 | 56 | **10.8** | 15.7 |
+| the same over 20 Mbit/s | 1,202 | 49,844 | 881 | 57 | 10.0 | |
+| Quaystall, rollback journal | **816** | 65,606 | 632 | 104 | 4.6 | 16.1 |
+| bbolt | 1,204 | 32,618 | 354 | 92 | 5.9 | 16.1 |
+
+Of Quaystall's 882 bytes, 797 are log entries, 26 are framing, TLS and all other messages, and 59 are packet headers. So
+nothing outside the codec was worth tuning. Random files of 64 KiB, 1 MiB and 64 MiB grew by 0.90%, 0.26% and 0.20%
+with TLS (target 2%). With packet headers that is 4.9%, 4.0% and 3.9%, of which any TCP stream pays 3.6.
+
+In the 30-minute run the backup lost power for 10 minutes. It caught up from the log in 6 min 17 s over 20 Mbit/s,
+with no copy, and bookings stayed at 1,200/s. Peak disk was 10.58 GB against a limit of 12.52. Write waits were 21 ms at p50
+and 78 ms at p99 over the whole run, SQLite's checkpoints included. The run's last step, `verify`, was not reached, because of
+a mistake in the benchmark: the checker refused a record that had reads and no writes.
+
+**Missed.**
+
+- **CPU for SQLite in WAL mode.** It is 8.4–9.8 ms on states of 256–512 MiB, and 10.0–10.8 on 8 GB. On a quiet 32-core machine
+  it was 17.0 (1 GiB), where the whole node took twice the CPU for the same load; why was not found. That run, and the 30-minute
+  one, came before workspaces stopped being pooled for each CPU ([bounds.md](bounds.md)). Reading source blocks is 28% of it.
+- **Flat memory**, by the benchmark's rule of 1.10× from the second sixth of the run to the last. The primary's node took
+  610, 612, 612, 619, 711 and 721 MB (1.18×) while its state and ledger grew 1.15×. The step looks like the index's tables all growing at
+  about the same time, but no heap profile was taken. The witness took 16, 20, 24, 30, 31 and 31 MB, levelling off about when its log must have been full.
+- **The rate with a rollback journal.** The app tops out near 800 bookings/s, whatever the codec. Each one creates, syncs and
+  removes a file, and the guess is that those round trips to the mount are the limit.
+
+### Against plain zstd and same-offset diffs
+
+Commit a25c610 chose the codec by `DRIFTWELL_TRIAL_CODEC`; its benchmark's wait for the index has to be taken out for the
+two that have none. `-state-mib 256 -length 10s`, in bytes sent for each booking, with the ratio and the CPU in ms a MB:
+
+| | Quaystall, WAL | Rollback journal | bbolt |
+|---|---|---|---|
+| zstd | 29,431 (1/1.6; 13.9) | 16,773 (1/3.9; 6.6) | 3,723 (1/8.8; 5.1) |
+| same offset | 16,542 (1/2.8; 17.4) | 1,870 (1/35; 3.9) | 1,083 (1/30; 11.4) |
+| **resemblance** | **869 (1/54; 9.8)** | **632 (1/104; 4.6)**, from the 8 GB run | **354 (1/92; 4.0)** |
+
+Neither of the others reaches 1/40 for any store, and for WAL both cost more CPU. Commit 1424904 removed the choice.
+Plain bytes under zstd remain, as the fallback for a delta that does not decode.
+
+## The codec by itself
 
 From a throw-away driver that ran each app on a real capture mount and volume, wrote the real ledger, took a cut
-every 1 to 3 bookings, and gave every cut to all three of `patch`'s codecs. There was no Raft or network: the ratios add
+every 1 to 3 bookings, and gave every cut to the three codecs that `patch` then had. There was no Raft or network: the ratios add
 an **estimated** 150 bytes a cut for them. The first fifth of each run is left out. CPU is the whole process's during
 `Encode`, with the self-check and the volume's reads.
 

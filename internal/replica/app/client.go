@@ -81,7 +81,7 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 		}
 	default:
 		_ = cn.Close()
-		<-sent
+		<-sent //nolint:errcheck // the answer, or the lack of one, is what counts
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = ErrTimeout

@@ -1,0 +1,61 @@
+# Bounds: slow down, then refuse
+
+**Problem.** An app can write faster than any link or disk can take, in one request or with none. The first
+back-pressure only shut the gate to new requests, and refused them with under 96 MiB of disk free. Reading it
+against a flood showed four holes. Nothing slowed a request that was already running, or a background writer, so each cut could
+be larger than the one before. An upload could be spooled into the last free byte. The log kept for absent members
+was sized once, at start. And the first thing to meet a full disk was the log that all of a node's services share.
+
+## Slowing an app
+
+| Option | |
+|---|---|
+| Let it run, and make one huge cut | Rejected on paper. A log cannot be trimmed inside a cut, so every voter, witnesses included, would need room for all of it. |
+| Freeze the container | Rejected on paper. It stops the threads that only read, and its health check. |
+| **Stop taking the kernel's writeback** | Chosen. The kernel then slows exactly the threads that write, as it would for a slow disk. |
+
+The mount is held whenever the gate is shut for the quorum's sake. Three things go with that:
+
+- The kernel would still take a share of the machine's memory in dirty pages, so the mount's limit is set to 32 MiB.
+  Quaystall did not notice: write waits were 15 ms at p50 and 31 ms at p99 both before and after
+  (`-bench BytesWriteAheadLog -state-mib 512`, one run each on 8 quiet cores).
+- A cut freezes the app as soon as its passes have brought 16 MiB. A background flood on 2 Mbit/s links was stopped
+  after a first cut of 41 MiB.
+- A request's deadline does not count the time for which the mount was held. Otherwise a slow link would look like a
+  hung app, and get it killed.
+
+Entries in flight are limited to about what committed in the last two seconds, so a narrow link gets a short queue and
+new writes are refused instead of admitted to a long wait. When the encoder is behind, the next cut waits for it up to
+20 ms with the gate open, so that answers share a cut. Neither was measured on its own.
+
+## Disk
+
+A node gives way in steps (`replica/room.go`, and the table in [replication-cost.md](../docs/replication-cost.md#bounds)).
+A primary does not ask how full its followers are: an answer would be stale by hundreds of megabytes. Each member guards
+its own disk, and a follower that drops entries slows the primary only if the quorum needs it.
+
+`DELETE` requests may dip into the reserve and the quota's margin. That is a guess about what they do, but without it
+a full service could never shrink.
+
+## Measured
+
+`go test -tags seccomp ./test/e2e -run TestBounds -v -full-size`, on a shared 32-core machine. Peaks, in MiB:
+
+| | Primary's memory | Backup's | Witness's | Primary's disk | Witness's disk, of 768 |
+|---|---|---|---|---|---|
+| 2 GiB VACUUM, then a 1 GiB upload, under bookings | 801 | 503 | 112 | 6,931 | 281 |
+| 4 GiB background flood round a 256 MiB file | 541 | 259 | 94 | 849 | 458 |
+
+In the first, SQLite itself holds the database twice, once in its write-ahead log.
+
+**A wrong guess.** The first run peaked at 927 MiB, and the queues to followers were suspected. A heap profile showed
+109 MB of encoder workspaces instead: a `sync.Pool` had kept one for nearly every CPU, though at most eight are in use.
+They are now on a short stack. The test's flat limit of 640 MiB was still passed, and was itself wrong: the index and
+the tree of blocks grow with the state, and Go's collector doubles them. The limit now has a term for that.
+
+## Not solved
+
+- While a large cut crosses a narrow link, reads at the primary wait behind it too. Readers at other copies do not.
+- One request that outgrows the disk cannot be told `ENOSPC`. Its primary goes back to the last commit, and the request
+  ends in doubt. What it had committed stays until the app removes it.
+- The bounds are for each service. Many services flooding one node at once can take that many times the memory.
