@@ -271,3 +271,8 @@ takes 4.2 s, and the leader's pings wait behind it. No promise was broken, but t
 `TestBoundsHoldBackABackgroundFloodOnANarrowLink`, which could also pass by way of that very failover. The wait is now
 20 s, which only delays a backstop, since lost nodes and stopped members are noticed otherwise. That test now forbids an
 election. Below about 0.5 Mbit/s the fault would return.
+
+## admin: `move` failed when the node that it watched died
+
+The move itself went on. Found by an audit of the commands under faults. `move`, `copy` and `node drain` now ask again
+through another node. Regression test: `TestAMoveSurvivesAFault`, which now demands that the command succeeds.

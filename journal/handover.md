@@ -49,6 +49,39 @@ writes/s on an 8-core machine, found three causes.
 **Tried and dropped:** starting writeback while the cut waits for its writes. The flush fell from about 150 to 40 ms in
 each half-second, but the app slowed by as much, and a backlog drained at about 2,100 writes/s against 2,200 without.
 
+## Where it stands
+
+One run each, all at 6,000 requests/s with live readers, over 1 Gbit/s and 200 ms. **`make bench-move` has not yet been
+run to its end at 8 GiB**: the one try ran into a time limit, having spent four minutes on its seed. The 8 GiB column is
+the same move by hand on four 8-core machines, with all clients in Asia and no power loss. The others are
+`make bench-move BENCHFLAGS='-state-mib 1024 -length 12s …'` on 32 cores, where the generator sent 3 to 7 ms late at
+p99, so their waits are rough. The checker passed in all three.
+
+| | Target | 8 GiB, `session`, separate machines | 1 GiB, `-move-level linearizable` | 1 GiB, `-move-alone` |
+|---|---|---|---|---|
+| Copy, against the link's time | 1.3× | **1.35×** (94 s) | **1.46×** | **1.45×** |
+| Write p99, worse during the copy | 10 ms | see below | **53 ms** | −2 ms |
+| Requests failed or in doubt in the move | 0 | 0 | 0 | 0 |
+| Writes stop, for clients near the new primary | 500 ms | 383 ms | 425 ms | 407 ms |
+| The same, near the old one | 500 ms | | **721 ms** | **726 ms** |
+| Longest write after the handover | | 2.3 s | 1.9 s | 1.3 s |
+| Writes resume after power loss | 2 s | | 1.8 s | 1.1 s |
+| Backlog gone | 5 s | | **6.5 s** | 4.2 s |
+| Writes left in doubt by the power loss | | | 1 | 16 |
+| Requests due from then on that got no answer | | | 1 | 2 |
+
+With `-move-alone` the witness is beside the standby. In the other run it is beside the lost primary, and an ocean from
+the standby. The last row's requests were probably in doubt too, having been sent while the power was being cut; that
+was not checked.
+
+- **What limits it now is the primary's spare capacity, not round trips.** It clears a backlog at only some 1,500
+  writes/s against a load of 1,200, so a stop of 0.4 s is followed by seconds of waits over a second. Far clients'
+  writes probably stop for longer because they join that queue behind the near ones', but that was not traced.
+- On the separate machines the copy ran at a steady 94 MiB/s, four fifths of the link. Whether the pacer or the network
+  held it there is not known. At 1 GiB, about 2 s of the 4 s over are the pacer's start (an estimate).
+- There, write p99 over 5 s was either 230 to 250 ms or 430 to 600 ms, with or without the copy, and once 900 ms during
+  it. Stalls that come every 10 s look like BBR's probes of the round trip, which those machines used. Not tested.
+
 ## A stopping node
 
 A primary that got SIGTERM under heavy load once took 11 s, 8 of them before its handover began, because the node first
