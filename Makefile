@@ -3,6 +3,8 @@ export CGO_ENABLED := 1
 SHELL := bash
 
 TAGS := -tags seccomp
+# A cluster, or a package under the race detector, keeps about three cores busy.
+AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
 .PHONY: test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
@@ -24,11 +26,11 @@ lint: setup $(LINT)
 
 ## unit: every package but the cluster tests, under the race detector
 unit: can-run
-	go test $(TAGS) -race -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
+	go test $(TAGS) -race -p $(AT_ONCE) -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault
 e2e: can-run
-	go test $(TAGS) -count 1 -timeout 30m ./test/e2e/... ./test/soak
+	go test $(TAGS) -count 1 -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
