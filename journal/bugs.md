@@ -276,3 +276,9 @@ election. Below about 0.5 Mbit/s the fault would return.
 
 The move itself went on. Found by an audit of the commands under faults. `move`, `copy` and `node drain` now ask again
 through another node. Regression test: `TestAMoveSurvivesAFault`, which now demands that the command succeeds.
+
+## placement: a copy was dropped and made again every 12 seconds
+
+At the limit on copies, one was dropped to make room for a better one nearby. That left its own site more than a region
+from any copy, and a region's first copy outranked all others. Found by `make placesim` on measured round trips, as 11
+copies in 10 minutes. Regression test: `TestRoomGoesToTheCopyThatItWasMadeFor`.

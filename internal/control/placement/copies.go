@@ -10,8 +10,12 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// paidEvery is how stale [Memory.Paid] may get, since each change is a log entry.
-const paidEvery = 2 * time.Minute
+const (
+	// paidEvery is how stale [Memory.Paid] may get, since each change is a log entry.
+	paidEvery = 2 * time.Minute
+	// roomKept is how long the place of a dropped copy is kept for the one that it made way for.
+	roomKept = time.Minute
+)
 
 func (s *survey) copyPrice() float64 {
 	return copyPrice + copyPricePerGiB*float64(s.StateBytes)/(1<<30)
@@ -26,6 +30,12 @@ func (s *survey) opens(site int) bool { return !s.Network.near(site, s.nearest(s
 func (p *Planner) addCopy(s *survey, present, coming *model) (Step, bool) {
 	if pin := present.pin; pin >= 0 && s.holder[pin] == nil && s.vacancy[pin] != nil {
 		return p.copyTo(s, present, coming, pin, Step{Reason: fmt.Sprintf("the primary is pinned to %s", s.Network.sites[pin])})
+	}
+	// Choosing afresh might put back the copy that has just made way.
+	if to, known := s.Network.index[p.roomFor]; known && s.Now.Sub(p.roomAt) < roomKept &&
+		s.copies < s.MaxCopies && s.holder[to] == nil && s.vacancy[to] != nil {
+		p.copy.renew(s, to, 0)
+		return p.copyTo(s, present, coming, to, Step{Reason: p.whyCopy(s, present, coming, to)})
 	}
 	to, gain := p.bestCopy(s, present, coming)
 	if to < 0 {
@@ -44,17 +54,17 @@ func (p *Planner) addCopy(s *survey, present, coming *model) (Step, bool) {
 // having. At the limit, the saving is net of the copy that has to go.
 func (p *Planner) bestCopy(s *survey, present, coming *model) (best int, gain float64) {
 	best = -1
-	before, opens := coming.cost(s.expected), false
+	before, secondWaits, free := coming.cost(s.expected), p.whySecondWaits(s) != "", false
 	more := append(slices.Clone(s.expected), -1)
 	for site, vacancy := range s.vacancy {
 		if vacancy == nil || s.holder[site] != nil {
 			continue
 		}
 		more[len(more)-1] = site
-		// A second copy in a region may have to wait, and is not to block a first one elsewhere.
-		after, first := coming.cost(more), s.opens(site)
-		if saves := before.total() - after.total(); (first && !opens || first == opens && saves > gain) && p.worthHaving(s, coming, site, before, after) {
-			best, gain, opens = site, saves, first
+		// A copy that has to wait is not to block one that need not.
+		after, may := coming.cost(more), !secondWaits || s.opens(site)
+		if saves := before.total() - after.total(); (may && !free || may == free && saves > gain) && p.worthHaving(s, coming, site, before, after) {
+			best, gain, free = site, saves, may
 		}
 	}
 	if best < 0 || s.copies < s.MaxCopies || s.lost != nil {
@@ -63,7 +73,7 @@ func (p *Planner) bestCopy(s *survey, present, coming *model) (best int, gain fl
 	more[len(more)-1] = best
 	_, loss := p.leastMissed(s, present, coming, more)
 	// While demand swings, the copy that is least missed now is the next to be wanted.
-	if gain -= loss; gain <= s.leastGain(coming, before) || !opens && p.paced(s) {
+	if gain -= loss; gain <= s.leastGain(coming, before) || !s.opens(best) && p.paced(s) {
 		return -1, 0
 	}
 	return best, gain
@@ -103,9 +113,17 @@ func (p *Planner) pace(s *survey, site int) string {
 	case p.paced(s) && left > 0:
 		return fmt.Sprintf("demand is swinging, so the next copy waits another %v", left.Round(time.Second))
 	case s.opens(site):
+		return ""
+	}
+	return p.whySecondWaits(s)
+}
+
+// whySecondWaits says why a region that has a copy may not get another yet.
+func (p *Planner) whySecondWaits(s *survey) string {
+	switch {
 	case s.arriving:
 		return "its region has a copy, so it waits for the one in transit"
-	case s.Now.Sub(m.BusySince) < settled && !p.paced(s):
+	case s.Now.Sub(p.Memory.BusySince) < settled && !p.paced(s):
 		return fmt.Sprintf("its region has a copy, so it waits until demand has been steady for %v", settled)
 	}
 	return ""

@@ -117,6 +117,9 @@ func (o Outlook) Due() (Step, bool) {
 type Planner struct {
 	Memory     Memory
 	move, copy wish
+	// roomFor is the site for whose copy another was dropped, at roomAt.
+	roomFor id.Site
+	roomAt  time.Time
 }
 
 // wish is a step that has looked worthwhile without a break.
@@ -201,8 +204,9 @@ func (p *Planner) Took(now time.Time, step Step) {
 		}
 		m.LastMove, m.MovedTo, p.move = now, step.Site, wish{}
 	case AddCopy:
-		m.LastCopy, p.copy = now, wish{}
+		m.LastCopy, p.copy, p.roomFor = now, wish{}, ""
 	case DropCopy:
+		p.roomFor, p.roomAt = step.CopySite, now
 	}
 }
 

@@ -124,6 +124,15 @@ func TestAtTheLimitRoomIsMadeFirst(t *testing.T) {
 	w.expect(strongCrowd, "", "")
 }
 
+func TestRoomGoesToTheCopyThatItWasMadeFor(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "c1")
+	w.MaxCopies = 3
+	step := w.expect(strongCrowd, placement.DropCopy, "a2")
+	w.planner.Took(w.Now, step)
+	w.node("a2").Holds = placement.Nothing
+	w.expect(map[id.Site]placement.Demand{"a2": {CopyReads: 1e6}}, placement.AddCopy, "b1")
+}
+
 func TestRepairsAndOperatorsComeFirst(t *testing.T) {
 	for words, obstruct := range map[string]func(*world){
 		"repair": func(w *world) { w.Obstacle = "a repair" },
