@@ -87,6 +87,8 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"counts-reads":         {pure: `failed: "hits"`, live: `failed: "hits"`},
 		"makes-sessions":       {pure: `failed: made "session-`},
 		"ticks":                {pure: "warning: no request at all", live: "failed: tick"},
+		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
+		"ticks-by-renaming": {pure: "warning: no request at all", live: "failed: could not stay up"},
 	} {
 		t.Run(flaw, func(t *testing.T) { want.check(t, must(try(t, notesApp, flaw, "", samples))) })
 	}

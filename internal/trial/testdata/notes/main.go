@@ -36,6 +36,12 @@ func main() {
 		}
 	case "late":
 		n.memory, _ = os.ReadFile(n.path)
+	case "ticks-by-renaming":
+		go func() {
+			for range time.Tick(10 * time.Millisecond) {
+				replace("/data/tick", []byte(rand.Text()))
+			}
+		}()
 	case "ticks":
 		file, err := os.OpenFile("/data/tick", os.O_CREATE|os.O_WRONLY, 0o644)
 		must(err)
