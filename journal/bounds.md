@@ -46,7 +46,8 @@ a full service could never shrink.
 | 2 GiB VACUUM, then a 1 GiB upload, under bookings | 801 | 503 | 112 | 6,931 | 281 |
 | 4 GiB background flood round a 256 MiB file | 541 | 259 | 94 | 849 | 458 |
 
-In the first, SQLite itself holds the database twice, once in its write-ahead log.
+In the first, SQLite itself holds the database twice, once in its write-ahead log. The second was run before the test
+forbade a failover, which could then end the flood early ([bugs.md](bugs.md)). Since then, at 768 MiB, it has taken 540 and 579 MiB.
 
 **A wrong guess.** The first run peaked at 927 MiB, and the queues to followers were suspected. A heap profile showed
 109 MB of encoder workspaces instead: a `sync.Pool` had kept one for nearly every CPU, though at most eight are in use.

@@ -34,6 +34,7 @@ a mistake in the benchmark: the checker refused a record that had reads and no w
 - **CPU for SQLite in WAL mode.** It is 8.4–9.8 ms on states of 256–512 MiB, and 10.0–10.8 on 8 GB. On a quiet 32-core machine
   it was 17.0 (1 GiB), where the whole node took twice the CPU for the same load; why was not found. That run, and the 30-minute
   one, came before workspaces stopped being pooled for each CPU ([bounds.md](bounds.md)). Reading source blocks is 28% of it.
+  That change was no cure: a later 90-second run on 256 MiB, with three copies sharing the 8 cores, took 12.2.
 - **Flat memory**, by the benchmark's rule of 1.10× from the second sixth of the run to the last. The primary's node took
   610, 612, 612, 619, 711 and 721 MB (1.18×) while its state and ledger grew 1.15×. The step looks like the index's tables all growing at
   about the same time, but no heap profile was taken. The witness took 16, 20, 24, 30, 31 and 31 MB, levelling off about when its log must have been full.
