@@ -282,3 +282,8 @@ through another node. Regression test: `TestAMoveSurvivesAFault`, which now dema
 At the limit on copies, one was dropped to make room for a better one nearby. That left its own site more than a region
 from any copy, and a region's first copy outranked all others. Found by `make placesim` on measured round trips, as 11
 copies in 10 minutes. Regression test: `TestRoomGoesToTheCopyThatItWasMadeFor`.
+
+## placement: a swing across one wide continent went unseen
+
+Both ends were near a site in the middle, so the busiest region never changed and copies were not paced: six in 10
+minutes. Found by `make placesim` on measured round trips. Regression test: `TestAPrimaryThatSoonReturnsShowsASwing`.

@@ -31,6 +31,53 @@ its night-time demand. So a new session service begins two copies in its first 2
 
 **Repairs do not wait for a catalog that is gone,** so permits bound them only while it is there.
 
+## On real processes
+
+At 610bb50, each on an idle 8-core virtual machine, with no promise broken and no attempt failed by a move.
+
+| `make bench-crowds` | linearizable | session | Target |
+|---|---|---|---|
+| **Swing** of 2 minutes, for 12 minutes, 1 GiB, 40% load | | | |
+| Mean wait | 51.3 ms | 19.0 ms | |
+| Against the best fixed placement's network time alone | 0.44× | 0.75× | 1.1×: met |
+| Copies began at | 132 s, 734 s | 6 s, 13 s, 618 s | 1 in 10 minutes: met once demand had swung |
+| Generator's p99 lateness | 1.3 ms | 3.1 ms | 2 ms: missed at session |
+| **Flash crowd**, 256 MiB, 50% load (just before that commit) | | | |
+| From the end of the copy to the primary's arrival | 7.9 s | 6.8 s | 30 s: met |
+| From a crowd beside a copy to its arrival | 9.5 s | 9.6 s | 30 s: met |
+
+The copy at 734 s began as that run was closing.
+
+## A simulated fleet
+
+`make placesim SIMFLAGS='-data DIR'` at 32917ea, with measured round trips between 70 cities and 5,000 services, of which
+1,500 are active. Waits are mean network time in ms, after 20 minutes of warm-up. "Fixed" and "ideal" have hindsight and
+choose their copies greedily. The centroid asks for no permits. Each cell is linearizable / session.
+
+| Demand | Planner | Best fixed | Ideal | Centroid | Bare | Copies | Centroid's copies |
+|---|---|---|---|---|---|---|---|
+| Day of 30 minutes | 83.3 / 35.7 | 99.0 / 40.2 | 59.6 / 27.4 | 81.1 / 54.8 | 97.6 / 96.9 | 1,545 / 2,197 | 24,915 / 23,513 |
+| The same, two sites lost | 85.1 / 36.7 | 99.7 / 40.4 | 59.7 / 27.4 | 81.4 / 54.5 | 98.3 / 97.4 | 1,500 / 2,199 | 24,537 / 23,170 |
+| Day of 24 hours (1,000 services) | 61.4 / 28.7 | 97.9 / 38.4 | 59.3 / 26.6 | 78.3 / 49.7 | 96.4 / 92.2 | 947 / 920 | 9,483 / 8,574 |
+| Flash crowds | 36.4 / 22.7 | 52.0 / 17.4 | 28.1 / 11.8 | 51.2 / 26.7 | 49.5 / 50.1 | 1,642 / 1,987 | 5,235 / 5,306 |
+| Swing of 30 s | 92.9 / 27.7 | 87.5 / 24.4 | 40.7 / 14.9 | 163.0 / 56.4 | 86.3 / 83.9 | 746 / 1,217 | 3,716 / 3,788 |
+| Swing of 2 minutes | 45.5 / 21.5 | 87.5 / 24.4 | 34.5 / 13.5 | 76.7 / 34.9 | 86.3 / 83.9 | 1,382 / 1,509 | 6,770 / 6,557 |
+
+On invented sites, at f4a54b8, swings of 10 minutes gave 32.8 / 14.3 against a best fixed 91.9 / 27.5. No site ever had
+more than 2 copies in transit, nor a link more than 1; with sites lost, repairs took that to their limits of 4 and 2.
+
+What is still poor:
+
+- A whole fleet on a 30-minute day reaches only 0.85× and 0.37× the bare wait, where 0.80× and 0.30× are wanted. One
+  busy service alone on the same cities reached 0.64–0.67× and 0.30–0.33× (at an earlier commit). The likely cause is
+  that permits go to whoever asks first, and not to whoever would gain most; that has not been tested.
+- A busy service in a region with many sites swaps copies for gains of a millisecond or two, up to 9 in 10 minutes.
+- Under 2-minute swings, 2 of the 179 busiest services still begin two copies in the 10 minutes after the first swing.
+  Their two ends are so close that the swing shows only when the primary returns.
+- Swings of 30 s are followed at a small loss: 1.06× and 1.14× the best fixed placement.
+- Permits belong to sites, and free room is read from the nodes, but nothing reserves it. Two services can choose the
+  same node, and the second copy is then abandoned for want of disk.
+
 ## What the simulator corrected
 
 - A copy halfway across the world was made as "insurance", and its turn delayed the second copy in Europe until 2 s

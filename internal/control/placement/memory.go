@@ -25,6 +25,8 @@ type Memory struct {
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
 	LastMove time.Time `json:"last_move,omitzero"`
+	// Left is the site that the last move left, if it went to another region.
+	Left id.Site `json:"left,omitempty"`
 	// Regrets counts the moves that were soon undone, the last of them at Regretted.
 	Regrets   int       `json:"regrets,omitempty"`
 	Regretted time.Time `json:"regretted,omitzero"`

@@ -77,6 +77,11 @@ type Step struct {
 	// any. It needs a [Permit] first.
 	Copy     id.Node `json:"-"`
 	CopySite id.Site `json:"-"`
+
+	// leaves is the primary's site, if a move takes it out of that region, and
+	// returns is set if it goes back to the region that the last move left.
+	leaves  id.Site
+	returns bool
 }
 
 func (s Step) String() string {
@@ -202,7 +207,11 @@ func (p *Planner) Took(now time.Time, step Step) {
 		if now.Sub(m.LastMove) < regretWithin*minWait<<m.regrets(now) {
 			m.regret(now)
 		}
-		m.LastMove, m.MovedTo, p.move = now, step.Site, wish{}
+		// This sees the swings whose two ends are both near some site between them.
+		if step.returns && now.Sub(m.LastMove) < settled {
+			m.Swung = now
+		}
+		m.LastMove, m.MovedTo, m.Left, p.move = now, step.Site, step.leaves, wish{}
 	case AddCopy:
 		m.LastCopy, p.copy, p.roomFor = now, wish{}, ""
 	case DropCopy:
@@ -225,6 +234,10 @@ func (p *Planner) movePrimary(s *survey, present, _ *model) (Step, bool) {
 	case gain <= max(minShare*present.primary[s.primary], minSaving*trips, movePrice/time.Hour.Seconds()):
 		p.move = wish{}
 		return Step{}, false
+	}
+	if !s.Network.near(s.primary, to) {
+		left, known := s.Network.index[p.Memory.Left]
+		step.leaves, step.returns = s.Network.sites[s.primary], known && s.Network.near(left, to)
 	}
 	p.move.renew(s, to, gain)
 	step.Waiting = p.move.waiting(movePrice+moveStall*trips, gain, minWait<<p.Memory.regrets(s.Now))

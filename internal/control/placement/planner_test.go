@@ -192,6 +192,21 @@ func TestRegretOutlivesItsPlanner(t *testing.T) {
 	}
 }
 
+func TestAPrimaryThatSoonReturnsShowsASwing(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	for _, to := range []id.Site{"b1", "a1"} {
+		// The busiest region never changes, since its reads need no primary.
+		demand := map[id.Site]placement.Demand{to: {PrimaryReads: 1000}}
+		demand["a2"] = placement.Demand{CopyReads: 5000}
+		w.MaxCopies = 2
+		w.planner.Took(w.Now, w.expect(demand, placement.Move, id.Node(to)))
+		w.Primary = id.Node(to)
+		if swung := !w.planner.Memory.Swung.IsZero(); swung != (to == "a1") {
+			t.Errorf("after the move to %s, the memory is %+v", to, w.planner.Memory)
+		}
+	}
+}
+
 func TestASiteThatHandsThePrimaryBackIsTriedLessAndLess(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "b1")
 	tries := 0
