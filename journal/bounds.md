@@ -54,6 +54,11 @@ forbade a failover, which could then end the flood early ([bugs.md](bugs.md)). S
 They are now on a short stack. The test's flat limit of 640 MiB was still passed, and was itself wrong: the index and
 the tree of blocks grow with the state, and Go's collector doubles them. The limit now has a term for that.
 
+In a flood about 260 MB are live, nearly all in the volume's cache and in bounded queues, and the rest was the collector's
+headroom. So a node now runs with `GOGC=70`, unless that variable is set. The three hardest tests at their usual sizes went
+from 511–589 MiB (one run each) to 398–508 MiB (two each). What that costs in CPU was not measured, and the benchmarks'
+figures in this journal and the others predate it unless they say so.
+
 ## Not solved
 
 - While a large cut crosses a narrow link, reads at the primary wait behind it too. Readers at other copies do not.
