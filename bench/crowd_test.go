@@ -130,6 +130,6 @@ func (d *day) reportMoves(table *Table, name string) {
 	table.Notef("moves", "%.0f, stopping writes for at most %.0f ms", figures["moves"], figures["move stop"])
 	table.AtMost("attempts failed by moves", "%.0f", figures["move failures"], 0)
 	table.AtMost("broken promises", "%.0f", figures["broken"], 0)
-	table.AtMost("generator's p99 lateness", "%.2f ms", figures["lateness"], 2)
+	table.AtMost("generator's p99 lateness", "%.2f ms", figures["lateness"], maxLateMillis)
 	draw(d.b, name, machineConditions(), []picture{d.picture()})
 }

@@ -25,6 +25,8 @@ const (
 	fullDay   = 30 * time.Minute
 	cutOffFor = 20 * time.Second
 	bareLeg   = "bare"
+	// A run whose generator was later than this at p99 says nothing about waits.
+	maxLateMillis = 2
 )
 
 var (
@@ -242,8 +244,14 @@ func scoreDays(b *testing.B) {
 		}
 		table.AtMost(level+": longest stop for a move", "%.0f ms", r.median("move stop"), 500)
 		table.AtMost(level+": attempts failed by moves", "%.0f", r.worst("move failures"), 0)
-		table.AtMost(level+": mean wait against bare", "%.3f×", r.median("mean")/bare.median("mean"), meanTargets[level])
-		table.AtMost(level+": SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
+		judgeWait := table.AtMost
+		if max(r.worst("lateness"), bare.worst("lateness")) > maxLateMillis {
+			judgeWait = func(name, format string, got, limit float64) {
+				table.Target(name, fmt.Sprintf(format, got), fmt.Sprintf("at most "+format+"; void, as the generator was late", limit), false)
+			}
+		}
+		judgeWait(level+": mean wait against bare", "%.3f×", r.median("mean")/bare.median("mean"), meanTargets[level])
+		judgeWait(level+": SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
 	}
 	draw(b, "day", bare[0].Conditions, append(pictures, bare[len(bare)-1].Picture))
 }
@@ -257,7 +265,7 @@ func describeLeg(b *testing.B, table *Table, leg string, r, bare runs) {
 	table.Notef(leg+": runs", "%d, of %.0f requests", len(r), r.median("requests"))
 	table.Notef(leg+": mean wait", "%.1f ms, %.0f unanswered", r.median("mean"), r.median("unanswered"))
 	table.AtMost(leg+": broken promises", "%.0f", r.worst("broken"), 0)
-	table.AtMost(leg+": generator's p99 lateness", "%.2f ms", r.worst("lateness"), 2)
+	table.AtMost(leg+": generator's p99 lateness", "%.2f ms", r.worst("lateness"), maxLateMillis)
 }
 
 // totals returns each site's share of all the requests of a run.

@@ -4,7 +4,8 @@ Commit **610bb50** is the first that runs the whole main job. The bare leg is fr
 3c62ec1, which changes nothing in Driftwell (see below). Each figure is from one run, not a median of three.
 
 **No run at full size has yet been made on a quiet machine.** The nearest is the first below. In it no promise was
-broken, both means met their targets narrowly, and the p99 score missed its target four to five times over.
+broken, both means were narrowly within their targets, and the p99 score missed its target four to five times over. Its
+generator was late, so none of its waits count.
 
 ## A whole day, at reduced size
 
@@ -18,7 +19,7 @@ broken, both means met their targets narrowly, and the p99 score missed its targ
 | **Score: worst p99 excess** | 1.3 ms | **54.7 ms** | **41.6 ms** | 11.3 ms: **missed** |
 | p99 excess of writes: Asia, Europe, America | 0, 0, 0 | 47.3, 45.6, 54.7 | 33.7, 28.5, 41.6 | |
 | p99 excess of reads | 1.2, 1.1, 1.3 | 16.0, 16.0, 21.3 | 12.1, 12.9, 16.9 | |
-| Mean wait | 88.5 ms | 47.6 ms, 0.538× | 15.6 ms, 0.177× | 0.55×, 0.18×: met |
+| Mean wait | 88.5 ms | 47.6 ms, 0.538× | 15.6 ms, 0.177× | 0.55×, 0.18×: within, but void |
 | Failover: power loss, cut-off | restarts in 22 ms | 1.53 s, 1.54 s | 1.42 s, 1.19 s | 2.02 s: met |
 | Longest stop for a move; attempts failed | | 243 ms; 0 | 300 ms; 0 | 500 ms; 0: met |
 | Moves; copies begun; most copies at once | | 3; 6; 5 | 3; 6; 5 | 5 at once: met |
@@ -31,6 +32,23 @@ at session level (0.151× on network time alone).
 ![The day](baseline.svg)
 
 The excess is not in the moves and faults but between them: 10 to 50 ms all day, rising with the load.
+
+## The short form, three legs at once
+
+`make bench-short` at 3c62ec1, with all three legs run at the same time on one otherwise idle 32-core machine to save
+time. That was a mistake: the machine saturated, and even the bare leg collapsed. No promise was broken.
+
+| | bare | linearizable | session |
+|---|---|---|---|
+| Generator's p99 lateness | 950 ms | 443 ms | 152 ms |
+| Mean wait; unanswered of about 815,000 | 3,736 ms; 64,638 | 1,334 ms; 8,821 | 603 ms; 2,443 |
+| Score | infinite | infinite | infinite |
+| Failover: power loss, cut-off | | 1.7 s, 2.3 s | 1.6 s, 1.7 s |
+| Longest stop for a move; attempts failed | | 526 ms; 5,165 | 331 ms; 0 |
+
+Against such a bare leg the table called the waits "met". It now calls them void whenever a generator was late.
+Alone on 8 cores, the short linearizable leg at full load also saturated (mean 169 ms, lateness 36 ms), while the bare
+leg did not (89.4 ms, 0.3 ms).
 
 ## How the job is run
 

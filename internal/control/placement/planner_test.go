@@ -213,9 +213,10 @@ func TestASiteThatHandsThePrimaryBackIsTriedLessAndLess(t *testing.T) {
 	for end := w.Now.Add(time.Hour); w.Now.Before(end); {
 		step, _ := w.run(strongCrowd, end.Sub(w.Now))
 		w.planner.Took(w.Now, step)
-		if step.Kind == placement.Move {
+		switch step.Kind {
+		case placement.Move:
 			tries++
-		} else if step.Kind == placement.AddCopy {
+		case placement.AddCopy:
 			w.node(step.Node).Holds = placement.Arriving
 		}
 	}
