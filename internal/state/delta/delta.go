@@ -14,7 +14,7 @@
 // hostile input. Literal bytes are left for a general compressor.
 //
 // The format is in syntax.go, and all else that Decode needs in coder.go and
-// series.go. The search (leads, parse, fragments, arrays) can change freely.
+// series.go. The search (leads, parse, fragments, arrays, recent) can change freely.
 //
 // The package starts no goroutines and does no I/O but through a Base.
 package delta

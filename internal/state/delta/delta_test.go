@@ -234,6 +234,53 @@ func TestIndexStaysInProportionToTheState(t *testing.T) {
 	}
 }
 
+// A log goes round and round over bytes that have nothing to do with the new ones.
+func TestARecycledLogIsForgottenWithoutBeingRead(t *testing.T) {
+	const logBlocks, pages = 8, 4096
+	random, s := rand.New(rand.NewPCG(1, 1)), newState()
+	s.files[1] = noise(random, pages*blockSize)
+	for n := range pages {
+		s.index.Add(delta.Block{File: 1, Number: int64(n)}, s.files[1][n*blockSize:][:blockSize])
+	}
+	for range 2 {
+		s.write(t, edit{2, 0, noise(random, logBlocks*blockSize)})
+	}
+	before := s.index.Bytes()
+	for range 2000 {
+		s.write(t, edit{2, 0, noise(random, logBlocks*blockSize)})
+	}
+	if after := s.index.Bytes(); after > before+before/2 { // forgetting nothing would make it four times as large
+		t.Errorf("the index grew from %d bytes to %d", before, after)
+	}
+
+	s.source.Reset(func(b delta.Block, p []byte) error {
+		if b.File == 2 {
+			t.Errorf("block %d of the log was read", b.Number)
+		}
+		return s.read(b, p)
+	})
+	frames := edit{2, 0, s.files[1][24:][:logBlocks*blockSize]}
+	if _, _, err := delta.Encode(nil, s.window(frames), &s.source, s.index); err != nil {
+		t.Fatal(err)
+	}
+	s.write(t, frames)
+	if size := len(s.write(t, edit{2, 5000, []byte("new")})); size > 20 {
+		t.Errorf("an edit in place took %d bytes", size)
+	}
+}
+
+func TestEditsThatSpareNoAnchorAreStillMadeInPlace(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 1)), newState()
+	page := noise(random, blockSize)
+	s.write(t, edit{1, 0, page})
+	for i := 0; i < blockSize; i += 16 {
+		page[i]++
+	}
+	if size := len(s.write(t, edit{1, 0, page})); size > blockSize/8 {
+		t.Errorf("the page took %d bytes", size)
+	}
+}
+
 func TestErrors(t *testing.T) {
 	s, broken := newState(), errors.New("broken disk")
 	encoded := s.write(t, edit{1, 10, []byte("x")})

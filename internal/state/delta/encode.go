@@ -27,13 +27,21 @@ func Encode(dst []byte, w *Window, source *Source, index *Index) ([]byte, []Chan
 	for i, at := 0, 0; i < len(w.Blocks) && e.source.err == nil; i++ {
 		at = e.parseBlock(i, at)
 		if index != nil {
-			changes = append(changes, changeTo(w.Blocks[i], e.source.block(w.Blocks[i]), e.sketches[i]))
+			changes = append(changes, e.changeTo(i))
 		}
 	}
 	if e.source.err != nil {
 		return nil, nil, e.source.err
 	}
 	return e.finish(dst), changes, nil
+}
+
+func (e *encoder) changeTo(i int) Change {
+	c := Change{e.window.Blocks[i], e.overwritten[i].anchors, indexed(e.sketches[i][:])}
+	if !e.overwritten[i].known {
+		c.before = indexedOf(e.source.block(c.Block))
+	}
+	return c
 }
 
 // Literal appends to dst a delta that spells the whole window out, and so decodes
@@ -55,19 +63,20 @@ type encoder struct {
 	literals []byte
 	done     int // the window before this position has been written out
 
-	sketches  [MaxBlocks]sketch
-	leads     [MaxBlocks][]lead
-	seen      map[uint32]int // the latest position of each anchor in the window
-	fragments fragments
-	search    search
+	sketches    [MaxBlocks]sketch
+	leads       [MaxBlocks][]lead
+	overwritten [MaxBlocks]overwritten
+	seen        seenAnchors
+	fragments   fragments
+	search      search
 }
 
-var encoders = sync.Pool{New: func() any { return &encoder{seen: map[uint32]int{}} }}
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func (e *encoder) start(w *Window) error {
 	e.window, e.done, e.literals = w, 0, e.literals[:0]
 	for i := range min(len(w.Blocks), MaxBlocks) {
-		e.leads[i] = e.leads[i][:0]
+		e.leads[i], e.overwritten[i] = e.leads[i][:0], overwritten{}
 	}
 	e.syntax.start(newWriter(e.syntax.bytes[:0]), w)
 	if len(w.Data) != len(w.Blocks)*BlockSize || !e.syntax.blockNames() {

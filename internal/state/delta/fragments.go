@@ -72,16 +72,17 @@ func (e *encoder) widen() {
 	s := &e.search
 	switch {
 	case s.reach == 0 && s.spent > ownFragmentsBytes:
-		if len(e.leads[s.block]) == 0 || e.leads[s.block][0].source() == e.window.Blocks[s.block] {
+		if leads := e.leads[s.block]; len(leads) > 0 {
+			e.addFragments(leads[0].source())
+		} else {
 			e.addFragments(e.window.Blocks[s.block])
-		}
-		for _, l := range first(e.leads[s.block], 1) {
-			e.addFragments(l.source())
 		}
 	case s.reach == 1 && s.spent > otherFragmentsBytes:
 		for _, leads := range e.leads[max(0, s.block-neighbours):min(len(e.window.Blocks), s.block+neighbours+1)] {
 			for _, l := range leads {
-				e.addFragments(l.source())
+				if l.votes >= newestVotes {
+					e.addFragments(l.source())
+				}
 			}
 		}
 	default:

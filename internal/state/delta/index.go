@@ -19,7 +19,7 @@ const (
 )
 
 // Index remembers, for each anchor in a state, the last few places where it was
-// written. It takes 60 to 80 bytes for each block, and is safe for concurrent
+// written. It takes 60 to 85 bytes for each block, and is safe for concurrent
 // use. It is split into many small tables that grow one by one, so that no caller
 // waits long.
 type Index struct {
@@ -27,6 +27,7 @@ type Index struct {
 
 	mu     sync.RWMutex
 	slots  int
+	recent recentBlocks
 	shards [1 << shardBits]shard
 }
 
@@ -38,27 +39,28 @@ func NewIndex(fileBlocks func(file uint64) int64) *Index { return &Index{fileBlo
 func (x *Index) Bytes() int64 {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return int64(unsafe.Sizeof(*x)) + int64(x.slots)*int64(unsafe.Sizeof(entry{}))
+	return int64(unsafe.Sizeof(*x)) + int64(x.slots)*int64(unsafe.Sizeof(entry{})) +
+		int64(len(x.recent))*int64(unsafe.Sizeof(recentBlock{}))
 }
 
 // A Change is what the index has to learn when a block is overwritten.
 type Change struct {
 	Block         Block
-	before, after [indexedAnchors]anchor
+	before, after indexed
 }
 
 // Changes returns what [Encode] would, for a window that was encoded elsewhere.
 func Changes(w *Window, source *Source) ([]Change, error) {
 	changes := make([]Change, len(w.Blocks))
 	for i, b := range w.Blocks {
-		changes[i] = changeTo(b, source.block(b), sketchOf(w.block(i)))
+		changes[i] = Change{b, indexedOf(source.block(b)), indexedOf(w.block(i))}
 	}
 	return changes, source.err
 }
 
-func changeTo(b Block, before []byte, after sketch) Change {
-	old := sketchOf(before)
-	return Change{b, [indexedAnchors]anchor(old[:]), [indexedAnchors]anchor(after[:])}
+func indexedOf(block []byte) indexed {
+	s := sketchOf(block)
+	return indexed(s[:])
 }
 
 // Apply moves the index on to a newer state. Call it only when all of that state
@@ -70,7 +72,9 @@ func (x *Index) Apply(changes []Change) {
 		x.prefetch(changes[i].before[:])
 		x.prefetch(changes[i].after[:])
 	}
+	x.recent.fit(x.slots)
 	for _, c := range changes {
+		*x.recent.slot(c.Block) = recentBlock{c.Block, c.after}
 		for _, a := range c.before {
 			x.edit(c.Block, a, (*shard).remove)
 		}
@@ -100,7 +104,7 @@ func (x *Index) edit(b Block, a anchor, change func(*shard, entry)) {
 	}
 	s := x.shardOf(a)
 	if slots := len(s.entries); 5*(s.count+1) > 4*slots {
-		s.resize(x.fileBlocks)
+		s.resize(x.fileBlocks, roomPercent(a))
 		x.slots += len(s.entries) - slots
 	}
 	place := b.File<<numberBits | uint64(b.Number)
@@ -235,8 +239,13 @@ func (s *shard) vacate(hole int) {
 	s.count--
 }
 
-// resize drops the entries of blocks that are gone, and leaves the table three fifths full.
-func (s *shard) resize(fileBlocks func(file uint64) int64) {
+// roomPercent returns how many slots an anchor's shard gets for 100 entries when it
+// is resized. Shards fill at one pace, so with one figure for all they would all
+// grow at the same moment, and the index by a third.
+func roomPercent(a anchor) int { return 150 + int(a.key>>tagBits%32) }
+
+// resize drops the entries of blocks that are gone, and leaves the table about three fifths full.
+func (s *shard) resize(fileBlocks func(file uint64) int64, roomPercent int) {
 	live, lengths := s.entries[:0], map[uint64]int64{}
 	for _, e := range s.entries {
 		if e.empty() {
@@ -252,7 +261,7 @@ func (s *shard) resize(fileBlocks func(file uint64) int64) {
 			live = append(live, e)
 		}
 	}
-	s.entries, s.count = make([]entry, len(live)*5/3+4), 0
+	s.entries, s.count = make([]entry, len(live)*roomPercent/100+4), 0
 	for _, e := range live {
 		s.put(e)
 	}

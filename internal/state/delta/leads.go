@@ -21,6 +21,18 @@ func (l lead) near(at int) bool { return (l.shift+int64(at))/BlockSize == l.sour
 // newestVotes is the weight of the newest place of an anchor. Others have one.
 const newestVotes = 4
 
+// overwritten is what the index recalls of a block's old bytes.
+type overwritten struct {
+	anchors          indexed
+	known, unrelated bool
+}
+
+// seenAnchors is a lossy table of the latest position of each anchor in a window.
+type seenAnchors [1 << 12]struct {
+	key uint32
+	at  int32
+}
+
 // findLeads looks up each block's anchors, and ranks diagonals by how many agree.
 func (e *encoder) findLeads(index *Index) {
 	blocks := len(e.window.Blocks)
@@ -28,11 +40,14 @@ func (e *encoder) findLeads(index *Index) {
 		e.sketches[i] = sketchOf(e.window.block(i))
 	}
 	var places [maxPlaces]entry
-	clear(e.seen)
+	clear(e.seen[:])
 	index.mu.RLock()
 	defer index.mu.RUnlock()
 	for i := range blocks {
 		index.prefetch(e.sketches[i][:])
+		old := &e.overwritten[i]
+		old.anchors, old.known = index.recent.find(e.window.Blocks[i])
+		old.unrelated = old.known && !old.anchors.resembles(&e.sketches[i])
 	}
 	for i := range blocks {
 		for _, a := range e.sketches[i] {
@@ -41,15 +56,16 @@ func (e *encoder) findLeads(index *Index) {
 			}
 			at := i*BlockSize + int(a.offset)
 			votes := newestVotes
-			if earlier, found := e.seen[a.key]; found {
-				e.vote(at, diagonal{output, int64(earlier - at)}, votes)
+			seen := &e.seen[a.key%uint32(len(e.seen))]
+			if seen.key == a.key {
+				e.vote(at, diagonal{output, int64(seen.at) - int64(at)}, votes)
 				votes = 1
 			}
 			for _, p := range index.find(places[:0], a) {
 				e.vote(at, diagonal{p.block().File, p.offset() - int64(at)}, votes)
 				votes = 1
 			}
-			e.seen[a.key] = at
+			seen.key, seen.at = a.key, int32(at)
 		}
 		slices.SortStableFunc(e.leads[i], func(a, b lead) int { return cmp.Compare(b.votes, a.votes) })
 	}
@@ -67,7 +83,10 @@ func (e *encoder) vote(at int, d diagonal, votes int) {
 // chooseLeads lists the diagonals to try in block i, the likeliest first.
 func (e *encoder) chooseLeads(i int) {
 	e.search.leads = e.search.leads[:0]
-	e.addLead(lead{diagonal: e.window.inPlace(i * BlockSize), at: i * BlockSize})
+	// Dense edits can leave no anchor standing, so old bytes give way only to another source.
+	if !e.overwritten[i].unrelated || len(e.leads[i]) == 0 {
+		e.addLead(lead{diagonal: e.window.inPlace(i * BlockSize), at: i * BlockSize})
+	}
 	for _, l := range first(e.leads[i], leadsTried) {
 		if l.votes < newestVotes && e.leads[i][0].votes >= 2*newestVotes {
 			break

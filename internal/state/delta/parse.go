@@ -8,13 +8,13 @@ const (
 	copyBytes = 3  // what a typical copy costs
 	copyBits  = 14 // what a copy costs besides its length and its diagonal
 
-	leadsTried     = 4 // of the block's own
+	leadsTried     = 2 // of the block's own
 	nextLeadsTried = 3 // of the following block's
 	neighbours     = 4 // blocks on each side whose sources a costly block searches
 
 	maxEditBytes  = 16 // the longest edit in place that findResume looks past
 	tinyEditBytes = 4  // an edit so short that no copy could pay for it
-	stuckBytes    = 32 // literals in a row after which any source may be read
+	stuckBytes    = 96 // literals in a row after which any source may be read
 
 	// As a block's delta grows past these, more sources are searched for fragments.
 	ownFragmentsBytes   = 64
@@ -146,18 +146,18 @@ func (e *encoder) findMatch(at int) {
 	if literals <= 2 && s.best.length < elementMatch { // just past at most one new field
 		e.tryArrays(at)
 	}
-	if literals%16 == 15 && s.best.length < longMatch {
+	if literals%64 == 15 && s.best.length < longMatch {
 		e.trySeries(at - 6) // at both alignments, clear of what began the literals
 		e.trySeries(at - 7)
 	}
 }
 
 // tryDiagonals tries the recent diagonals and the leads. Reading a block costs more
-// than all else here, so guesses wait until the search is stuck.
+// than all else here, so guesses wait until the search is stuck, and end at a long match.
 func (e *encoder) tryDiagonals(at, literals int) {
 	stuck := literals >= stuckBytes
 	e.tryCached(e.syntax.recent[0], at, stuck)
-	if literals > 4 && literals%4 != 0 { // a match that is found late is extended backwards
+	if e.search.best.length >= longMatch || literals > 2 && literals%8 != 0 { // a match that is found late is extended backwards
 		return
 	}
 	for _, d := range e.syntax.recent[1:4] {
@@ -165,7 +165,7 @@ func (e *encoder) tryDiagonals(at, literals int) {
 	}
 	for i, l := range e.search.leads {
 		likeliest := i <= 1 && at%BlockSize == 0
-		e.tryCached(l.diagonal, at, stuck || likeliest || l.near(at))
+		e.tryCached(l.diagonal, at, e.search.best.length < longMatch && (stuck || likeliest || l.near(at)))
 	}
 }
 

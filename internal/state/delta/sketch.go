@@ -7,7 +7,7 @@ import (
 
 const (
 	anchorBytes    = 16 // short enough to fit inside a small record
-	sketchAnchors  = 8  // looked up for each new block
+	sketchAnchors  = 6  // looked up for each new block
 	indexedAnchors = 4  // remembered for each block of the state
 
 	goldenRatio = 0x9e3779b97f4a7c15 // spreads a value's bits upwards
