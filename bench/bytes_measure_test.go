@@ -19,7 +19,10 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var primaryProfile = flag.String("primary-profile", "", "a file in which to keep the CPU profile of the primary's node")
+var (
+	primaryProfile = flag.String("primary-profile", "", "a file in which to keep the CPU profile of the primary's node")
+	heapProfiles   = flag.String("heap-profiles", "", "a directory in which BenchmarkBytesQuaystall keeps heap profiles and metrics after each phase")
+)
 
 // The IPv4 and TCP headers of a packet, with timestamps, and what it then holds of 1,500 bytes.
 const headerBytes, segmentBytes = 52, 1448
@@ -86,6 +89,19 @@ func encodingShare(c *rig.Cluster, length time.Duration) float64 {
 		}
 	}
 	return float64(nanoseconds) / float64(p.DurationNanos)
+}
+
+// keepHeaps saves what explains the memory of the two nodes that stay up. It
+// forces no collection, which would change what is being measured.
+func keepHeaps(c *rig.Cluster, began time.Time) {
+	if *heapProfiles == "" {
+		return
+	}
+	for _, node := range []string{homeNode, farNode} {
+		name := filepath.Join(*heapProfiles, fmt.Sprintf("%s-%04.0fs", node, time.Since(began).Seconds()))
+		c.Must(os.WriteFile(name+".heap", c.Admin(node, "/debug/pprof/heap"), 0o644))
+		c.Must(os.WriteFile(name+".metrics", c.Admin(node, "/metrics"), 0o644))
+	}
 }
 
 func (s spell) report(table *Table, phase string) {

@@ -57,10 +57,12 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	Hold(b, length/60)
 
 	measure(service, writers, length/6).report(table, "1 Gbit/s")
+	keepHeaps(c, began)
 	for _, pair := range [][2]string{{homeSite, nearSite}, {homeSite, farSite}, {nearSite, farSite}} {
 		c.Must(c.Slow(b.Context(), pair[0], pair[1], devcluster.Slowness{Mbit: narrowMbit}))
 	}
 	measure(service, writers, length/6).report(table, "20 Mbit/s")
+	keepHeaps(c, began)
 	reportIndex(table, c)
 
 	// The site's own clients go with it. Their closing reads need a fast link.
@@ -68,7 +70,9 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	c.Must(readers[0].Finish())
 	c.Must(c.Slow(b.Context(), homeSite, nearSite, devcluster.Slowness{Mbit: narrowMbit}))
 	absence(table, service, writers, length/3)
+	keepHeaps(c, began)
 	Hold(b, length-time.Since(began))
+	keepHeaps(c, began)
 
 	samples := stopSampling()
 	reportMemory(table, samples, homeNode, farNode)
