@@ -33,6 +33,27 @@ at session level (0.151× on network time alone).
 
 The excess is not in the moves and faults but between them: 10 to 50 ms all day, rising with the load.
 
+## A whole day at full size, on an overloaded machine
+
+30 minutes, 8 GiB and the full load, on 32 cores shared with builds, tests and, in part, the other legs. The load average
+was over 100 until the last 17 minutes of the linearizable leg. The nodes' disks were in memory. These runs show that the
+job runs whole and keeps its promises under overload. They say nothing of speed.
+
+| | bare | linearizable | session |
+|---|---|---|---|
+| Requests (unanswered or never sent) | 8,066,380 (1,529,509) | 8,035,106 (1,231,140) | 7,891,363 (2,231,305) |
+| Broken promises | 0 | 0 | 0 |
+| Generator's p99 lateness | 1,962 ms | 64 ms | 624 ms |
+| Score | infinite | infinite | infinite |
+| Mean wait | 7,262 ms | 5,649 ms | 9,924 ms |
+| Failover: power loss, cut-off | restarts in 42 ms | 13.2 s, 2.6 s | 8.6 s, 14.5 s |
+| Longest stop for a move; attempts failed around moves | | 272 ms; 0 | 286 ms; 133,679 |
+| Handovers tried; copies begun; most at once | | 3; 5; 5 | 4; 4; 5 |
+
+Starved of CPU, a copy took up to 11 minutes, because its pacer took scheduling delays for a queue. With CPU to spare one
+took 72 to 75 s. In the linearizable leg's last six minutes, when the machine had quietened, it ran at up to the full peak
+load with a typical 5-second p99 excess of 23 to 33 ms.
+
 ## The short form, three legs at once
 
 `make bench-short` at 3c62ec1, with all three legs run at the same time on one otherwise idle 32-core machine to save
