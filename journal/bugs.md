@@ -233,7 +233,7 @@ body. Regression test: `TestARejectedRequestDoesNotSpoilTheNext`.
 
 Found by the independent check. Bytes in the page cache cannot be refused, so a request that took the state past
 `resources.disk` failed the cut, and with it the primary. The gateway saw an unknown outcome and sent it again, for 20 s.
-Such a write is in no cut, so it is now refused with 503 `full`, and the app restarts once. The app still never sees
+If such a write is in no cut it is now refused with 503 `full`, and if not it is in doubt. The app restarts once. The app still never sees
 `ENOSPC`. Regression test: `TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt`.
 
 ## replica: verify waited 30 seconds for a copy that had just been found damaged
@@ -287,3 +287,10 @@ copies in 10 minutes. Regression test: `TestRoomGoesToTheCopyThatItWasMadeFor`.
 
 Both ends were near a site in the middle, so the busiest region never changed and copies were not paced: six in 10
 minutes. Found by `make placesim` on measured round trips. Regression test: `TestAPrimaryThatSoonReturnsShowsASwing`.
+
+## peer: a busy machine drowned in its own handshakes
+
+While a connection was not up, another TLS handshake began every 200 ms, up to 25 at once for each peer. Short of CPU, none
+then finished in time, and nodes never found each other. Found when the admin package's 13 small clusters started at once
+under the race detector, at a load average near 100. Attempts now spread out to one a second once the peer has accepted
+a connection. Held to four cores, that package then passed where it had failed; on two it still fails. Regression test: `TestABusyPeerIsNotFloodedWithHandshakes`.

@@ -18,6 +18,8 @@ const (
 	grpcProtocol = "h2"
 	// handshakeTimeout bounds one attempt at TCP and TLS.
 	handshakeTimeout = 5 * time.Second
+	// maxStagger is the longest wait for a handshake before another is begun beside it.
+	maxStagger = time.Second
 	// maxFrameBytes is the largest gRPC message: a full batch of messages that
 	// ends with one of the largest size.
 	maxFrameBytes = MaxMessageBytes + 2*batchBytes
@@ -42,16 +44,22 @@ type handshake struct {
 //
 // An attempt begun during a partition hangs, and TCP's own retries come seconds
 // apart. So another starts each stagger, and the first to finish, well or badly,
-// decides.
+// decides. But a peer that has accepted a connection may only be busy, and more
+// handshakes would make it busier, so from then on the attempts spread out.
 func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duration) handshake {
 	race, decided := context.WithCancel(ctx)
 	defer decided()
 	results := make(chan handshake)
 	ticker := time.NewTicker(stagger)
 	defer ticker.Stop()
+	var accepted atomic.Bool
 	for {
+		if accepted.Load() && stagger < maxStagger {
+			stagger = min(2*stagger, maxStagger)
+			ticker.Reset(stagger)
+		}
 		go func() {
-			h := d.attempt(race, protocol)
+			h := d.attempt(race, protocol, &accepted)
 			select {
 			case results <- h:
 			case <-race.Done():
@@ -70,7 +78,7 @@ func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duratio
 	}
 }
 
-func (d *dialer) attempt(ctx context.Context, protocol string) handshake {
+func (d *dialer) attempt(ctx context.Context, protocol string, accepted *atomic.Bool) handshake {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	start := time.Now()
@@ -79,6 +87,7 @@ func (d *dialer) attempt(ctx context.Context, protocol string) handshake {
 	if err != nil {
 		return handshake{err: err}
 	}
+	accepted.Store(true)
 	cfg := d.tls.Clone()
 	cfg.NextProtos = []string{protocol}
 	conn := tls.Client(countedConn{raw, &d.traffic}, cfg)
