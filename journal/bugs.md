@@ -233,7 +233,9 @@ body. Regression test: `TestARejectedRequestDoesNotSpoilTheNext`.
 
 Found by the independent check. Bytes in the page cache cannot be refused, so a request that took the state past
 `resources.disk` failed the cut, and with it the primary. The gateway saw an unknown outcome and sent it again, for 20 s.
-If such a write is in no cut it is now refused with 503 `full`, and if not it is in doubt. The app restarts once. The app still never sees
+If such a write is in no cut it is now refused with 503 `full`, and if not it is in doubt. The app restarts once.
+The first fix missed a write that the failing cut itself listed as running, as happens beside other clients; the second
+independent check found that. The app still never sees
 `ENOSPC`. Regression test: `TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt`.
 
 ## replica: verify waited 30 seconds for a copy that had just been found damaged
@@ -293,4 +295,7 @@ minutes. Found by `make placesim` on measured round trips. Regression test: `Tes
 While a connection was not up, another TLS handshake began every 200 ms, up to 25 at once for each peer. Short of CPU, none
 then finished in time, and nodes never found each other. Found when the admin package's 13 small clusters started at once
 under the race detector, at a load average near 100. Attempts now spread out to one a second once the peer has accepted
-a connection. Held to four cores, that package then passed where it had failed; on two it still fails. Regression test: `TestABusyPeerIsNotFloodedWithHandshakes`.
+a connection. Held to four cores, that package then passed where it had failed (one run each). **On two it still fails**,
+perhaps because the oldest attempt's 5 s timeout ends the younger ones too. `make unit` now also runs fewer tests at once.
+In the same run the bare test apps' kill test timed out under a runaway backlog, which is now capped; running out of
+files was possible there, but not observed. Regression test: `TestABusyPeerIsNotFloodedWithHandshakes`.

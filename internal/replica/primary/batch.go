@@ -84,6 +84,13 @@ func (b *batches) join(r *result) *batch {
 	return b.next
 }
 
+// upcoming returns the batch that take will return next.
+func (b *batches) upcoming() *batch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.next
+}
+
 // take closes the next batch to newcomers, as its cut begins.
 func (b *batches) take() *batch {
 	b.mu.Lock()
@@ -111,7 +118,7 @@ func (b *batches) hold(sealed *batch) {
 func (b *batches) sealed(which *batch) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !which.sealedAt.IsZero()
+	return which != nil && !which.sealedAt.IsZero()
 }
 
 func (b *batches) commit(entryBytes int, version id.Version) {

@@ -101,7 +101,7 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 
 	// A write hands in its result before it leaves the gate. Asking in the
 	// opposite order means that none slips between the two lists.
-	running, quiet := p.gate.list()
+	running, quiet := p.gate.list(p.batches.upcoming())
 	b := p.batches.take()
 	if err := p.record(running, b.results); err != nil {
 		return err

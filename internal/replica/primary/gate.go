@@ -66,15 +66,15 @@ func (g *gate) enter(ctx context.Context, w *write) error {
 	return context.Cause(ctx)
 }
 
-// leave ends w's run, and reports whether some cut has listed it as running.
-func (g *gate) leave(w *write) (listed bool) {
+// leave ends w's run, and returns the batch of the cut that listed it as running, if any.
+func (g *gate) leave(w *write) (listedIn *batch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	i := slices.Index(g.running, w)
 	g.running, g.leftAt = slices.Delete(g.running, i, i+1), time.Now()
 	g.left.Broadcast()
 	g.admit()
-	return w.listed
+	return w.listedIn
 }
 
 func (g *gate) admit() {
@@ -173,12 +173,12 @@ func (g *gate) slowAt() time.Time {
 
 // list returns the running writes that no earlier call returned, and whether
 // none at all is running. The gate must stay shut until the cut is sealed.
-func (g *gate) list() (unlisted []*write, quiet bool) {
+func (g *gate) list(cut *batch) (unlisted []*write, quiet bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, w := range g.running {
-		if !w.listed {
-			w.listed = true
+		if w.listedIn == nil {
+			w.listedIn = cut
 			unlisted = append(unlisted, w)
 		}
 	}

@@ -129,7 +129,11 @@ func TestAWriteThatDoesNotFitIsRefusedOnlyIfNoCutHoldsIt(t *testing.T) {
 		r.expect(sealed, "held")
 
 		r.full.Store(true)
+		// Another client's cut fails while this write is still running.
+		running := r.post("too much and slow", "/slow")
+		r.expect(running, "held")
 		r.expect(r.post("too much", "/"), "refused full")
+		r.expect(running, "refused full")
 		r.expect(listed, "unknown")
 		r.expect(sealed, "unknown")
 	})

@@ -30,7 +30,7 @@ type write struct {
 	// The gate's lock guards the rest.
 	admitted   chan struct{}
 	admittedAt time.Time
-	listed     bool
+	listedIn   *batch
 	abandoned  bool
 }
 
@@ -194,13 +194,13 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 		record.State, fate = ledger.Running, exchange.InDoubt
 	}
 	b := p.batches.join(&result{w.key, record})
-	listed := p.gate.leave(w)
+	listedIn := p.gate.leave(w)
 
 	answer, err = p.release(b, answer, fate)
 	switch {
 	case err == nil:
 		answer.Timing = timing(arrived, began, finished)
-	case errors.Is(p.Err(), syscall.ENOSPC) && !listed && !p.batches.sealed(b):
+	case errors.Is(p.Err(), syscall.ENOSPC) && !p.batches.sealed(listedIn) && !p.batches.sealed(b):
 		// No cut has this write's ID, so none has its effects (I3), and the Primary
 		// has ended. A gateway that tried again would only end the next one.
 		return nil, &exchange.Refused{Code: exchange.Full, Reason: errNoSpace.Error()}
@@ -210,7 +210,7 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 
 // turnBack ends a write that passed the gate and never reached the app.
 func (p *Primary) turnBack(w *write, code exchange.Code, why error) (*exchange.Answer, error) {
-	if listed := p.gate.leave(w); !listed {
+	if p.gate.leave(w) == nil {
 		return nil, p.refuse(code, why)
 	}
 	return p.release(p.batches.join(nil), nil, exchange.InDoubt)
