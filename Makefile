@@ -26,7 +26,7 @@ lint: setup $(LINT)
 
 ## unit: every package but the cluster tests, under the race detector
 unit: can-run
-	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
+	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault
 e2e: can-run

@@ -94,7 +94,7 @@ func killUnderLoad(t *testing.T, p *process) {
 	config := load.Config{
 		Gateways: []load.Gateway{{Site: "here", URL: p.url}}, Path: filepath.Join(t.TempDir(), "record"),
 		Bare: true, Rate: 600, Mix: load.Mix{Writes: 0.6, ReadAfterWrite: 0.2, Boards: 0.3, Invalid: 0.02},
-		MaxInFlight: 1000, // the default is for one run in a process, and here all the apps share its open files
+		MaxInFlight: 1600, // an eighth of the default, because eight apps share this process's open files
 	}
 	run, err := load.Start(ctx, config)
 	if err != nil {
