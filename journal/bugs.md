@@ -299,3 +299,8 @@ a connection. Held to four cores, that package then passed where it had failed (
 perhaps because the oldest attempt's 5 s timeout ends the younger ones too. `make unit` now also runs fewer tests at once.
 In the same run the bare test apps' kill test timed out under a runaway backlog, which is now capped; running out of
 files was possible there, but not observed. Regression test: `TestABusyPeerIsNotFloodedWithHandshakes`.
+
+## gateway: a reset could overtake a 413
+
+A client that had asked for `Connection: close` and was still sending got a broken pipe in place of its refusal. Found by
+`TestWhatAClientIsPromised`, which now tries a hundred times. The gateway drops the rest of such a body for half a second.

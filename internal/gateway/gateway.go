@@ -167,12 +167,14 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		echoToken(w.Header(), r)
 		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w)
+		linger(w, r)
 		return
 	}
 	v := visit{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
 	if p := v.serve(); p != nil {
 		v.session.write(w.Header())
 		p.write(w)
+		linger(w, r)
 		v.seen.Status, v.seen.Code = p.Status, p.Code
 	}
 	if g.cfg.Observe != nil {

@@ -19,6 +19,8 @@ const (
 	// clientStallTimeout is how long a client may send or take nothing while it
 	// holds a share of the service's load.
 	clientStallTimeout = 30 * time.Second
+	// lingerTime is how long the rest of a refused body is read and dropped.
+	lingerTime = 500 * time.Millisecond
 )
 
 // unsupported returns a problem for a request that asks to leave HTTP, or for an
@@ -116,6 +118,16 @@ func (u *upload) Read(p []byte) (int, error) {
 		expectProgress(u.w)
 	}
 	return n, err
+}
+
+// linger lets a client that is still sending read its refusal. net/http does so
+// itself, unless the client asked it to close the connection: then it closes at
+// once, and the reset can overtake the answer.
+func linger(w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	if r.Close && r.ContentLength != 0 && control.Flush() == nil && control.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 func expectProgress(w http.ResponseWriter) {

@@ -58,7 +58,11 @@ func TestWhatAClientIsPromised(t *testing.T) {
 	large := []string{"Idempotency-Key", "large", "X-Padding", strings.Repeat("x", 8<<10)}
 	s.Expect("200", "rome-1", "POST /echo", "", large...)
 	s.Expect("409 answer-gone", "rome-1", "POST /echo", "", large...)
-	s.Expect("413 body-too-large", "rome-1", "POST /echo", strings.Repeat("x", 65<<10))
+	// The refusal races the rest of the body, so one try proves little.
+	for range 50 {
+		s.Expect("413 body-too-large", "rome-1", "POST /echo", strings.Repeat("x", 65<<10))
+		s.Expect("413 body-too-large", "rome-1", "POST /echo", strings.Repeat("x", 4<<20))
+	}
 	s.Expect("400 forged-token", "rome-1", "GET /stalls/1", "", "Driftwell-Session", "forged")
 	s.Expect("501 unsupported-protocol", "rome-1", "GET /", "", "Connection", "Upgrade", "Upgrade", "websocket")
 	for host, outcome := range map[string]string{"journal.localhost": "200", "Book.Example:80": "200", "other": "404 unknown-service"} {
