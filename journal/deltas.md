@@ -13,6 +13,8 @@ lower bound, and the ledger is not in it. **Sent** is all that the relay carried
 bytes for each packet and for an acknowledgement of each packet the other way. Bookings are made at the primary's site, so their
 bodies are not on the link. **CPU** is every profile sample under `patch`, with the volume's reads and the self-check.
 
+This table and the misses below it are the first runs. The encoder has changed since: see [A cheaper search](#a-cheaper-search).
+
 | `-state-mib 7680 -third-copy=false` | Bookings/s | Written, B a booking | Sent | Ratio (target 40) | CPU, ms a MB (10) | Index, MB a GB (25) |
 |---|---|---|---|---|---|---|
 | Quaystall, 6,000 requests/s, live reader | 1,200 | 49,733 | 882 | 56 | **10.8** | 15.7 |
@@ -40,6 +42,57 @@ a mistake in the benchmark: the checker refused a record that had reads and no w
   about the same time, but no heap profile was taken. The witness took 16, 20, 24, 30, 31 and 31 MB, levelling off about when its log must have been full.
 - **The rate with a rollback journal.** The app tops out near 800 bookings/s, whatever the codec. Each one creates, syncs and
   removes a file, and the guess is that those round trips to the mount are the limit.
+
+### A cheaper search
+
+Commit f3506bf reads fewer sources. The index recalls the anchors of the last few thousand blocks written, so the old bytes
+under a recycled log are neither read nor sketched. The search stops at a long match, tries two leads instead of four, and
+looks up six anchors instead of eight. The format, the decoder and the self-check are as they were.
+
+`-bench BytesWriteAheadLog -state-mib 7680 -third-copy=false -length 30s`, old and new in turn on one machine:
+
+| | CPU, ms a MB (target 10) | Ratio (40) | The app's CPU, cores |
+|---|---|---|---|
+| before | 10.9, 12.8, 12.5, 12.3 | 55.6, 55.4, 54.6, 54.7 | 0.67, 0.79, 0.80, 0.78 |
+| after | **10.4, 10.2,** 9.9, **10.8** | 51.8, 51.6, 50.8, 51.8 | 0.77, 0.76, 0.78, 0.81 |
+
+The median fell by 17%, where the aim was 20%, and **the target is still missed in three runs of four**. The app's CPU shows
+how the machine's speed drifted. Only the last two "after" runs had the commit exactly; the first two lacked the guard in the
+last point below, and the very first the staggered tables too. The other stores, at the same size:
+
+| After | Bookings/s | Ratio | CPU, ms a MB |
+|---|---|---|---|
+| Rollback journal | **655, 657** (675 before, on this machine) | 103, 102 | 5.5, 4.9 (6.1 before) |
+| bbolt | 1,198 | 89 | 5.2 |
+
+Random files grow by just what they did. The index takes 16.9 MB a GB, up from 16.1.
+
+- **Wrong guess: that bytes buy CPU.** On a recorded trace, going from 739 bytes a booking to 836 took reads from 4.65 a block
+  to 3.46 and CPU down by 18%. Going on to 1,013 bytes saved no more, because a worse parse has more instructions to code and check.
+- **Not kept.** Picking candidates without a branch made no measurable difference.
+- **What is left** is flat: volume reads are 24%, the arithmetic coder 20% (both ways), and the index and sketches about 15%.
+- **Nearly a regression.** The first version never tried old bytes that shared no anchor with the new, so a page with an edit in
+  every 16 bytes went whole. They now give way only to another source (`TestEditsThatSpareNoAnchorAreStillMadeInPlace`).
+
+### The half hour again
+
+`-heap-profiles` keeps profiles and metrics after each phase. The first rerun had the workspace fix, the old encoder and Go's default collector.
+
+| Memory in MB, by sixths | Primary | Last against second (1.10) | Witness | |
+|---|---|---|---|---|
+| before f3506bf | 693, 735, 719, 729, 833, 843 | **1.15** | 17, 19, 23, 27, 27, 27 | **1.42** |
+
+It passed the checker (2.1 million writes, 6.6 million reads) and `verify`, and caught up in 6 min 29 s with no copy. Encoding took
+11.5 and 12.1 ms a MB. Its waits were worse than the first run's, for no reason that was found: 31 ms at p50 and 996 ms at p99 for
+writes, with 1,351 writes and 3,389 reads unanswered.
+
+**The primary's step is the index.** `driftwell_index_bytes` was 130 MB at 330 s and at 630 s, 163 at 1,626 s and 170 at the end:
+31% more, for 8% more state and ledger. Doubled by the collector, that is 80 of the 104 MB by which the heap's goal rose. The sampled heap
+profiles also put the index first, but show only 7 MB of its growth, and nothing else above 4 MB. Its 1,024 tables fill at one pace and
+grew by one factor, so they all grew together. Since f3506bf the factors differ (`TestIndexGrowsInStepWithTheState`).
+
+**The witness** grows until its log reaches `limits.log`, and is then level. The largest growth in its profile is the log's table of
+entries. By the benchmark's rule that is a miss, of 8 MB, and the rule was left alone.
 
 ### Against plain zstd and same-offset diffs
 
