@@ -53,6 +53,10 @@ a binary built with `-race`. What the early runs found is in [bugs.md](bugs.md).
 | about `72bc25b` | 40001, 41001 … 44001 | 80 of 80 | 2,126 | 1,589 | 306,686 | 1,271,934 |
 | `b5bce49` | 50001, 51001 … 54001 | 80 of 80 | 2,122 | 1,620 | 329,232 | 1,376,135 |
 | `def60d9`, 12 rounds each | 60001, 61001 … 64001 | 60 of 60 | 1,589 | 1,231 | 304,482 | 1,280,275 |
+| `481bb29`, four machines, 11 rounds each, none under the race detector | 111001, 112001 … 114001 | 44 of 44 | 1,166 | 870 | 198,257 | 869,387 |
+
+Three more runs between those last two rows passed as well: 144 rounds and 3,777 faults, some under the race detector. In
+one round, writes took 40 s and 34 s to resume, and why was not looked into. "Seen to bite" flatters a little, since any restart counts for `vandalism`.
 
 "About" means a working tree with other changes in progress. A run takes 7 to 11 minutes.
 
