@@ -91,6 +91,10 @@ writes, with 1,351 writes and 3,389 reads unanswered.
 profiles also put the index first, but show only 7 MB of its growth, and nothing else above 4 MB. Its 1,024 tables fill at one pace and
 grew by one factor, so they all grew together. Since f3506bf the factors differ (`TestIndexGrowsInStepWithTheState`).
 
+A second rerun had those factors, the cheaper search without its guard, and `GOGC=70`. At about the same four moments its index was 138, 141,
+151 and 152 MB, and the heap's goal 561, 565, 649 and 616. It held only **1,167 bookings/s** in its first five minutes (1/49, 10.9 ms a MB), with writes
+waiting 0.6 s on average; why was not found. In the next five it held 1,200 over 20 Mbit/s (1/52).
+
 **The witness** grows until its log reaches `limits.log`, and is then level. The largest growth in its profile is the log's table of
 entries. By the benchmark's rule that is a miss, of 8 MB, and the rule was left alone.
 
