@@ -81,12 +81,13 @@ Random files grow by just what they did. The index takes 16.9 MB a GB, up from 1
 | Memory in MB, by sixths | Primary | Last against second (1.10) | Witness | |
 |---|---|---|---|---|
 | before f3506bf | 693, 735, 719, 729, 833, 843 | **1.15** | 17, 19, 23, 27, 27, 27 | **1.42** |
+| f3506bf less its last guard, `GOGC=70` | 647, 641, 627, 644, 729, 745 | **1.16** | 15, 16, 20, 23, 24, 23 | **1.44** |
 
-It passed the checker (2.1 million writes, 6.6 million reads) and `verify`, and caught up in 6 min 29 s with no copy. Encoding took
+The first passed the checker (2.1 million writes, 6.6 million reads) and `verify`, and caught up in 6 min 29 s with no copy. Encoding took
 11.5 and 12.1 ms a MB. Its waits were worse than the first run's, for no reason that was found: 31 ms at p50 and 996 ms at p99 for
 writes, with 1,351 writes and 3,389 reads unanswered.
 
-**The primary's step is the index.** `driftwell_index_bytes` was 130 MB at 330 s and at 630 s, 163 at 1,626 s and 170 at the end:
+**We took the primary's step for the index.** `driftwell_index_bytes` was 130 MB at 330 s and at 630 s, 163 at 1,626 s and 170 at the end:
 31% more, for 8% more state and ledger. Doubled by the collector, that is 80 of the 104 MB by which the heap's goal rose. The sampled heap
 profiles also put the index first, but show only 7 MB of its growth, and nothing else above 4 MB. Its 1,024 tables fill at one pace and
 grew by one factor, so they all grew together. Since f3506bf the factors differ (`TestIndexGrowsInStepWithTheState`).
@@ -94,6 +95,11 @@ grew by one factor, so they all grew together. Since f3506bf the factors differ 
 A second rerun had those factors, the cheaper search without its guard, and `GOGC=70`. At about the same four moments its index was 138, 141,
 151 and 152 MB, and the heap's goal 561, 565, 649 and 616. It held only **1,167 bookings/s** in its first five minutes (1/49, 10.9 ms a MB), with writes
 waiting 0.6 s on average; why was not found. In the next five it held 1,200 over 20 Mbit/s (1/52).
+
+**That was at best part of it.** In the second run the index grew smoothly, from 138 to 152 MB, and the step came all the same, in the
+fifth sixth again. Its cause is still open. That run caught up in 7 min 42 s with no copy, and encoded at 10.9 and 8.3 ms a MB. But it held
+only 1,167 bookings/s in its first five minutes, and left **25,269 writes and 64,307 reads unanswered**, about 1% of each. Neither is
+explained; the generator shared the 8 cores, and was 7.5 ms late at p99.
 
 **The witness** grows until its log reaches `limits.log`, and is then level. The largest growth in its profile is the log's table of
 entries. By the benchmark's rule that is a miss, of 8 MB, and the rule was left alone.
