@@ -1,4 +1,4 @@
-// Package deps_test holds the product's packages to the layers in docs/architecture.md.
+// Package deps_test holds the product's packages to the layers in ARCHITECTURE.md.
 package deps_test
 
 import (
