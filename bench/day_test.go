@@ -49,6 +49,7 @@ func (curve demandCurve) scaled() demandCurve {
 type day struct {
 	*rig.Service
 	b     *testing.B
+	stage stage
 	level string
 
 	clients *rig.Load
@@ -79,14 +80,15 @@ type census struct {
 // newDay deploys Quaystall at the first site, and tells it nothing more.
 func newDay(b *testing.B, level string) *day {
 	seed := Seed(b, StateBytes())
-	c := Up(b, Reference(2), StateBytes())
+	c, stage := newStage(b)
 	spec := Quaystall().With(rig.Spec{"consistency": level, "placement": "auto"})
-	return &day{Service: Deploy(c, spec, seed, Continents[0][0]), b: b, level: level}
+	return &day{Service: Deploy(c, spec, seed, Continents[0][0]), b: b, stage: stage, level: level}
 }
 
 func (d *day) begin(curve demandCurve) {
-	d.clients = d.Load(load.Config{Demand: curve.scaled(), Mix: dayMix()})
+	d.clients = d.Load(load.Config{Gateways: d.stage.gateways(), Demand: curve.scaled(), Mix: dayMix()})
 	d.began = time.Now().Add(-d.clients.Elapsed())
+	Progressf("the load began at %s", d.began.Format(time.RFC3339Nano))
 	done := make(chan struct{})
 	var watching sync.WaitGroup
 	watching.Go(func() { d.watch(done) })
@@ -120,7 +122,7 @@ func (d *day) watch(done <-chan struct{}) {
 
 func (d *day) until(at time.Duration) { Hold(d.b, at-d.clients.Elapsed()) }
 
-// gather adds the events that it has not seen. A node that dies takes its own with it.
+// gather adds the events that it has not seen.
 func (d *day) gather() {
 	var events []event.Event
 	d.Cluster.Must(d.Cluster.TryJSON(&events, "events", d.Name, "--limit", "5000"))
@@ -132,15 +134,14 @@ func (d *day) gather() {
 	slices.SortStableFunc(d.events, func(a, b event.Event) int { return a.Time.Compare(b.Time) })
 }
 
-// strike does something to the primary's node, and returns it.
-func (d *day) strike(what string, fault func(node string) error) string {
+// strike does something to the primary's node.
+func (d *day) strike(what string, fault func(node string)) {
 	node := d.Primary()
 	d.gather()
 	d.faults = append(d.faults, mark{d.clients.Elapsed(), node + " " + what})
 	d.clients.Notef("%s %s", node, what)
 	Progressf("%s %s", node, what)
-	d.Cluster.Must(fault(node))
-	return node
+	fault(node)
 }
 
 // end stops the clients and checks all that they saw. A broken promise fails the
@@ -156,6 +157,9 @@ func (d *day) end() {
 		fmt.Printf("%8.1f s  %-12s %-18s %s\n", e.Time.Sub(d.began).Seconds(), e.Node, e.Kind, e.Message)
 	}
 	d.record, d.report, d.waits = judge(d.b, d.clients.Path, d.length)
+	for i, fault := range d.faults {
+		d.faults[i].At = d.stage.struck(fault.At, d.waits)
+	}
 }
 
 // judge checks a record, and returns the waits of the requests due before end.

@@ -78,7 +78,7 @@ func runBareDay(b *testing.B) {
 }
 
 func runDay(b *testing.B, level string) {
-	length, ctx := Length(fullDay), b.Context()
+	length := Length(fullDay)
 	d := newDay(b, level)
 	c := d.Cluster
 	if *settled {
@@ -88,15 +88,13 @@ func runDay(b *testing.B, level string) {
 		c.Run("placement", "resume", d.Name)
 	}
 	d.begin(ReferenceDay(length))
+	// A node that dies takes its events with it.
+	d.until(length/3 - min(byHandWithin, length/30))
+	d.gather()
 	d.until(length / 3)
-	dead := d.strike("loses power", func(node string) error { return c.PowerOff(ctx, node) })
-	// It never returns, and its disk is as large as any.
-	d.until(length/3 + 2*faultGrace)
-	c.Must(c.Wipe(ctx, dead))
+	d.strike("loses power", d.stage.powerOff)
 	d.until(length * 2 / 3)
-	d.strike("is cut off", func(node string) error { return c.Isolate(ctx, node, false) })
-	Hold(b, cutOffFor)
-	c.Must(c.Heal(ctx))
+	d.strike("is cut off", d.stage.cutOff)
 	d.until(length)
 	d.end()
 
@@ -105,6 +103,7 @@ func runDay(b *testing.B, level string) {
 		figures[fmt.Sprint("failover ", i)] = finiteMillis(failoverTime(d.waits, fault.At))
 	}
 	d.moveFigures(figures)
+	d.printSlowSpells()
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
 	save(b, level, outcome{Figures: figures, Picture: d.picture()})
 }
@@ -123,7 +122,7 @@ func waitFigures(report *check.Report, waits []check.Wait, level string, faults 
 	for _, w := range waits {
 		if w.Wait == check.Forever {
 			figures["unanswered"]++
-		} else if slices.ContainsFunc(faults, func(f mark) bool { return span{f.At, f.At + faultGrace}.holds(w.Due) }) {
+		} else if leftToFailover(w, faults) {
 			continue
 		}
 		list := &excess[ContinentOf(w.Site)][w.Kind]
@@ -151,24 +150,29 @@ func failoverTime(waits []check.Wait, fault time.Duration) time.Duration {
 	return slices.Max(first)
 }
 
-// moveFigures judges the planned moves that no fault overlapped.
-func (d *day) moveFigures(figures map[string]float64) {
-	// A remote client's answers, which are late by their journey, would hide a stop.
+// writesAtPrimary returns the answered writes, as if each had ended when its answer
+// left the primary. A remote client's, which are late by their journey, would hide a stop.
+func writesAtPrimary(waits []check.Wait) (writes []check.Wait) {
 	topology := Reference(1)
-	var writes []check.Wait
-	for _, w := range d.waits {
+	for _, w := range waits {
 		if w.Kind == load.Write && w.Wait != check.Forever {
 			w.Wait -= topology.RTT(w.Site, w.Primary) / 2
 			writes = append(writes, w)
 		}
 	}
+	return writes
+}
+
+// moveFigures judges the planned moves that no fault overlapped.
+func (d *day) moveFigures(figures map[string]float64) {
+	writes := writesAtPrimary(d.waits)
 	for _, move := range d.marks("handover-started") {
 		around := span{max(0, move.At-time.Second), min(d.length, move.At+faultGrace)}
 		if slices.ContainsFunc(d.faults, func(f mark) bool { return span{around.from - faultGrace, around.to}.holds(f.At) }) {
 			continue
 		}
 		figures["moves"]++
-		figures["move stop"] = max(figures["move stop"], millis(around.longestStop(writes)))
+		figures["move stop"] = max(figures["move stop"], millis(around.longestStop(writes).length()))
 		figures["move failures"] += float64(failedIn(d.record, around))
 	}
 }

@@ -112,7 +112,7 @@ func BenchmarkMove(b *testing.B) {
 			table.Notef(name, "%.1f ms, then %.1f ms", millis(before.P99), millis(during.P99))
 			table.AtMost(name+" worse in the copy", "%.1f ms", millis(during.P99)-millis(before.P99), 10)
 		}
-		table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(handover.longestStop(waits)), 500)
+		table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(handover.longestStop(waits).length()), 500)
 		table.Notef(continent+" longest write then", "%.0f ms", millis(handover.spread(waits, load.Write).Max))
 		// The target allows for the app's restart as well, which this does not.
 		table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
@@ -158,7 +158,7 @@ func (s span) spread(waits []check.Wait, kind load.Kind) check.Spread {
 }
 
 // longestStop is the longest time in which no write was answered.
-func (s span) longestStop(waits []check.Wait) (longest time.Duration) {
+func (s span) longestStop(waits []check.Wait) (longest span) {
 	answers := []time.Duration{s.from, s.to}
 	for _, w := range waits {
 		if w.Kind == load.Write && w.Wait != check.Forever && s.holds(w.Due+w.Wait) {
@@ -167,7 +167,9 @@ func (s span) longestStop(waits []check.Wait) (longest time.Duration) {
 	}
 	slices.Sort(answers)
 	for i := 1; i < len(answers); i++ {
-		longest = max(longest, answers[i]-answers[i-1])
+		if stop := (span{answers[i-1], answers[i]}); stop.length() > longest.length() {
+			longest = stop
+		}
 	}
 	return longest
 }

@@ -71,8 +71,17 @@ func Sites(rtt time.Duration, names ...string) devcluster.Topology {
 // Cluster is a development cluster that ends with its test.
 type Cluster struct {
 	*devcluster.Cluster
-	T      testing.TB
-	binary string
+	T              testing.TB
+	binary, config string
+}
+
+// Attach uses a cluster that someone else runs, with that config.yaml. It takes
+// commands and load, but it is no development cluster, so it has no Nodes and no faults.
+func Attach(t testing.TB, config string) *Cluster {
+	binary, err := Binary()
+	c := &Cluster{T: t, binary: binary, config: config}
+	c.Must(err)
+	return c
 }
 
 // Up starts a cluster. If the test fails, the end of each node's log is shown,
@@ -93,6 +102,7 @@ func UpWith(t testing.TB, options devcluster.Options) *Cluster {
 	options.Dir, options.Binary, options.EndWithCaller = t.TempDir(), c.binary, true
 	c.Cluster, err = devcluster.Up(t.Context(), options)
 	c.Must(err)
+	c.config = c.ConfigPath()
 	t.Cleanup(func() {
 		c.inspectLogs(filepath.Join(options.Dir, "logs"))
 		if err := c.Down(); err != nil {
@@ -160,7 +170,7 @@ func (c *Cluster) Nodes() []devcluster.Machine {
 // Command returns a driftwell command that is set up to use the cluster.
 func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.binary, args...)
-	cmd.Env = append(os.Environ(), "DRIFTWELL_CONFIG="+c.ConfigPath())
+	cmd.Env = append(os.Environ(), "DRIFTWELL_CONFIG="+c.config)
 	return cmd
 }
 

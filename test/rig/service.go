@@ -108,6 +108,14 @@ func (s *Service) Verify() {
 	s.Cluster.Run("verify", s.Name)
 }
 
+// Gateways lists every node's gateway.
+func (c *Cluster) Gateways() (gateways []load.Gateway) {
+	for _, node := range c.Nodes() {
+		gateways = append(gateways, load.Gateway{Site: node.Site, URL: node.Gateway})
+	}
+	return gateways
+}
+
 // Load is a load run against a service.
 type Load struct {
 	*load.Run
@@ -130,9 +138,7 @@ func (s *Service) Load(config load.Config) *Load {
 		c.Must(err)
 	}
 	if config.Gateways == nil {
-		for _, node := range c.Nodes() {
-			config.Gateways = append(config.Gateways, load.Gateway{Site: node.Site, URL: node.Gateway})
-		}
+		config.Gateways = c.Gateways()
 	}
 	run, err := load.Start(c.T.Context(), config)
 	c.Must(err)
