@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,13 @@ func Deploy(c *rig.Cluster, spec rig.Spec, seed, primary string) *rig.Service {
 	service := c.Deploy(spec, "--import", seed, "--primary", primary)
 	Progressf("deployed %s in %v", service.Name, time.Since(began).Round(time.Second))
 	return service
+}
+
+// CollectRarely keeps the garbage collector from making a load generator late, which
+// with so small a heap it would do many times a second. Restore it before checking a record.
+func CollectRarely() (restore func()) {
+	usual := debug.SetGCPercent(1000)
+	return func() { debug.SetGCPercent(usual) }
 }
 
 // Progressf prints at once, which a benchmark's log does not.

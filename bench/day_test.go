@@ -86,13 +86,14 @@ func newDay(b *testing.B, level string) *day {
 }
 
 func (d *day) begin(curve demandCurve) {
+	restore := CollectRarely()
 	d.clients = d.Load(load.Config{Gateways: d.stage.gateways(), Demand: curve.scaled(), Mix: dayMix()})
 	d.began = time.Now().Add(-d.clients.Elapsed())
 	Progressf("the load began at %s", d.began.Format(time.RFC3339Nano))
 	done := make(chan struct{})
 	var watching sync.WaitGroup
 	watching.Go(func() { d.watch(done) })
-	d.stop = sync.OnceFunc(func() { close(done); watching.Wait() })
+	d.stop = sync.OnceFunc(func() { close(done); watching.Wait(); restore() })
 	d.b.Cleanup(d.stop)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +36,7 @@ func benchmarkReads(b *testing.B, readers, level string) {
 		c.Run("copy", "add", service.Name, "--site", sites[0])
 	}
 
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the generator's pauses would count as waits
+	defer CollectRarely()()
 	clients := service.Load(load.Config{Rate: *readsRate})
 	Hold(b, readsWarmUp)
 	from, before := clients.Elapsed(), c.Sample()
