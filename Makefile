@@ -45,6 +45,11 @@ bench-bytes: can-run
 	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' -benchtime 1x $(BENCHFLAGS) || failed=1; \
 		go test $(TAGS) -count 1 -timeout 30m ./test/e2e -run TestBounds -v -parallel 1 -full-size && test -z "$$failed"
 
+## bench-capacity: the highest write rate, and waits and costs at 6,000 requests/s, each against the bare app (5 minutes)
+.PHONY: bench-capacity
+bench-capacity: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Capacity$$|Peak$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
+
 ## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 10 minutes, 40 GB of disk)
 bench-move: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Move$$' -benchtime 1x $(BENCHFLAGS)

@@ -24,16 +24,18 @@ import (
 type bareApp struct {
 	b               *testing.B
 	binary, dir, at string
+	flags           []string
 	process         *exec.Cmd
 }
 
-func startBareApp(b *testing.B, seed string) *bareApp {
+// startBareApp adds flags to those of `quaystall serve`, which they override.
+func startBareApp(b *testing.B, seed string, flags ...string) *bareApp {
 	binary, err := images.Quaystall.Binary(b.Context())
 	must(b, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(b, err)
 	must(b, listener.Close())
-	app := &bareApp{b: b, binary: binary, dir: filepath.Join(b.TempDir(), "data"), at: listener.Addr().String()}
+	app := &bareApp{b: b, binary: binary, dir: filepath.Join(b.TempDir(), "data"), at: listener.Addr().String(), flags: flags}
 	must(b, os.CopyFS(app.dir, os.DirFS(seed)))
 	app.start()
 	b.Cleanup(app.kill)
@@ -43,6 +45,7 @@ func startBareApp(b *testing.B, seed string) *bareApp {
 // start returns once the app is healthy.
 func (a *bareApp) start() {
 	a.process = exec.Command(a.binary, "serve", "--data", a.dir, "--listen", a.at, "--synchronous", "off")
+	a.process.Args = append(a.process.Args, a.flags...)
 	a.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(a.b, a.process.Start())
 	for deadline := time.Now().Add(rig.Patience); time.Now().Before(deadline); Hold(a.b, time.Millisecond) {

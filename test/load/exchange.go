@@ -123,6 +123,7 @@ func (o *outcome) observe(q *request, resp *http.Response, body []byte) {
 	o.set(Replayed, h.Get("Idempotent-Replayed") == "true")
 	o.set(HasToken, h.Get(sessionHeader) != "")
 	o.set(HasTiming, h.Get("Server-Timing") != "")
+	o.Timing = parseTiming(h.Get("Server-Timing"))
 	o.set(HasRetryAfter, h.Get("Retry-After") != "")
 	switch {
 	case o.Code != "":

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -100,6 +102,7 @@ type Attempt struct {
 	Status  uint16
 
 	Due, Sent, Done time.Duration
+	Timing          Timing
 
 	Code              string // Driftwell-Error
 	ServedBy, Primary string
@@ -110,6 +113,19 @@ type Attempt struct {
 	Ticket int64
 	Print  uint32 // of the booking that a write made
 	Stalls []Stall
+}
+
+// Timing is where an answer's Server-Timing says that the time went.
+type Timing struct{ QueueMillis, AppMillis, CommitMillis float32 }
+
+func parseTiming(header string) Timing {
+	millis := func(label string) float32 {
+		_, rest, _ := strings.Cut(header, label)
+		number, _, _ := strings.Cut(rest, ",")
+		parsed, _ := strconv.ParseFloat(number, 32) // zero if it is absent
+		return float32(parsed)
+	}
+	return Timing{millis("queue;dur="), millis("app;dur="), millis("commit;dur=")}
 }
 
 // FromApp reports whether the attempt got the app's answer rather than Driftwell's, or none.

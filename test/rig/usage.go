@@ -3,6 +3,7 @@ package rig
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +24,9 @@ type Usage struct {
 	// CPU is the node's own process, and AppCPU all the processes in its containers.
 	CPU, AppCPU time.Duration
 	// MemoryBytes is resident and backed by no file, so the kernel cannot take it back.
-	MemoryBytes   int64
+	MemoryBytes int64
+	// FlusherCPU is the node's second process, which flushes its mounts.
+	FlusherCPU    time.Duration
 	DiskBytes     int64
 	FreeDiskBytes int64
 	// AppFileBytes is a lower bound on what the containers have written to files:
@@ -104,10 +107,11 @@ func Peak(samples []Sample, node string) Usage {
 }
 
 func usageOf(node devcluster.Machine) Usage {
-	u := Usage{CPU: cpuOf(node.Pid), MemoryBytes: procNumber(node.Pid, "status", "RssAnon:") << 10}
+	u := Usage{CPU: CPUOf(node.Pid), MemoryBytes: procNumber(node.Pid, "status", "RssAnon:") << 10}
+	u.FlusherCPU = CPUOf(flusherOf(node.Pid))
 	networkBytes := map[string]int64{}
 	for _, pid := range node.ContainerPids {
-		u.AppCPU += cpuOf(pid)
+		u.AppCPU += CPUOf(pid)
 		u.AppFileBytes += procNumber(pid, "io", "wchar:")
 		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid)) // empty if it has ended
 		networkBytes[namespace] = procNumber(pid, "net/dev", "lo:")
@@ -122,7 +126,22 @@ func usageOf(node devcluster.Machine) Usage {
 	return u
 }
 
-func cpuOf(pid int) time.Duration {
+// flusherOf returns the pid of a node's flusher, or zero.
+func flusherOf(node int) int {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", node))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // empty if the thread has ended
+		for child := range strings.FieldsSeq(string(children)) {
+			if command, _ := os.ReadFile("/proc/" + child + "/cmdline"); strings.HasPrefix(string(command), "driftwell-flusher") {
+				return int(field(child, 0))
+			}
+		}
+	}
+	return 0
+}
+
+// CPUOf returns the processor time that a process has used.
+func CPUOf(pid int) time.Duration {
 	const userTime, systemTime = 11, 12 // counting from the field after the command's name
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	_, rest, _ := strings.Cut(string(text), ") ")
