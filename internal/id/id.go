@@ -12,6 +12,9 @@ import (
 // cluster and survives restarts and the loss of the node's disk.
 type Node string
 
+// Tenant is a customer of the cluster. The empty one is the operator.
+type Tenant string
+
 // Site is the name of a place whose nodes may all fail together.
 type Site string
 

@@ -2,12 +2,10 @@ package node
 
 import (
 	"cmp"
-	"net/http"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/driftwell/driftwell/internal/gateway"
 )
@@ -51,7 +49,7 @@ var (
 // metrics counts requests as they finish, and reads all else when it is scraped.
 type metrics struct {
 	node     *node
-	handler  http.Handler
+	registry *prometheus.Registry
 	requests *prometheus.CounterVec
 	// waits has no label for the service: a fleet's worth would swamp a scrape.
 	waits *prometheus.HistogramVec
@@ -70,9 +68,8 @@ func newMetrics(n *node) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
 		}, []string{"kind"}),
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.requests, m.waits, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
+	m.registry = prometheus.NewRegistry()
+	m.registry.MustRegister(m.requests, m.waits, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 

@@ -199,7 +199,7 @@ func (n *node) openFrontDoors() {
 	})
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images,
-		Events: n.events, Metrics: metrics.handler, Domain: n.Domain, Logger: n.Logger,
+		Events: n.events, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
 

@@ -239,7 +239,7 @@ func TestADeployThatNobodyRunsIsSweptUp(t *testing.T) {
 	check(t, f.client.Delete(t.Context(), "shop", false))
 	f.Nodes["b"].Kill()
 	for _, founder := range []id.Node{"c", "b"} { // one that restarted, and one that stays dead
-		_, err := f.Nodes["a"].Catalog.Create(t.Context(), record.Spec, digest, founder)
+		_, err := f.Nodes["a"].Catalog.Create(t.Context(), "", record.Spec, digest, founder)
 		check(t, err)
 		f.awaitNothingLeft("a")
 	}

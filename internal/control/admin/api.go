@@ -3,11 +3,12 @@
 // deploy is sent straight to the node that will be the first primary.
 //
 // It speaks JSON over HTTPS, and every request, metrics and profiles included,
-// needs the bearer token. Long work answers with a stream of updates, one JSON
-// object to a line, of which the last holds the result or the error. A stream
-// that ends without one has failed.
+// needs a bearer token: the operators', or a tenant's. Long work answers with a
+// stream of updates, one JSON object to a line, of which the last holds the
+// result or the error. A stream that ends without one has failed.
 //
 // It promises that:
+//   - a tenant reaches only its own services, since every route says whom it is for;
 //   - when a deploy or a delete returns, every live node has the new record;
 //   - a deploy that fails or is interrupted leaves nothing behind. If its node
 //     dies or cannot reach the catalog, any other node clears up, at the latest
@@ -36,7 +37,9 @@ const (
 	// Invalid means that the request can never succeed as it is.
 	Invalid      Code = "invalid"
 	Unauthorized Code = "unauthorized"
-	NotFound     Code = "not-found"
+	// Forbidden means that the token is good, but not for this.
+	Forbidden Code = "forbidden"
+	NotFound  Code = "not-found"
 	// Conflict means that the request is at odds with what exists.
 	Conflict Code = "conflict"
 	// Unavailable means that the cluster, or enough of it, did not answer.
@@ -48,6 +51,7 @@ const (
 var statusOf = map[Code]int{
 	Invalid:      http.StatusBadRequest,
 	Unauthorized: http.StatusUnauthorized,
+	Forbidden:    http.StatusForbidden,
 	NotFound:     http.StatusNotFound,
 	Conflict:     http.StatusConflict,
 	Unavailable:  http.StatusServiceUnavailable,
@@ -104,6 +108,7 @@ type NodeStatus struct {
 // Summary is one service, as the catalog has it.
 type Summary struct {
 	Name        string         `json:"name"`
+	Tenant      id.Tenant      `json:"tenant,omitempty"`
 	Incarnation id.Incarnation `json:"incarnation"`
 	State       catalog.State  `json:"state"`
 	Image       string         `json:"image"`
@@ -123,6 +128,8 @@ type Deployment struct {
 	Import bool `json:"import"`
 	// Primary is the site of the first primary, or empty for any.
 	Primary id.Site `json:"primary,omitempty"`
+	// Tenant is for an operator who deploys on a tenant's behalf.
+	Tenant id.Tenant `json:"tenant,omitempty"`
 }
 
 // Deployed is the result of a deploy.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -17,9 +19,10 @@ import (
 
 // The calls that admin servers make of each other.
 const (
-	methodLearn     = "admin.learn"
-	methodEvents    = "admin.events"
-	methodDeploying = "admin.deploying"
+	methodLearn       = "admin.learn"
+	methodLearnTenant = "admin.learn-tenant"
+	methodEvents      = "admin.events"
+	methodDeploying   = "admin.deploying"
 )
 
 // peerTimeout bounds a call to a node that is alive but slow.
@@ -28,14 +31,19 @@ const peerTimeout = 5 * time.Second
 type eventsQuery struct {
 	Service string `json:"service"`
 	Limit   int    `json:"limit"`
+	// Tenant, unless it is empty, keeps to the events of that tenant's services.
+	Tenant id.Tenant `json:"tenant,omitempty"`
 }
 
 func (s *Server) handlePeers() {
 	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
 		return struct{}{}, s.Catalog.Learn(record)
 	})
+	peer.HandleJSON(s.Peers, methodLearnTenant, func(_ context.Context, _ id.Node, record tenant.Tenant) (struct{}, error) {
+		return struct{}{}, s.Catalog.LearnTenant(record)
+	})
 	peer.HandleJSON(s.Peers, methodEvents, func(_ context.Context, _ id.Node, q eventsQuery) ([]event.Event, error) {
-		return s.Events.Recent(q.Service, q.Limit), nil
+		return event.Merge(q.Limit, s.visible(q.Tenant, s.Events.Recent(q.Service, math.MaxInt))), nil
 	})
 	peer.HandleJSON(s.Peers, methodDeploying, func(_ context.Context, _ id.Node, name string) (bool, error) {
 		s.mu.Lock()
@@ -113,14 +121,21 @@ func (s *Server) events(r *http.Request) ([]event.Event, error) {
 	if err != nil || limit < 1 {
 		return nil, errorf(Invalid, "the limit must be a positive number")
 	}
-	query := eventsQuery{Service: r.FormValue("service"), Limit: limit}
+	caller := callerOf(r.Context())
+	query := eventsQuery{Service: r.FormValue("service"), Limit: limit, Tenant: caller.Tenant}
 	if query.Service != "" {
 		// A deleted service has events worth reading too.
-		if _, ever := s.Catalog.Service(query.Service); !ever {
+		if service, ever := s.Catalog.Service(query.Service); !ever || !caller.Owns(service) {
 			return nil, s.unknown(query.Service)
 		}
 	}
-	return orEmpty(event.Merge(limit, askAll[[]event.Event](r.Context(), s, methodEvents, query)...)), nil
+	// A node of an earlier release knows no tenants, so its answer is sifted here too.
+	return orEmpty(s.visible(caller.Tenant, event.Merge(limit, askAll[[]event.Event](r.Context(), s, methodEvents, query)...))), nil
+}
+
+// visible keeps the events that a tenant may see, or all if there is no tenant.
+func (s *Server) visible(to id.Tenant, events []event.Event) []event.Event {
+	return slices.DeleteFunc(events, func(e event.Event) bool { return to != "" && !s.owns(Caller{Tenant: to}, e.Service) })
 }
 
 // orEmpty keeps an empty list from being written as null.

@@ -22,7 +22,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 	if err != nil {
 		return Deployed{}, err
 	}
-	declared, err := request.parseSpec()
+	declared, owner, err := s.admit(r.Context(), request)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -37,7 +37,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 
 	// If a change to the catalog were cut short, its outcome would be unknown.
 	steady := context.WithoutCancel(r.Context())
-	service, err := s.Catalog.Create(steady, declared, request.ImageDigest, s.self)
+	service, err := s.Catalog.Create(steady, owner, declared, request.ImageDigest, s.self)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -66,6 +66,9 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 		cancel(errorf(Conflict, "the deploy was ended from elsewhere; `driftwell events %s` says why", service.ID.Name))
 	}()
 
+	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
+		return err
+	}
 	packed := io.LimitReader(payload, request.ImageBytes)
 	if err := s.Images.Put(request.ImageDigest, packed); err != nil {
 		return fmt.Errorf("store the image: %w", err)

@@ -27,7 +27,7 @@ func (s *Server) plan(r *http.Request) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	declared, err := request.parseSpec()
+	declared, _, err := s.admit(r.Context(), request)
 	if err != nil {
 		return plan{}, err
 	}
@@ -44,7 +44,7 @@ func (s *Server) plan(r *http.Request) (plan, error) {
 		return plan{Existing: &summary}, request.checkUnchanged(declared, existing)
 	}
 	founder, err := s.awaitFounder(r.Context(), declared, request.Primary)
-	return plan{Founder: founder}, err
+	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}}, err
 }
 
 func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (founder catalog.Node, err error) {

@@ -7,9 +7,10 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"strings"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -49,7 +50,7 @@ type Config struct {
 	Host        Host
 	Images      Images
 	Events      *event.Log
-	Metrics     http.Handler
+	Metrics     prometheus.Gatherer
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain string
 	Logger *slog.Logger
@@ -62,49 +63,63 @@ type Server struct {
 	mux  *http.ServeMux
 
 	mu        sync.Mutex
-	deploying map[string]bool // by name: the deploys that this node is running
+	deploying map[string]bool   // by name: the deploys that this node is running
+	calls     map[id.Tenant]int // how many each has running
 }
 
 // NewServer returns a server, which at once answers its peers.
 func NewServer(config Config) *Server {
-	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool)}
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool), calls: make(map[id.Tenant]int)}
 	s.handlePeers()
-	for pattern, handler := range map[string]http.Handler{
-		"GET /v1/fitness":                    answer(s.fitness),
-		"GET /v1/nodes":                      answer(s.nodes),
-		"POST /v1/nodes/{name}/drain":        stream(s.drain),
-		"DELETE /v1/nodes/{name}/drain":      answer(s.undrain),
-		"GET /v1/events":                     answer(s.events),
-		"POST /v1/plans":                     answer(s.plan),
-		"POST /v1/deploys":                   stream(s.deploy),
-		"DELETE /v1/deploys/{name}":          answer(s.clearDeploy),
-		"GET /v1/services":                   answer(s.list),
-		"GET /v1/services/{name}":            answer(onReady(s, s.Host.Status)),
-		"DELETE /v1/services/{name}":         answer(s.delete),
-		"GET /v1/services/{name}/logs":       answer(s.logs),
-		"GET /v1/services/{name}/state":      http.HandlerFunc(s.export),
-		"GET /v1/services/{name}/comparison": answer(onReady(s, s.Host.Verify)),
-		"POST /v1/services/{name}/changes":   stream(s.change),
-		"GET /v1/services/{name}/recovery":   answer(onReady(s, s.Host.PlanRecovery)),
-		"POST /v1/services/{name}/recovery":  answer(s.recover),
-		"GET /v1/services/{name}/placement":  answer(onReady(s, s.placement)),
-		"PUT /v1/services/{name}/placement":  answer(s.orderPlacement),
-		"GET /v1/permits":                    answer(s.permits),
-		"GET /metrics":                       config.Metrics,
-		"/debug/pprof/":                      http.HandlerFunc(pprof.Index),
-		"/debug/pprof/profile":               http.HandlerFunc(pprof.Profile),
-		"/debug/pprof/symbol":                http.HandlerFunc(pprof.Symbol),
-		"/debug/pprof/trace":                 http.HandlerFunc(pprof.Trace),
-	} {
-		s.mux.Handle(pattern, handler)
+	for pattern, route := range s.routes() {
+		s.mux.Handle(pattern, s.guard(route))
 	}
 	return s
+}
+
+func (s *Server) routes() map[string]route {
+	return map[string]route{
+		"GET /v1/fitness":                    forAnyTenant(answer(s.fitness)),
+		"GET /v1/nodes":                      forOperator(answer(s.nodes)),
+		"POST /v1/nodes/{name}/drain":        forOperator(stream(s.drain)),
+		"DELETE /v1/nodes/{name}/drain":      forOperator(answer(s.undrain)),
+		"GET /v1/events":                     forAnyTenant(answer(s.events)),
+		"POST /v1/plans":                     forAnyTenant(answer(s.plan)),
+		"POST /v1/deploys":                   forAnyTenant(stream(s.deploy)),
+		"DELETE /v1/deploys/{name}":          forOwner(answer(s.clearDeploy)),
+		"GET /v1/services":                   forAnyTenant(answer(s.list)),
+		"GET /v1/services/{name}":            forOwner(answer(onReady(s, s.Host.Status))),
+		"DELETE /v1/services/{name}":         forOwner(answer(s.delete)),
+		"GET /v1/services/{name}/logs":       forOwner(answer(s.logs)),
+		"GET /v1/services/{name}/state":      forOwner(http.HandlerFunc(s.export)),
+		"GET /v1/services/{name}/comparison": forOwner(answer(onReady(s, s.Host.Verify))),
+		"POST /v1/services/{name}/changes":   forOwner(stream(s.change)),
+		"GET /v1/services/{name}/recovery":   forOwner(answer(onReady(s, s.Host.PlanRecovery))),
+		"POST /v1/services/{name}/recovery":  forOwner(answer(s.recover)),
+		"GET /v1/services/{name}/placement":  forOwner(answer(onReady(s, s.placement))),
+		"PUT /v1/services/{name}/placement":  forOwner(answer(s.orderPlacement)),
+		"GET /v1/permits":                    forOperator(answer(s.permits)),
+		"GET /metrics":                       forAnyTenant(http.HandlerFunc(s.metrics)),
+		"/debug/pprof/":                      forOperator(http.HandlerFunc(pprof.Index)),
+		"/debug/pprof/profile":               forOperator(http.HandlerFunc(pprof.Profile)),
+		"/debug/pprof/symbol":                forOperator(http.HandlerFunc(pprof.Symbol)),
+		"/debug/pprof/trace":                 forOperator(http.HandlerFunc(pprof.Trace)),
+
+		"GET /v1/whoami":                             forAnyTenant(answer(s.whoami)),
+		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),
+		"GET /v1/tenants/{tenant}":                   forTenant(answer(s.tenant)),
+		"POST /v1/tenants/{tenant}":                  forOperator(answer(s.setTerms)),
+		"PUT /v1/tenants/{tenant}":                   forOperator(answer(s.setTerms)),
+		"DELETE /v1/tenants/{tenant}":                forOperator(answer(s.deleteTenant)),
+		"POST /v1/tenants/{tenant}/tokens":           forOperator(answer(s.createToken)),
+		"DELETE /v1/tenants/{tenant}/tokens/{token}": forTenant(answer(s.revokeToken)),
+	}
 }
 
 // HTTPServer returns a server to be started with ServeTLS and no file names.
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
-		Handler:           http.HandlerFunc(s.authenticate),
+		Handler:           s.mux,
 		TLSConfig:         s.Credentials.AdminTLS(),
 		HTTP2:             keepAlive(),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -113,16 +128,6 @@ func (s *Server) HTTPServer() *http.Server {
 		// Clients that race several nodes break off handshakes all the time.
 		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-}
-
-func (s *Server) authenticate(w http.ResponseWriter, r *http.Request) {
-	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if !s.Credentials.Admits(token) {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		writeError(w, errorf(Unauthorized, "the admin token is not this cluster's"))
-		return
-	}
-	s.mux.ServeHTTP(w, r)
 }
 
 // answer serves a function's result as JSON.

@@ -55,6 +55,7 @@ func (s *Server) summarize(service catalog.Service) Summary {
 	primary, _ := s.Catalog.Node(service.Primary)
 	return Summary{
 		Name:        service.ID.Name,
+		Tenant:      service.Tenant,
 		Incarnation: service.ID.Incarnation,
 		State:       service.State,
 		Image:       service.ImageDigest,
@@ -63,13 +64,13 @@ func (s *Server) summarize(service catalog.Service) Summary {
 	}
 }
 
-func (s *Server) list(*http.Request) ([]Summary, error) {
+func (s *Server) list(r *http.Request) ([]Summary, error) {
 	if !s.Catalog.Loaded() {
 		return nil, catalog.ErrNotLoaded
 	}
 	summaries := []Summary{}
 	for _, service := range s.Catalog.Services() {
-		if service.State != catalog.Deleted {
+		if service.State != catalog.Deleted && callerOf(r.Context()).Owns(service) {
 			summaries = append(summaries, s.summarize(service))
 		}
 	}
@@ -163,7 +164,7 @@ func (s *Server) delete(r *http.Request) (struct{}, error) {
 	case service.State == catalog.Deleted:
 		err = s.unknown(service.ID.Name)
 	case service.State == catalog.Creating:
-		err = s.abandon(ctx, service, "an operator deleted it")
+		err = s.abandon(ctx, service, callerOf(ctx).String()+" deleted it")
 	default:
 		err = s.deleteReady(ctx, service, r.URL.Query().Has("force"))
 	}
@@ -182,6 +183,6 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 		return fmt.Errorf("%s has stopped, but its name is not free yet, so delete it again: %w", name, err)
 	}
 	s.announce(ctx, tombstone)
-	s.Events.Record(name, "deleted", "an operator deleted the service")
+	s.Events.Record(name, "deleted", callerOf(ctx).String()+" deleted the service")
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -139,6 +140,12 @@ func (c *Catalog) decode(key string, value []byte) (bool, error) {
 			return false, err
 		}
 		return c.putNode(n)
+	case strings.HasPrefix(key, tenantKind):
+		var t tenant.Tenant
+		if err := json.Unmarshal(value, &t); err != nil {
+			return false, err
+		}
+		return c.putTenant(t)
 	default:
 		return false, fmt.Errorf("%q is no kind of record", key)
 	}
@@ -153,6 +160,9 @@ func (c *Catalog) encode(key string) ([]byte, error) {
 	if name, ok := strings.CutPrefix(key, nodeKind); ok {
 		n, _ := c.Node(id.Node(name))
 		return json.Marshal(n)
+	}
+	if name, ok := strings.CutPrefix(key, tenantKind); ok {
+		return json.Marshal(c.tenantRecord(id.Tenant(name)))
 	}
 	return nil, nil
 }

@@ -39,7 +39,7 @@ func declare(name string, hosts ...string) spec.Spec {
 func deploy(t *testing.T, c *catalog.Catalog, declared spec.Spec) catalog.Service {
 	t.Helper()
 	await(t, "the catalog answers", c.Connected)
-	service, err := c.Create(t.Context(), declared, "sha256:0", "a")
+	service, err := c.Create(t.Context(), "", declared, "sha256:0", "a")
 	check(t, err)
 	service, err = c.Activate(t.Context(), service.ID)
 	check(t, err)
@@ -67,7 +67,7 @@ func TestLifeOfAName(t *testing.T) {
 	b, _ := follow(t, cluster.Config(node("b")))
 	await(t, "the nodes know each other", func() bool { return len(a.Nodes()) == 2 && len(b.Nodes()) == 2 })
 
-	abandoned, err := a.Create(ctx, declare("shop", "shop.example"), "sha256:0", "a")
+	abandoned, err := a.Create(ctx, "", declare("shop", "shop.example"), "sha256:0", "a")
 	check(t, err)
 	await(t, "b sees the deploy", lookupFails(b, "shop", catalog.ErrCreating))
 	_, err = b.Abandon(ctx, abandoned.ID)
@@ -110,7 +110,7 @@ func TestOneServiceHoldsAHost(t *testing.T) {
 	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
 	deploy(t, c, declare("shop", "shop.localhost", "till.localhost"))
 	for _, declared := range []spec.Spec{declare("shop"), declare("till"), declare("x", "shop"), declare("x", "shop.localhost")} {
-		_, err := c.Create(t.Context(), declared, "", "a")
+		_, err := c.Create(t.Context(), "", declared, "", "a")
 		wantConflict(t, fmt.Sprint(declared.Name, declared.Hosts), err)
 	}
 
@@ -118,7 +118,7 @@ func TestOneServiceHoldsAHost(t *testing.T) {
 	var winners atomic.Int32
 	for i := range 8 {
 		racing.Go(func() {
-			if _, err := c.Create(t.Context(), declare(fmt.Sprint("s", i), "wanted.example"), "", "a"); err == nil {
+			if _, err := c.Create(t.Context(), "", declare(fmt.Sprint("s", i), "wanted.example"), "", "a"); err == nil {
 				winners.Add(1)
 			} else {
 				wantConflict(t, "losing the race", err)
@@ -189,7 +189,7 @@ func TestARebuiltCatalogReusesNoIncarnation(t *testing.T) {
 	check(t, os.RemoveAll(cluster.Members[0].Dir))
 	cluster.Start(0)
 
-	_, err := c.Create(t.Context(), declare("shop"), "", "a")
+	_, err := c.Create(t.Context(), "", declare("shop"), "", "a")
 	wantConflict(t, "taking the name of a running service", err)
 	_, err = c.Delete(t.Context(), first.ID)
 	check(t, err)

@@ -36,20 +36,23 @@ func (c *Catalog) Fetch(ctx context.Context, name string) (Service, error) {
 }
 
 // Create claims a free name and the spec's hosts for a new incarnation, in the
-// state [Creating].
-func (c *Catalog) Create(ctx context.Context, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
+// state [Creating]. The owner is empty for a service of the operator's own.
+func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
 	freshKey := make([]byte, tokenKeyBytes)
 	if _, err := rand.Read(freshKey); err != nil {
 		return Service{}, err
 	}
 	return c.update(ctx, declared.Name, func(s *Service) error {
+		if err := s.CheckOwner(owner); err != nil {
+			return err
+		}
 		if s.State != Deleted {
 			return conflictf("a service named %q already exists", declared.Name)
 		}
 		if s.TokenKey == nil {
 			s.TokenKey = freshKey
 		}
-		s.State, s.Spec, s.ImageDigest = Creating, declared, imageDigest
+		s.State, s.Tenant, s.Spec, s.ImageDigest = Creating, owner, declared, imageDigest
 		s.refound(founder)
 		return nil
 	})
@@ -89,7 +92,7 @@ func (c *Catalog) bury(ctx context.Context, service id.Service, from State) (Ser
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
 		}
-		*s = Service{ID: s.ID, Revision: s.Revision, State: Deleted, TokenKey: s.TokenKey}
+		*s = Service{ID: s.ID, Revision: s.Revision, State: Deleted, Tenant: s.Tenant, TokenKey: s.TokenKey}
 		return nil
 	})
 }
@@ -119,6 +122,14 @@ func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.No
 		s.refound(founder)
 		return nil
 	})
+}
+
+// CheckOwner returns an [ErrConflict] if the name is, or ever was, another's.
+func (s Service) CheckOwner(owner id.Tenant) error {
+	if s.ID.Incarnation != 0 && s.Tenant != owner {
+		return conflictf("the name %q belongs to another tenant; choose another", s.ID.Name)
+	}
+	return nil
 }
 
 func (s *Service) refound(founder id.Node) {
@@ -232,9 +243,17 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	for _, response := range reply.Responses {
 		for _, holder := range response.GetResponseRange().Kvs {
 			if string(holder.Value) != c.name {
-				return false, conflictf("the host %q belongs to the service %q", holder.Key[len(claimsPrefix):], holder.Value)
+				return false, c.taken(string(holder.Key[len(claimsPrefix):]), string(holder.Value))
 			}
 		}
 	}
 	return false, nil
+}
+
+// taken names a host's holder only to the operator and to its own tenant.
+func (c *change) taken(host, holder string) error {
+	if other, _ := c.catalog.Service(holder); c.result.Tenant != "" && c.result.Tenant != other.Tenant {
+		return conflictf("the host %q belongs to another tenant", host)
+	}
+	return conflictf("the host %q belongs to the service %q", host, holder)
 }

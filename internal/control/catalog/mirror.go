@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -21,6 +22,7 @@ type Mirror struct {
 	mu       sync.RWMutex
 	services map[string]Service
 	nodes    map[id.Node]Node
+	tenants  map[id.Tenant]tenant.Tenant
 	// claimants lists the services that claim each host. There are two only for
 	// as long as the tombstone of the former holder is on its way.
 	claimants map[string][]string
@@ -33,6 +35,7 @@ func newMirror(domain string) *Mirror {
 		domainSuffix: "." + spec.CanonicalHost(domain),
 		services:     make(map[string]Service),
 		nodes:        make(map[id.Node]Node),
+		tenants:      make(map[id.Tenant]tenant.Tenant),
 		claimants:    make(map[string][]string),
 		changed:      make(chan struct{}),
 	}

@@ -11,6 +11,8 @@
 //   - Records carry their own order, so a mirror never goes back, by whatever
 //     way and however late a record arrives.
 //   - At most one service holds a host name.
+//   - A name never passes from one tenant to another, so nothing that is known by
+//     the name (events, metrics, clients' links) can reach a stranger.
 //
 // The goroutines that follow etcd and write the cache belong to [Catalog.Run].
 package catalog
@@ -40,8 +42,10 @@ const (
 type Service struct {
 	ID id.Service `json:"id"`
 	// Revision counts the changes to the record. Each incarnation begins at 1.
-	Revision    uint64    `json:"revision"`
-	State       State     `json:"state"`
+	Revision uint64 `json:"revision"`
+	State    State  `json:"state"`
+	// Tenant is empty for a service of the operator's own. A tombstone keeps it.
+	Tenant      id.Tenant `json:"tenant,omitempty"`
 	Spec        spec.Spec `json:"spec,omitzero"`
 	ImageDigest string    `json:"image_digest,omitempty"`
 	// TokenKey signs session tokens. It stays with the name across incarnations,

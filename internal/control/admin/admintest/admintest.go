@@ -8,9 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -25,10 +26,11 @@ import (
 type Cluster struct {
 	Etcd    *controltest.Cluster
 	Network *peertest.Cluster
-	// Host stands for the hosts of all nodes.
-	Host   *Host
-	Nodes  map[id.Node]*Node
-	Config credentials.ClientConfig
+	// Host and Metrics stand for those of all nodes.
+	Host    *Host
+	Metrics *prometheus.Registry
+	Nodes   map[id.Node]*Node
+	Config  credentials.ClientConfig
 }
 
 // Node is one admin server and its parts.
@@ -45,7 +47,7 @@ type Node struct {
 func New(t testing.TB, names ...id.Node) *Cluster {
 	c := &Cluster{
 		Etcd: controltest.NewCluster(t, 1), Network: peertest.New(t, names...),
-		Host: new(Host), Nodes: make(map[id.Node]*Node),
+		Host: new(Host), Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
 	}
 	c.Config = c.Etcd.Authority.ClientConfig(nil)
 	for _, name := range names {
@@ -70,7 +72,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	node.LoseCatalog = controltest.Run(t, node.Catalog.Run)
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images,
-		Events: events, Metrics: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Domain: "localhost", Logger: quiet,
+		Events: events, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
 	stopSweeping := controltest.Run(t, server.Run)
 	stopServing := controltest.Run(t, func(ctx context.Context) {

@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// maxTenantCalls bounds the calls that one tenant has running at a node.
+	maxTenantCalls = 64
+	// tokenRecheck is how long a call may outlive its token.
+	tokenRecheck = time.Second
+)
+
+// Caller is who made a request. The zero Caller may do nothing.
+type Caller struct {
+	Operator bool      `json:"operator"`
+	Tenant   id.Tenant `json:"tenant,omitempty"`
+}
+
+// Owns reports whether the caller may see and change a service. A name stays
+// with its tenant, so the answer holds even if the record is out of date.
+func (c Caller) Owns(service catalog.Service) bool { return c.is(service.Tenant) }
+
+func (c Caller) is(name id.Tenant) bool { return c.Operator || c.Tenant != "" && c.Tenant == name }
+
+func (c Caller) String() string {
+	if c.Operator {
+		return "an operator"
+	}
+	return "the tenant " + string(c.Tenant)
+}
+
+type callerKey struct{}
+
+// callerOf returns who made the request that ctx belongs to.
+func callerOf(ctx context.Context) Caller {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
+}
+
+// audience is who may call a route.
+type audience int
+
+const (
+	operators audience = iota
+	owners
+	ownTenant
+	allTenants
+	public
+)
+
+// route is a handler and who may call it. Nothing else can be served, so no
+// route is open by oversight.
+type route struct {
+	audience audience
+	handler  http.Handler
+}
+
+// forOperator is a route that needs the admin token.
+func forOperator(h http.Handler) route { return route{operators, h} }
+
+// forOwner is also for the tenant whose service the path's {name} is, or was.
+// To any other tenant that service does not exist.
+func forOwner(h http.Handler) route { return route{owners, h} }
+
+// forTenant is also for the tenant that is the path's {tenant}.
+func forTenant(h http.Handler) route { return route{ownTenant, h} }
+
+// forAnyTenant is for every valid token. The handler must keep to what
+// [callerOf] owns.
+func forAnyTenant(h http.Handler) route { return route{allTenants, h} }
+
+// forAnyone needs no token. The handler gives nothing away, or checks for itself.
+func forAnyone(h http.Handler) route { return route{public, h} }
+
+// Identify returns who a bearer token speaks for. It needs only the mirror, so
+// it works with the catalog down.
+func (s *Server) Identify(token string) (Caller, error) {
+	if s.Credentials.Admits(token) {
+		return Caller{Operator: true}, nil
+	}
+	name := tenant.Claimant(token)
+	if record, ok := s.Catalog.Tenant(name); ok && record.Admits(token, time.Now()) {
+		return Caller{Tenant: name}, nil
+	}
+	if name != "" && !s.Catalog.Loaded() {
+		return Caller{}, catalog.ErrNotLoaded
+	}
+	return Caller{}, errorf(Unauthorized, "the token is not this cluster's, or has expired or been revoked")
+}
+
+// guard serves a route to those whom it is for.
+func (s *Server) guard(to route) http.Handler {
+	if to.audience == public {
+		return to.handler
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		caller, err := s.Identify(token)
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			writeError(w, err)
+			return
+		}
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
+		if caller.Operator {
+			to.handler.ServeHTTP(w, r)
+		} else if err := s.authorize(caller, to.audience, r); err != nil {
+			writeError(w, err)
+		} else {
+			s.serveTenant(w, r, to.handler, token)
+		}
+	})
+}
+
+// authorize decides on a tenant's call.
+func (s *Server) authorize(caller Caller, audience audience, r *http.Request) error {
+	switch audience {
+	case allTenants:
+		return nil
+	case owners:
+		if service, _ := s.Catalog.Service(r.PathValue("name")); !caller.Owns(service) {
+			return s.unknown(r.PathValue("name"))
+		}
+		return nil
+	case ownTenant:
+		if !caller.is(id.Tenant(r.PathValue("tenant"))) {
+			return errorf(Forbidden, "this token speaks only for %s", caller)
+		}
+		return nil
+	default:
+		return errorf(Forbidden, "only an operator may do that, and this token speaks for %s", caller)
+	}
+}
+
+// serveTenant bounds a tenant's calls, and ends a long one when its token does.
+func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler http.Handler, token string) {
+	caller := callerOf(r.Context())
+	defer s.countCall(caller.Tenant, -1)
+	if s.countCall(caller.Tenant, +1) > maxTenantCalls {
+		writeError(w, errorf(Unavailable, "%s has %d calls running at this node already", caller, maxTenantCalls))
+		return
+	}
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	go func() {
+		for tick := time.Tick(tokenRecheck); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-tick:
+				if _, err := s.Identify(token); err != nil {
+					cancel(err)
+				}
+			}
+		}
+	}()
+	handler.ServeHTTP(w, r.WithContext(ctx))
+}
+
+func (s *Server) countCall(name id.Tenant, change int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	running := s.calls[name] + change
+	if s.calls[name] = running; running == 0 {
+		delete(s.calls, name)
+	}
+	return running
+}
+
+// owns is [Caller.Owns] by a service's name.
+func (s *Server) owns(caller Caller, name string) bool {
+	service, _ := s.Catalog.Service(name)
+	return caller.Owns(service)
+}

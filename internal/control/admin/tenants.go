@@ -1,0 +1,196 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const maxNoteBytes = 200
+
+// TokenRequest asks for a token. A zero lifetime is endless.
+type TokenRequest struct {
+	Note     string        `json:"note"`
+	Lifetime time.Duration `json:"lifetime_ns"`
+}
+
+// IssuedToken is a new token, with the secret that is shown only this once.
+type IssuedToken struct {
+	tenant.Token
+	Secret string `json:"secret"`
+}
+
+func unknownTenant(name id.Tenant) error {
+	return errorf(NotFound, "there is no tenant named %q; `driftwell tenant list` shows those there are", name)
+}
+
+func (s *Server) whoami(r *http.Request) (Caller, error) { return callerOf(r.Context()), nil }
+
+func (s *Server) tenants(r *http.Request) ([]tenant.Tenant, error) {
+	visible := []tenant.Tenant{}
+	for _, t := range s.Catalog.Tenants() {
+		if callerOf(r.Context()).is(t.Name) {
+			visible = append(visible, withoutHashes(t))
+		}
+	}
+	return visible, nil
+}
+
+func (s *Server) tenant(r *http.Request) (tenant.Tenant, error) {
+	name := id.Tenant(r.PathValue("tenant"))
+	record, ok := s.Catalog.Tenant(name)
+	if !ok {
+		return record, unknownTenant(name)
+	}
+	return withoutHashes(record), nil
+}
+
+func withoutHashes(t tenant.Tenant) tenant.Tenant {
+	t.Tokens = slices.Clone(t.Tokens)
+	for i := range t.Tokens {
+		t.Tokens[i].Hash = nil
+	}
+	return t
+}
+
+// setTerms creates a tenant on POST, and changes one on PUT. New terms bind a
+// service from its next deploy.
+func (s *Server) setTerms(r *http.Request) (tenant.Tenant, error) {
+	terms, _, err := readJSON[tenant.Terms](r)
+	if err != nil {
+		return tenant.Tenant{}, err
+	}
+	if err := terms.Check(); err != nil {
+		return tenant.Tenant{}, errorf(Invalid, "%v", err)
+	}
+	creating := r.Method == http.MethodPost
+	return s.editTenant(r, "tenant-changed", "set the terms", func(t *tenant.Tenant) error {
+		switch {
+		case creating && t.Exists:
+			return errorf(Conflict, "a tenant named %q already exists", t.Name)
+		case !creating && !t.Exists:
+			return unknownTenant(t.Name)
+		}
+		t.Exists, t.Terms = true, terms
+		return nil
+	})
+}
+
+func (s *Server) deleteTenant(r *http.Request) (tenant.Tenant, error) {
+	return s.editTenant(r, "tenant-deleted", "closed the account", func(t *tenant.Tenant) error {
+		if !t.Exists {
+			return unknownTenant(t.Name)
+		}
+		if live, _ := s.holdings(t.Name, ""); live > 0 {
+			return errorf(Conflict, "%s still has %d services; delete them first", t.Name, live)
+		}
+		*t = tenant.Tenant{Name: t.Name, Revision: t.Revision}
+		return nil
+	})
+}
+
+func (s *Server) createToken(r *http.Request) (IssuedToken, error) {
+	request, _, err := readJSON[TokenRequest](r)
+	if err != nil {
+		return IssuedToken{}, err
+	}
+	if request.Lifetime < 0 || len(request.Note) > maxNoteBytes {
+		return IssuedToken{}, errorf(Invalid, "a token needs a positive lifetime, and a note of at most %d bytes", maxNoteBytes)
+	}
+	now := time.Now()
+	token, secret := tenant.NewToken(id.Tenant(r.PathValue("tenant")), request.Note, now, request.Lifetime)
+	_, err = s.editTenant(r, "token-created", "created the token "+token.ID, func(t *tenant.Tenant) error {
+		if !t.Exists {
+			return unknownTenant(t.Name)
+		}
+		t.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(old tenant.Token) bool { return old.Expired(now) || old.ID == token.ID })
+		if len(t.Tokens) >= tenant.MaxTokens {
+			return errorf(Conflict, "%s has %d tokens already; revoke one", t.Name, tenant.MaxTokens)
+		}
+		t.Tokens = append(t.Tokens, token)
+		return nil
+	})
+	token.Hash = nil
+	return IssuedToken{token, secret}, err
+}
+
+func (s *Server) revokeToken(r *http.Request) (tenant.Tenant, error) {
+	revoked := r.PathValue("token")
+	return s.editTenant(r, "token-revoked", "revoked the token "+revoked, func(t *tenant.Tenant) error {
+		kept := slices.DeleteFunc(slices.Clone(t.Tokens), func(token tenant.Token) bool { return token.ID == revoked })
+		if len(kept) == len(t.Tokens) {
+			return errorf(NotFound, "%s has no token %q; `driftwell token list %[1]s` shows those there are", t.Name, revoked)
+		}
+		t.Tokens = kept
+		return nil
+	})
+}
+
+// editTenant changes the tenant that a request's path names. When it returns,
+// every live node has the new record.
+func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenant.Tenant) error) (tenant.Tenant, error) {
+	name := r.PathValue("tenant")
+	if err := spec.CheckName(name); err != nil {
+		return tenant.Tenant{}, errorf(Invalid, "%v", err)
+	}
+	ctx := context.WithoutCancel(r.Context())
+	record, err := s.Catalog.EditTenant(ctx, id.Tenant(name), edit)
+	if err != nil {
+		return record, err
+	}
+	askAll[struct{}](ctx, s, methodLearnTenant, record)
+	s.Events.Record("", kind, callerOf(ctx).String()+" "+deed+" of "+name)
+	return withoutHashes(record), nil
+}
+
+func tenantPath(name id.Tenant) string { return "/v1/tenants/" + url.PathEscape(string(name)) }
+
+// WhoAmI returns who the client's token speaks for.
+func (c *Client) WhoAmI(ctx context.Context) (Caller, error) {
+	return ask[Caller](ctx, c, "GET", "/v1/whoami", nil)
+}
+
+// Tenants returns all tenants to an operator, and to a tenant itself.
+func (c *Client) Tenants(ctx context.Context) ([]tenant.Tenant, error) {
+	return ask[[]tenant.Tenant](ctx, c, "GET", "/v1/tenants", nil)
+}
+
+// Tenant returns a tenant's terms and tokens.
+func (c *Client) Tenant(ctx context.Context, name id.Tenant) (tenant.Tenant, error) {
+	return ask[tenant.Tenant](ctx, c, "GET", tenantPath(name), nil)
+}
+
+// CreateTenant creates a tenant, which has no tokens yet.
+func (c *Client) CreateTenant(ctx context.Context, name id.Tenant, terms tenant.Terms) (tenant.Tenant, error) {
+	return order[tenant.Tenant](ctx, c, "POST", tenantPath(name), terms)
+}
+
+// SetTerms replaces a tenant's terms.
+func (c *Client) SetTerms(ctx context.Context, name id.Tenant, terms tenant.Terms) (tenant.Tenant, error) {
+	return ask[tenant.Tenant](ctx, c, "PUT", tenantPath(name), terms)
+}
+
+// DeleteTenant removes a tenant that has no services, and its tokens.
+func (c *Client) DeleteTenant(ctx context.Context, name id.Tenant) error {
+	_, err := order[tenant.Tenant](ctx, c, "DELETE", tenantPath(name), nil)
+	return err
+}
+
+// CreateToken returns a new token, and a configuration that uses it.
+func (c *Client) CreateToken(ctx context.Context, name id.Tenant, request TokenRequest) (IssuedToken, credentials.ClientConfig, error) {
+	issued, err := order[IssuedToken](ctx, c, "POST", tenantPath(name)+"/tokens", request)
+	return issued, credentials.ClientConfig{Endpoints: c.config.Endpoints, CA: c.config.CA, Token: issued.Secret}, err
+}
+
+// RevokeToken returns once no live node admits the token of that ID.
+func (c *Client) RevokeToken(ctx context.Context, name id.Tenant, token string) error {
+	_, err := order[tenant.Tenant](ctx, c, "DELETE", tenantPath(name)+"/tokens/"+url.PathEscape(token), nil)
+	return err
+}

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const tenantKind = "tenant."
+
+// Tenant returns the record of a tenant that exists.
+func (m *Mirror) Tenant(name id.Tenant) (tenant.Tenant, bool) {
+	t := m.tenantRecord(name)
+	return t, t.Exists
+}
+
+// Tenants returns all tenants that exist, by name.
+func (m *Mirror) Tenants() []tenant.Tenant {
+	m.mu.RLock()
+	all := slices.Collect(maps.Values(m.tenants))
+	m.mu.RUnlock()
+	slices.SortFunc(all, func(a, b tenant.Tenant) int { return cmp.Compare(a.Name, b.Name) })
+	return slices.DeleteFunc(all, func(t tenant.Tenant) bool { return !t.Exists })
+}
+
+// tenantRecord may return a tombstone, which keeps the order of revisions.
+func (m *Mirror) tenantRecord(name id.Tenant) tenant.Tenant {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tenants[name]
+}
+
+// putTenant takes a record unless it has a later one, and reports which.
+func (m *Mirror) putTenant(t tenant.Tenant) (bool, error) {
+	if err := spec.CheckName(string(t.Name)); err != nil {
+		return false, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t.Revision <= m.tenants[t.Name].Revision {
+		return false, nil
+	}
+	m.tenants[t.Name] = t
+	m.notify()
+	return true, nil
+}
+
+// LearnTenant is [Catalog.Learn] for the record of a tenant.
+func (c *Catalog) LearnTenant(t tenant.Tenant) error {
+	news, err := c.putTenant(t)
+	if news {
+		c.cache.touch(tenantKind + string(t.Name))
+	}
+	c.Flush()
+	return err
+}
+
+// EditTenant applies edit to the record under a name, which does not exist if it
+// never did, and returns the result. edit may be called more than once, and must
+// not change the record's slices in place. An error from it is returned as it is.
+func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*tenant.Tenant) error) (tenant.Tenant, error) {
+	var (
+		key     = recordsPrefix + tenantKind + string(name)
+		record  tenant.Tenant
+		sent    []byte // by a try that may not have learnt whether it was stored
+		refusal error
+	)
+	err := c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+		for {
+			reply, err := kv.Get(ctx, key)
+			if err != nil {
+				return err
+			}
+			record = tenant.Tenant{Name: name}
+			var modified int64
+			for _, stored := range reply.Kvs {
+				if err := json.Unmarshal(stored.Value, &record); err != nil {
+					return conflictf("the record of %s cannot be read: %v", name, err)
+				}
+				if bytes.Equal(stored.Value, sent) {
+					return nil
+				}
+				modified = stored.ModRevision
+			}
+			// An etcd that was restored must not bring a revoked token back.
+			if known := c.tenantRecord(name); known.Revision > record.Revision {
+				record = known
+			}
+			if refusal = edit(&record); refusal != nil {
+				return nil
+			}
+			record.Revision++
+			if sent, err = json.Marshal(record); err != nil {
+				return conflictf("the record of %s cannot be stored: %v", name, err)
+			}
+			swap, err := kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modified)).Then(clientv3.OpPut(key, string(sent))).Commit()
+			if err != nil || swap.Succeeded {
+				return err
+			}
+		}
+	})
+	if err = cmp.Or(err, refusal); err != nil {
+		return tenant.Tenant{}, err
+	}
+	return record, c.LearnTenant(record)
+}

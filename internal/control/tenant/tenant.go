@@ -1,0 +1,96 @@
+// Package tenant says who a customer of the cluster is: the tokens that speak
+// for it, and what it may ask for.
+//
+// A record holds only hashes of tokens, so neither the catalog nor a node's disk
+// gives one away. The package does no I/O and starts no goroutines.
+package tenant
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Tenant is the record of one tenant. Its slices are shared between all who
+// read the catalog's mirror, and must not be changed in place.
+type Tenant struct {
+	Name id.Tenant `json:"name"`
+	// Revision counts the changes under this name, deletions included.
+	Revision uint64 `json:"revision"`
+	// Exists is false in a tombstone.
+	Exists bool `json:"exists"`
+	Terms
+	Tokens []Token `json:"tokens,omitempty"`
+}
+
+// Terms are what an operator grants a tenant.
+type Terms struct {
+	// Services is how many it may have at once.
+	Services int `json:"services"`
+	// Resources is the most that one service may ask for, and what a silent spec gets.
+	Resources spec.Resources `json:"resources"`
+	// Copies is the most full copies that one service may ask for.
+	Copies int `json:"copies"`
+	// Domains are reserved: no other tenant may claim a host in or under them.
+	Domains []string `json:"domains,omitempty"`
+}
+
+// DefaultTerms suit a small customer.
+func DefaultTerms() Terms {
+	return Terms{
+		Services: 100, Copies: spec.Default().Copies,
+		Resources: spec.Resources{CPUs: 2, MemoryBytes: 2 << 30, DiskBytes: 10 << 30},
+	}
+}
+
+// Check returns an error unless the terms bound all that they should.
+func (t Terms) Check() error {
+	if r := t.Resources; t.Services < 0 || t.Copies < 1 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 {
+		return errors.New("a tenant's limits must be positive")
+	}
+	for _, domain := range t.Domains {
+		if domain != spec.CanonicalHost(domain) || !strings.Contains(domain, ".") {
+			return fmt.Errorf("%q is not a domain such as example.com", domain)
+		}
+	}
+	return nil
+}
+
+// Reserves reports whether a canonical host lies in one of the tenant's domains.
+func (t Terms) Reserves(host string) bool {
+	return slices.ContainsFunc(t.Domains, func(domain string) bool { return host == domain || strings.HasSuffix(host, "."+domain) })
+}
+
+// Confine returns the spec with the tenant's limits where it names none, or an
+// error that lists all that it asks for beyond them.
+func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
+	var excess []string
+	size := func(field string, asked *int64, most int64) {
+		if *asked = cmp.Or(*asked, most); *asked > most {
+			excess = append(excess, fmt.Sprintf("%s is at most %s", field, spec.FormatSize(most)))
+		}
+	}
+	if s.Resources.CPUs = cmp.Or(s.Resources.CPUs, t.Resources.CPUs); s.Resources.CPUs > t.Resources.CPUs {
+		excess = append(excess, fmt.Sprintf("resources.cpus is at most %g", t.Resources.CPUs))
+	}
+	size("resources.memory", &s.Resources.MemoryBytes, t.Resources.MemoryBytes)
+	size("resources.disk", &s.Resources.DiskBytes, t.Resources.DiskBytes)
+	if s.Copies > t.Copies {
+		excess = append(excess, fmt.Sprintf("copies is at most %d", t.Copies))
+	}
+	// These cost the nodes disk too, so they may grow past their defaults only
+	// as far as the state may.
+	usual := spec.Default().Limits
+	size("limits.body", &s.Limits.BodyBytes, max(usual.BodyBytes, t.Resources.DiskBytes/8))
+	size("limits.log", &s.Limits.LogBytes, max(usual.LogBytes, t.Resources.DiskBytes))
+	size("limits.ledger", &s.Limits.LedgerBytes, max(usual.LedgerBytes, t.Resources.DiskBytes))
+	if excess != nil {
+		return s, fmt.Errorf("%s asks for more than its tenant may: %s", s.Name, strings.Join(excess, ", "))
+	}
+	return s, nil
+}

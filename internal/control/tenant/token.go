@@ -1,0 +1,65 @@
+package tenant
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// secretPrefix lets scanners find a token that has leaked. The whole is
+// dwt_TENANT_RANDOM, and a tenant's name has no underscore.
+const secretPrefix = "dwt_"
+
+// MaxTokens bounds a tenant's record, which every node mirrors.
+const MaxTokens = 64
+
+// Token is what the cluster keeps of an API token.
+type Token struct {
+	// ID names the token to those who list and revoke. It is no secret.
+	ID      string    `json:"id"`
+	Note    string    `json:"note,omitempty"`
+	Created time.Time `json:"created"`
+	// Expires is zero for a token that lasts until it is revoked.
+	Expires time.Time `json:"expires,omitzero"`
+	// Hash is the secret's SHA-256. The secret has 128 random bits, so a slow
+	// hash would add nothing.
+	Hash []byte `json:"hash,omitempty"`
+}
+
+// NewToken returns a token and its secret, which is never seen again. A zero
+// lifetime is endless.
+func NewToken(owner id.Tenant, note string, now time.Time, lifetime time.Duration) (token Token, secret string) {
+	const idLength = 10
+	secret = secretPrefix + string(owner) + "_" + rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	token = Token{ID: strings.ToLower(rand.Text()[:idLength]), Note: note, Created: now.UTC().Truncate(time.Second), Hash: hash[:]}
+	if lifetime != 0 {
+		token.Expires = now.UTC().Add(lifetime)
+	}
+	return token, secret
+}
+
+// Expired reports whether the token's time is up.
+func (t Token) Expired(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
+
+// Claimant returns the tenant that a secret says it speaks for, or nothing.
+func Claimant(secret string) id.Tenant {
+	rest, prefixed := strings.CutPrefix(secret, secretPrefix)
+	if name, _, whole := strings.Cut(rest, "_"); prefixed && whole {
+		return id.Tenant(name)
+	}
+	return ""
+}
+
+// Admits reports whether secret is one of the tenant's live tokens.
+func (t Tenant) Admits(secret string, now time.Time) bool {
+	hash := sha256.Sum256([]byte(secret))
+	return slices.ContainsFunc(t.Tokens, func(token Token) bool {
+		return subtle.ConstantTimeCompare(hash[:], token.Hash) == 1 && !token.Expired(now)
+	})
+}
