@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/node"
@@ -62,6 +63,10 @@ func newNodeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the node's `name`, as a check that the credentials are its own")
 	flags.StringVar((*string)(&f.Site), "site", "", "the `name` of the place whose nodes may all fail together")
+	flags.Func("location", "where the dashboard draws the site, as `LAT,LON` in degrees", func(text string) (err error) {
+		f.Location, err = catalog.ParseLocation(text)
+		return err
+	})
 	flags.StringVar(&f.Dir, "dir", "/var/lib/driftwell/node", "the `directory` for all that the node stores")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")

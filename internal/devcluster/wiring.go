@@ -149,9 +149,10 @@ func (s *supervisor) wireNodes(catalog string) error {
 			return err
 		}
 		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
+		site := s.plan.Topology.site(m.site)
 		m.args = []string{
 			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,
-			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost",
+			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost", fmt.Sprintf("--location=%g,%g", site.Lat, site.Lon),
 		}
 	}
 	return nil

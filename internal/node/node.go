@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/gateway"
@@ -38,7 +39,8 @@ const finishTimeout = 10 * time.Second
 
 // Config describes one node. Addresses are host:port.
 type Config struct {
-	Site id.Site
+	Site     id.Site
+	Location catalog.Location
 	// Dir holds all that the node stores. No two nodes can share one.
 	Dir string
 	// Credentials also give the node its name.
@@ -132,7 +134,7 @@ func (n *node) join() (err error) {
 	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
-			Name: n.name, Site: n.Site, Addr: n.Advertise,
+			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise,
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
 		},
 		Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
@@ -183,7 +185,7 @@ func (n *node) openHost() error {
 }
 
 func (n *node) openFrontDoors() {
-	metrics := newMetrics(n)
+	metrics, meter := newMetrics(n), new(traffic.Meter)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.name, Directory: directory{n.catalog.Mirror, n.name, n.peers.Alive}, Peers: n.peers, Local: n.host, Spool: n.spool,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
@@ -192,6 +194,7 @@ func (n *node) openFrontDoors() {
 		Deadline: n.RequestDeadline, Logger: n.Logger,
 		Observe: func(o gateway.Observation) {
 			metrics.observe(o)
+			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
 			if o.Attempts > 0 {
 				n.host.CountRequest(o.Service, o.Write, o.AnyCopy)
 			}
@@ -199,7 +202,7 @@ func (n *node) openFrontDoors() {
 	})
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images,
-		Events: n.events, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
+		Events: n.events, Traffic: meter, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
 

@@ -36,6 +36,8 @@ type eventsQuery struct {
 }
 
 func (s *Server) handlePeers() {
+	peer.HandleJSON(s.Peers, methodBusiest, s.reportBusiest)
+	peer.HandleJSON(s.Peers, methodTraffic, s.reportTraffic)
 	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
 		return struct{}{}, s.Catalog.Learn(record)
 	})

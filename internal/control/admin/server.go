@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -50,6 +51,7 @@ type Config struct {
 	Host        Host
 	Images      Images
 	Events      *event.Log
+	Traffic     *traffic.Meter
 	Metrics     prometheus.Gatherer
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain string
@@ -83,6 +85,7 @@ func (s *Server) routes() map[string]route {
 		"GET /v1/nodes":                      forOperator(answer(s.nodes)),
 		"POST /v1/nodes/{name}/drain":        forOperator(stream(s.drain)),
 		"DELETE /v1/nodes/{name}/drain":      forOperator(answer(s.undrain)),
+		"GET /v1/overview":                   forAnyTenant(answer(s.overview)),
 		"GET /v1/events":                     forAnyTenant(answer(s.events)),
 		"POST /v1/plans":                     forAnyTenant(answer(s.plan)),
 		"POST /v1/deploys":                   forAnyTenant(stream(s.deploy)),

@@ -70,8 +70,9 @@ func (s Service) newerThan(other Service) bool {
 
 // Node is the record of one node, which registers itself.
 type Node struct {
-	Name id.Node `json:"name"`
-	Site id.Site `json:"site"`
+	Name     id.Node  `json:"name"`
+	Site     id.Site  `json:"site"`
+	Location Location `json:"location,omitzero"`
 	// Addr is where other nodes reach it.
 	Addr string `json:"addr"`
 	// Admin and Gateway are where operators and clients reach it.

@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
@@ -37,6 +38,7 @@ type Cluster struct {
 type Node struct {
 	Catalog *catalog.Catalog
 	Images  *Images
+	Traffic traffic.Meter
 	// LoseCatalog cuts the node off from the catalog for good.
 	LoseCatalog func()
 	// Kill silences the node, and leaves it no chance to clear up.
@@ -72,7 +74,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	node.LoseCatalog = controltest.Run(t, node.Catalog.Run)
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images,
-		Events: events, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
+		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
 	stopSweeping := controltest.Run(t, server.Run)
 	stopServing := controltest.Run(t, func(ctx context.Context) {
