@@ -32,6 +32,8 @@ const ClusterName = "driftwell.internal"
 const (
 	tokenFile     = "admin-token"
 	tokenHashFile = "admin-token.sha256"
+	// secretsKeyFile holds the key under which all nodes encrypt services' secrets.
+	secretsKeyFile = "secrets.key"
 )
 
 // Authority issues a cluster's credentials.
@@ -39,6 +41,8 @@ type Authority struct {
 	issuer *pki.Authority
 	caPEM  []byte
 	token  []byte
+	// secretsKey is the content of its file.
+	secretsKey []byte
 }
 
 // OpenAuthority returns the authority in dir, and first creates one if there is
@@ -62,7 +66,11 @@ func OpenAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{issuer: issuer, caPEM: caPEM, token: bytes.TrimSpace(token)}, nil
+	secretsKey, err := os.ReadFile(filepath.Join(dir, secretsKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{issuer: issuer, caPEM: caPEM, token: bytes.TrimSpace(token), secretsKey: secretsKey}, nil
 }
 
 // createAuthority writes the certificate last, so that it marks a whole one.
@@ -72,6 +80,9 @@ func createAuthority(dir string) error {
 		return err
 	}
 	if err := writeSecret(filepath.Join(dir, tokenFile), []byte(rand.Text()+"\n")); err != nil {
+		return err
+	}
+	if err := writeSecret(filepath.Join(dir, secretsKeyFile), []byte(rand.Text()+rand.Text()+"\n")); err != nil {
 		return err
 	}
 	return issuer.Save(dir)
@@ -87,6 +98,9 @@ func (a *Authority) Issue(name id.Node, dir string) error {
 	if err := issued.Save(dir); err != nil {
 		return err
 	}
+	if err := writeSecret(filepath.Join(dir, secretsKeyFile), a.secretsKey); err != nil {
+		return err
+	}
 	return writeSecret(filepath.Join(dir, tokenHashFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)))
 }
 
@@ -98,7 +112,9 @@ func (a *Authority) ClientConfig(endpoints []Endpoint) ClientConfig {
 // Node is what [Authority.Issue] gave to one machine.
 type Node struct {
 	*pki.Credentials
-	tokenHash []byte
+	// SecretsKey is the same at all nodes, and encrypts services' secrets.
+	SecretsKey []byte
+	tokenHash  []byte
 }
 
 // LoadNode reads a directory that [Authority.Issue] wrote.
@@ -116,7 +132,11 @@ func LoadNode(dir string) (*Node, error) {
 	if err != nil || len(hash) != sha256.Size {
 		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", path)
 	}
-	return &Node{Credentials: issued, tokenHash: hash}, nil
+	secretsKey, err := os.ReadFile(filepath.Join(dir, secretsKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	return &Node{Credentials: issued, SecretsKey: bytes.TrimSpace(secretsKey), tokenHash: hash}, nil
 }
 
 // Admits reports, in constant time, whether token is the admin token.
