@@ -48,6 +48,7 @@ func benchmarkReads(b *testing.B, readers, level string) {
 	must(b, err)
 	waits := slices.DeleteFunc(check.Waits(record), func(w check.Wait) bool { return w.Due < from || w.Due > until })
 	reportReads(table, waits, level, readers == "live")
+	reportHops(table, waits)
 	reportReaders(table, c, before, after)
 }
 
@@ -81,6 +82,8 @@ func reportReads(table *Table, waits []check.Wait, level string, targets bool) {
 		}
 		table.Notef("  p90, p99 excess", "%.2f, %.2f ms", quantileMillis(excess, 0.9), quantileMillis(excess, 0.99))
 	}
+	_, excess := measureReads(withoutTeleports(waits), level)
+	table.Notef("reads of clients no faster than the network", "%s", percentiles(excess))
 	for _, site := range slices.Concat(Continents...) {
 		near, excess := measureReads(slices.DeleteFunc(slices.Clone(all), func(w check.Wait) bool { return w.Site != site }), level)
 		table.Notef("reads from "+site, "%.1f%% near; %.2f, %.2f ms", near, quantileMillis(excess, 0.5), quantileMillis(excess, 0.99))
@@ -101,6 +104,47 @@ func splitReads(waits []check.Wait) (all, afterWrite []check.Wait) {
 		previous[w.Client] = w
 	}
 	return all, afterWrite
+}
+
+// withoutTeleports returns the reads, less those of a client that was answered at another
+// site so lately that not even a packet could have come from there. waits are in order.
+func withoutTeleports(waits []check.Wait) (reads []check.Wait) {
+	topology, previous := Reference(1), map[uint32]check.Wait{}
+	for _, w := range waits {
+		p := previous[w.Client]
+		if w.Kind == load.Read && (p.Site == "" || p.Site == w.Site || w.Due-p.Due-p.Wait >= topology.RTT(p.Site, w.Site)/2) {
+			reads = append(reads, w)
+		}
+		previous[w.Client] = w
+	}
+	return reads
+}
+
+// reportHops says where the time of reads went, by their Server-Timing.
+func reportHops(table *Table, waits []check.Wait) {
+	duration := func(millis float32) time.Duration { return time.Duration(millis * float32(time.Millisecond)) }
+	var client, forwarding, queue, app, commit []time.Duration
+	topology := Reference(1)
+	for _, w := range withoutTeleports(waits) {
+		t := w.Timing
+		if w.Wait == check.Forever {
+			continue
+		}
+		client = append(client, w.Wait-w.Late-duration(t.ForwardingMillis+t.QueueMillis+t.AppMillis+t.CommitMillis))
+		if w.Site != w.ServedBy {
+			forwarding = append(forwarding, duration(t.ForwardingMillis)-topology.RTT(w.Site, w.ServedBy))
+		}
+		queue, app, commit = append(queue, duration(t.QueueMillis)), append(app, duration(t.AppMillis)), append(commit, duration(t.CommitMillis))
+	}
+	table.Notef("between client and gateway", "%s", percentiles(client))
+	table.Notef("forwarding, beyond the round trip", "%s", percentiles(forwarding))
+	table.Notef("waiting for a reader", "%s", percentiles(queue))
+	table.Notef("in the app", "%s", percentiles(app))
+	table.Notef("waiting for a lease or a commit", "%s", percentiles(commit))
+}
+
+func percentiles(times []time.Duration) string {
+	return fmt.Sprintf("p50 %.2f, p90 %.2f, p99 %.2f ms", quantileMillis(times, 0.5), quantileMillis(times, 0.9), quantileMillis(times, 0.99))
 }
 
 func measureReads(reads []check.Wait, level string) (nearPercent float64, excess []time.Duration) {

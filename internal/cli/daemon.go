@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,10 +21,6 @@ const (
 	defaultCredentialsDir = "/etc/driftwell"
 	credentialsUsage      = "this machine's `directory` from \"driftwell credentials\""
 )
-
-// nodeGCPercent is below Go's default because a busy node's heap is mostly caches
-// and buffers without pointers: cheap to collect, and dear to hold twice.
-const nodeGCPercent = 70
 
 // nodeFlags are a node's configuration, and the flags from which the rest of it
 // is worked out.
@@ -54,9 +48,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			f.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(nodeGCPercent)
-			}
+			defer tuneCollector()()
 			return node.Run(cmd.Context(), f.Config)
 		},
 	}

@@ -141,6 +141,7 @@ func newDevSuperviseCommand() *cobra.Command {
 		Hidden: true,
 		Args:   exactArgs(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer tuneCollector()() // it is the network too
 			return devcluster.Supervise(cmd.Context(), devDir(cmd), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 		},
 	}

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // maxClients leaves half of the node's descriptors for its logs, volumes, peers
@@ -39,7 +41,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		<-l.open
 		return nil, err
 	}
-	return &countedConn{conn, sync.OnceFunc(func() { <-l.open })}, nil
+	return &countedConn{socket.New(conn), sync.OnceFunc(func() { <-l.open })}, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -48,11 +50,11 @@ func (l *limitedListener) Close() error {
 }
 
 type countedConn struct {
-	*net.TCPConn
+	*socket.Conn
 	release func()
 }
 
 func (c *countedConn) Close() error {
 	defer c.release()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }

@@ -1,4 +1,4 @@
-// Package notify is a condition that goroutines can wait for in a select.
+// Package notify wakes goroutines: by a condition that they can wait for in a select, and at a precise time.
 package notify
 
 import "sync"

@@ -18,7 +18,7 @@ const maxCalls = 1 << 16
 type callee struct {
 	server *server
 	from   id.Node
-	conn   net.Conn // TLS, which takes one whole write at a time
+	writer frameWriter
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -26,13 +26,15 @@ type callee struct {
 
 // answerCalls returns when conn fails, and then cancels the calls that are left.
 func (s *server) answerCalls(from id.Node, conn net.Conn) {
-	c := &callee{server: s, from: from, conn: conn, running: map[uint64]context.CancelFunc{}}
+	c := &callee{server: s, from: from, running: map[uint64]context.CancelFunc{}}
+	// A handler has nothing left to do, so it may as well wait for room.
+	c.writer = frameWriter{conn: conn, hasRoom: func() bool { return true }, fail: func() { _ = conn.SetReadDeadline(time.Now()) }}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	if conn.SetDeadline(time.Time{}) != nil { // the handshake's
 		return
 	}
-	for r := bufio.NewReaderSize(conn, callBufferBytes); ; {
+	for r := bufio.NewReaderSize(conn, frameBufferBytes); ; {
 		f, err := receiveCallFrame(r)
 		switch {
 		case err != nil:
@@ -103,6 +105,6 @@ func (c *callee) finish(number uint64) {
 }
 
 func (c *callee) send(number uint64, kind callKind, data []byte) {
-	frame := callFrame{kind: kind, number: number, data: data}
-	_, _ = c.conn.Write(frame.withLength()) // a failure ends the connection, at both ends
+	// The backlog goes when the connection does, and a failure ends that at both ends.
+	_ = callFrame{kind: kind, number: number, data: data}.sendTo(context.Background(), &c.writer)
 }

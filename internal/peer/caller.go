@@ -4,22 +4,17 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-const (
-	// callsProtocol is bare TLS, on which each frame follows its length. gRPC would
-	// hand every forwarded request and answer through four more goroutines.
-	callsProtocol   = "driftwell-calls/1"
-	callBufferBytes = 16 << 10
-)
+// callsProtocol is bare TLS, on which each frame follows its length. gRPC would
+// hand every forwarded request and answer through four more goroutines.
+const callsProtocol = "driftwell-calls/1"
 
 // callKind says what a frame is.
 type callKind byte
@@ -39,30 +34,22 @@ type callFrame struct {
 	data   []byte
 }
 
-func (f callFrame) encode() []byte {
-	w := make(wire.Writer, 0, 16+len(f.method)+len(f.data))
+// appendHead encodes all but the data, which follows it.
+func (f callFrame) appendHead(w wire.Writer) []byte {
 	w.Byte(byte(f.kind))
 	w.Uint(f.number)
 	w.Text(f.method)
-	w.Raw(f.data)
 	return w
 }
 
-func (f callFrame) withLength() []byte {
-	var w wire.Writer
-	w.Bytes(f.encode())
-	return w
+func (f callFrame) sendTo(ctx context.Context, w *frameWriter) error {
+	var head [64]byte
+	return w.send(ctx, f.appendHead(head[:0]), f.data)
 }
 
 func receiveCallFrame(r *bufio.Reader) (callFrame, error) {
-	length, err := binary.ReadUvarint(r)
+	data, err := receiveFrame(r)
 	if err != nil {
-		return callFrame{}, err
-	} else if length > maxFrameBytes {
-		return callFrame{}, fmt.Errorf("a frame of %d bytes is too large", length)
-	}
-	data := make([]byte, length)
-	if _, err := io.ReadFull(r, data); err != nil {
 		return callFrame{}, err
 	}
 	return decodeCallFrame(data)
@@ -75,15 +62,14 @@ func decodeCallFrame(data []byte) (callFrame, error) {
 	return f, r.Finish()
 }
 
-// caller is the calling end of a connection for calls. It owns a goroutine that sends and
-// one that receives, which end with the connection.
+// caller is the calling end of a connection for calls. It owns a goroutine that
+// receives, and ends with the connection.
 type caller struct {
 	session *session
-	// outgoing has no buffer, so a call that gives up waiting was not sent.
-	outgoing chan []byte
-	numbers  atomic.Uint64
-	ended    chan struct{} // closed once err is set and no reply will come
-	err      error
+	writer  frameWriter
+	numbers atomic.Uint64
+	ended   chan struct{} // closed once err is set and no reply will come
+	err     error
 
 	mu      sync.Mutex
 	waiting map[uint64]chan callFrame
@@ -91,16 +77,14 @@ type caller struct {
 
 // startCaller takes over conn, for no longer than the session lasts.
 func startCaller(s *session, conn *tls.Conn) *caller {
-	c := &caller{session: s, outgoing: make(chan []byte), ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
+	c := &caller{session: s, ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
 	ctx, end := context.WithCancel(s.ctx)
+	c.writer = frameWriter{conn: conn, hasRoom: conn.NetConn().(countedConn).HasRoom, fail: end}
 	// Only the socket is closed: a polite goodbye would wait for a dead peer.
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	go func() {
 		defer end()
-		c.send(conn)
-	}()
-	go func() {
-		c.err = s.broken(c.receive(bufio.NewReaderSize(conn, callBufferBytes)))
+		c.err = s.broken(c.receive(bufio.NewReaderSize(conn, frameBufferBytes)))
 		close(c.ended)
 	}()
 	return c
@@ -112,19 +96,6 @@ func (c *caller) hasEnded() bool {
 		return true
 	default:
 		return false
-	}
-}
-
-func (c *caller) send(conn io.Writer) {
-	for {
-		select {
-		case frame := <-c.outgoing:
-			if _, err := conn.Write(frame); err != nil {
-				return // which closes the connection, and so ends receive
-			}
-		case <-c.ended:
-			return
-		}
 	}
 }
 
@@ -160,14 +131,10 @@ func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	select {
-	case c.outgoing <- f.withLength():
-		return nil
-	case <-c.ended:
+	if c.hasEnded() {
 		return c.err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return f.sendTo(ctx, &c.writer)
 }
 
 func (c *caller) call(ctx context.Context, method string, req []byte) ([]byte, error) {

@@ -89,13 +89,14 @@ func FuzzDecodeBatch(f *testing.F) {
 }
 
 func FuzzDecodeCallFrame(f *testing.F) {
-	f.Add(callFrame{kind: kindRequest, number: 300, method: "echo", data: []byte("x")}.encode())
+	encode := func(f callFrame) []byte { return append(f.appendHead(nil), f.data...) }
+	f.Add(encode(callFrame{kind: kindRequest, number: 300, method: "echo", data: []byte("x")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, err := decodeCallFrame(data)
 		if err != nil {
 			return
 		}
-		if again, err := decodeCallFrame(frame.encode()); err != nil || fmt.Sprint(again) != fmt.Sprint(frame) {
+		if again, err := decodeCallFrame(encode(frame)); err != nil || fmt.Sprint(again) != fmt.Sprint(frame) {
 			t.Errorf("%v came back as %v: %v", frame, again, err)
 		}
 	})

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
+
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// maxStagger is the longest wait for a handshake before another is begun beside it.
 	maxStagger = time.Second
-	// maxFrameBytes is the largest gRPC message: a full batch of messages that
+	// maxFrameBytes is the largest frame: a full batch of messages that
 	// ends with one of the largest size.
 	maxFrameBytes = MaxMessageBytes + 2*batchBytes
 )
@@ -90,7 +92,7 @@ func (d *dialer) attempt(ctx context.Context, protocol string, accepted *atomic.
 	accepted.Store(true)
 	cfg := d.tls.Clone()
 	cfg.NextProtos = []string{protocol}
-	conn := tls.Client(countedConn{raw, &d.traffic}, cfg)
+	conn := tls.Client(countedConn{socket.New(raw.(*net.TCPConn)), &d.traffic}, cfg)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return handshake{err: fmt.Errorf("TLS with %s: %w", d.addr, err)}

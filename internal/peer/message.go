@@ -1,16 +1,20 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"net"
 	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
 const (
-	messagesPath = "/peer/messages"
+	// messagesProtocol is bare TLS, in frames like those of calls.
+	messagesProtocol = "driftwell-messages/1"
 	// maxTopics bounds the table of one connection. Both ends start it afresh
 	// when it is full.
 	maxTopics = 1 << 14
@@ -34,22 +38,19 @@ func (m *Mesh) OnMessage(fn func(from id.Node, topic string, msg []byte)) {
 	m.server.onMessage.Store(&fn)
 }
 
-// sendMessages empties the outbox until the session ends. The stream begins with
+// sendMessages empties the outbox until the session ends. The connection begins with
 // the session's place among this process's, and then has one frame for each batch.
 func (s *session) sendMessages() error {
-	l, err := s.dial()
-	if err != nil {
-		return err
+	h := s.handshake(messagesProtocol)
+	if h.err != nil {
+		return h.err
 	}
-	stream, err := l.open(s.ctx, messagesPath)
-	if err != nil {
-		return err
-	}
-	// The peer sends nothing, so a receive returns only with the stream's end.
 	ctx, broken := context.WithCancelCause(s.ctx)
 	defer broken(nil)
+	context.AfterFunc(ctx, func() { _ = h.conn.NetConn().Close() })
+	// The peer sends nothing, so a read returns only with the connection's end.
 	go func() {
-		_, err := receive(stream)
+		_, err := h.conn.Read(make([]byte, 1))
 		broken(err)
 	}()
 
@@ -57,16 +58,16 @@ func (s *session) sendMessages() error {
 	frame.Fixed64(s.remote.mesh.boot)
 	frame.Uint(s.remote.mesh.sessions.Add(1))
 	s.remote.outbox.expire(keepUnsent)
-	topics := topicEncoder{}
-	for stream.SendMsg([]byte(frame)) == nil {
+	for topics := (topicEncoder{}); ; {
+		if _, err := h.conn.Write(appendFrame(nil, nil, frame)); err != nil {
+			broken(err)
+		}
 		batch := s.remote.outbox.next(ctx)
 		if batch == nil {
-			break
+			return context.Cause(ctx)
 		}
 		frame = topics.encode(batch)
 	}
-	<-ctx.Done()
-	return context.Cause(ctx)
 }
 
 // sender keeps one node's messages in order across its sessions: what an old
@@ -78,8 +79,18 @@ type sender struct {
 
 type origin struct{ boot, session uint64 }
 
-func (s *server) receiveMessages(from id.Node, stream frames) error {
-	hello, err := receive(stream)
+// answerMessages returns when conn fails, which the sender takes for the end of its session.
+func (s *server) answerMessages(from id.Node, conn net.Conn) {
+	err := conn.SetDeadline(time.Time{}) // the handshake's
+	if err == nil {
+		err = s.receiveMessages(from, bufio.NewReaderSize(conn, frameBufferBytes))
+	}
+	s.log.Debug("messages from a peer have ended", "peer", from, "reason", err)
+}
+
+func (s *server) receiveMessages(from id.Node, stream *bufio.Reader) (err error) {
+	defer s.survivePanic("messages", &err)
+	hello, err := receiveFrame(stream)
 	if err != nil {
 		return err
 	}
@@ -93,7 +104,7 @@ func (s *server) receiveMessages(from id.Node, stream frames) error {
 
 	var topics topicDecoder
 	for {
-		frame, err := receive(stream)
+		frame, err := receiveFrame(stream)
 		if err != nil {
 			return err
 		}

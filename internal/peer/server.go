@@ -41,18 +41,17 @@ type server struct {
 func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
-	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol}
+	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
 	s.inbound = &inbound{
 		TransportCredentials: credentials.NewTLS(secure),
 		bare: map[string]func(id.Node, net.Conn){
 			heartbeatProtocol: func(_ id.Node, conn net.Conn) { answerHeartbeats(conn, boot) },
 			callsProtocol:     s.answerCalls,
+			messagesProtocol:  s.answerMessages,
 		},
 		conns: map[net.Conn]id.Node{},
 	}
-	s.handlers = map[string]handler{
-		messagesPath: func(from id.Node, stream grpc.ServerStream) error { return s.receiveMessages(from, stream) },
-	}
+	s.handlers = map[string]handler{}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.inbound),
 		grpc.ConnectionTimeout(handshakeTimeout),

@@ -57,16 +57,12 @@ func (s *session) handshake(protocol string) handshake {
 	return s.remote.dialer.dial(s.ctx, protocol, redialInterval+3*time.Duration(s.remote.rtt.Load()))
 }
 
-func (s *session) dial() (*link, error) {
+func (s *session) openLink(d *dialing) (err error) {
 	h := s.handshake(grpcProtocol)
 	if h.err != nil {
-		return nil, h.err
+		return h.err
 	}
-	return newLink(s.ctx, h.conn)
-}
-
-func (s *session) openLink(d *dialing) (err error) {
-	d.link, err = s.dial()
+	d.link, err = newLink(s.ctx, h.conn)
 	return err
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 const (
@@ -27,7 +29,18 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: stalledAfter, Interval: 
 func listen(addr string) (net.Listener, error) {
 	cfg := net.ListenConfig{Control: tuneSocket, KeepAliveConfig: keepAlive}
 	cfg.SetMultipathTCP(false) // its sockets lack some of the options below
-	return cfg.Listen(context.Background(), "tcp", addr)
+	tcp, err := cfg.Listen(context.Background(), "tcp", addr)
+	return listener{tcp}, err
+}
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return socket.New(conn.(*net.TCPConn)), nil
 }
 
 // tuneSocket prepares a socket for long, fast links. Each option only improves
@@ -49,7 +62,7 @@ type traffic struct {
 }
 
 type countedConn struct {
-	net.Conn
+	*socket.Conn
 	traffic *traffic
 }
 

@@ -30,6 +30,7 @@ type Wait struct {
 	Late              time.Duration // from Due to the first attempt: the generator's fault
 	Wait              time.Duration // from Due to the app's answer, retries included; or Forever
 	ServedBy, Primary string
+	Timing            load.Timing // of the attempt that was answered
 }
 
 // Waits lists the waits in a record, whose attempts it reorders.
@@ -47,7 +48,7 @@ func waits(header load.Header, requests []request) []Wait {
 		}
 		w := Wait{Site: header.Gateways[first.Home].Site, Client: first.Client, Kind: first.Kind, Due: first.Due, Late: first.Sent - first.Due, Wait: Forever}
 		if a := q.earliest(func(a *load.Attempt) bool { return timed(a) && a.Succeeded() }); a != nil {
-			w.Wait, w.ServedBy, w.Primary = a.Done-a.Due, a.ServedBy, a.Primary
+			w.Wait, w.ServedBy, w.Primary, w.Timing = a.Done-a.Due, a.ServedBy, a.Primary, a.Timing
 		}
 		list = append(list, w)
 	}

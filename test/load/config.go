@@ -90,6 +90,7 @@ func (c Config) withDefaults() (Config, error) {
 	if len(c.Gateways) == 0 || c.Path == "" || (c.Rate <= 0 && c.Demand == nil) {
 		return c, errors.New("a run needs gateways, a path for its record, and a rate")
 	}
+	c.Host = cmp.Or(c.Host, "localhost")
 	c.Level = cmp.Or(c.Level, "linearizable")
 	c.Mix = cmp.Or(c.Mix, DefaultMix)
 	c.Seed = cmp.Or(c.Seed, rand.Uint64())

@@ -1,13 +1,9 @@
 package load
 
 import (
-	"bytes"
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -15,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segmentio/encoding/json" // the standard one was a tenth of the generator's work
 	"github.com/zeebo/xxh3"
 )
 
@@ -88,25 +85,8 @@ func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 }
 
 func (r *Run) roundTrip(g *gateway, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.AttemptTimeout)
-	defer cancel()
 	_, reachable := g.state()
-	defer context.AfterFunc(reachable, cancel)()
-
-	req, err := http.NewRequestWithContext(ctx, method, g.URL+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, nil, err
-	}
-	req.Host, req.Header = r.config.Host, header
-	// With a way to rewind the body, the transport would resend a keyed write on
-	// its own, and the record would miss an attempt.
-	req.GetBody = nil
-	resp, err := g.transport.RoundTrip(req)
-	if err != nil {
-		return nil, nil, err
-	}
-	answer, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes))
-	return resp, answer, errors.Join(err, resp.Body.Close())
+	return g.pool.exchange(reachable, message{method, path, r.config.Host, header, body}, time.Now().Add(r.config.AttemptTimeout))
 }
 
 func (a *Attempt) set(t Traits, on bool) {

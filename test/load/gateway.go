@@ -2,9 +2,7 @@ package load
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -18,25 +16,20 @@ const (
 // A gateway is an address, and what a site's load balancer would know of it.
 type gateway struct {
 	Gateway
-	index     uint16
-	transport *http.Transport
+	index uint16
+	pool  pool
 
 	mu      sync.Mutex
 	healthy bool
 	// reachable ends when a probe gets no answer at all, so that clients stop
-	// waiting on a machine that has been paused or has lost power.
+	// waiting on a machine that has been paused or has lost power. It ends with the run too.
 	reachable context.Context
 	lose      context.CancelFunc
 }
 
-func newGateway(index int, g Gateway) *gateway {
-	gw := &gateway{Gateway: g, index: uint16(index), healthy: true, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		MaxIdleConnsPerHost: 512,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-	}}
-	gw.reachable, gw.lose = context.WithCancel(context.Background())
+func newGateway(ctx context.Context, index int, g Gateway) *gateway {
+	gw := &gateway{Gateway: g, index: uint16(index), healthy: true, pool: pool{url: g.URL}}
+	gw.reachable, gw.lose = context.WithCancel(ctx)
 	return gw
 }
 
@@ -51,38 +44,24 @@ func (g *gateway) isHealthy() bool {
 	return healthy
 }
 
-func (g *gateway) watch(ctx context.Context) {
+func (g *gateway) watch(ctx context.Context, host string) {
+	probe := message{method: http.MethodGet, path: "/.driftwell/health", host: host}
 	for {
-		status, err := g.probe(ctx)
+		resp, _, err := g.pool.exchange(ctx, probe, time.Now().Add(probeTimeout))
 		if ctx.Err() != nil {
 			return
 		}
 		g.mu.Lock()
-		g.healthy = status == http.StatusOK
+		g.healthy = err == nil && resp.StatusCode == http.StatusOK
 		if err != nil {
 			g.lose()
-			g.reachable, g.lose = context.WithCancel(context.Background())
+			g.reachable, g.lose = context.WithCancel(ctx)
 		}
 		g.mu.Unlock()
 		if !pause(ctx, probeInterval) {
 			return
 		}
 	}
-}
-
-func (g *gateway) probe(ctx context.Context) (status int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, g.URL+"/.driftwell/health", nil)
-	if err != nil {
-		return 0, err
-	}
-	resp, err := g.transport.RoundTrip(req)
-	if err != nil {
-		return 0, err
-	}
-	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is reused
-	return resp.StatusCode, resp.Body.Close()
 }
 
 // anyHealthy picks at random among the gateways that pass the health check.

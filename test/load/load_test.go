@@ -110,7 +110,7 @@ func TestEverySendIsAnAttempt(t *testing.T) {
 	}))
 	defer server.Close()
 	r := &Run{ctx: t.Context(), config: Config{AttemptTimeout: time.Minute, Bare: true}}
-	r.addGateway(newGateway(0, Gateway{URL: server.URL}))
+	r.addGateway(newGateway(t.Context(), 0, Gateway{URL: server.URL}))
 	q := r.newRequest(plan{home: r.sites[0], stalls: []int64{1}, write: true, keyed: true})
 	send := func() Fate { return r.attempt(q, r.gateways[0], http.Header{}).Fate }
 
@@ -126,7 +126,7 @@ func TestEverySendIsAnAttempt(t *testing.T) {
 func TestClientsPreferHealthyGatewaysAtHome(t *testing.T) {
 	r := &Run{config: Config{Bare: true}}
 	for i, site := range []string{"west", "west", "east"} {
-		r.addGateway(newGateway(i, Gateway{Site: site}))
+		r.addGateway(newGateway(t.Context(), i, Gateway{Site: site}))
 	}
 	for sick, want := range r.gateways[1:] {
 		r.gateways[sick].healthy = false

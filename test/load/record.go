@@ -116,7 +116,7 @@ type Attempt struct {
 }
 
 // Timing is where an answer's Server-Timing says that the time went.
-type Timing struct{ QueueMillis, AppMillis, CommitMillis float32 }
+type Timing struct{ ForwardingMillis, QueueMillis, AppMillis, CommitMillis float32 }
 
 func parseTiming(header string) Timing {
 	millis := func(label string) float32 {
@@ -125,7 +125,7 @@ func parseTiming(header string) Timing {
 		parsed, _ := strconv.ParseFloat(number, 32) // zero if it is absent
 		return float32(parsed)
 	}
-	return Timing{millis("queue;dur="), millis("app;dur="), millis("commit;dur=")}
+	return Timing{millis("forwarding;dur="), millis("queue;dur="), millis("app;dur="), millis("commit;dur=")}
 }
 
 // FromApp reports whether the attempt got the app's answer rather than Driftwell's, or none.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -62,12 +64,16 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	for i, g := range config.Gateways {
-		r.addGateway(newGateway(i, g))
+		r.addGateway(newGateway(r.ctx, i, g))
 	}
 	if r.opening, err = r.mark(r.newClient()); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening write: %w", err), r.close(nil, false))
 	}
-	r.requests.Go(r.pace)
+	alarm, err := notify.NewAlarm()
+	if err != nil {
+		return nil, errors.Join(err, r.close(nil, false))
+	}
+	r.requests.Go((&pacer{r, newWorkload(r.config, r.sites), r.Elapsed(), alarm}).run)
 	return r, nil
 }
 
@@ -78,7 +84,7 @@ func (r *Run) addGateway(g *gateway) {
 	}
 	r.sites[i].gateways, r.gateways = append(r.sites[i].gateways, g), append(r.gateways, g)
 	if !r.config.Bare {
-		r.probes.Go(func() { g.watch(r.ctx) })
+		r.probes.Go(func() { g.watch(r.ctx, r.config.Host) })
 	}
 }
 
@@ -124,7 +130,7 @@ func (r *Run) close(final []Booking, complete bool) error {
 	r.cancel()
 	r.probes.Wait()
 	for _, g := range r.gateways {
-		g.transport.CloseIdleConnections()
+		g.pool.closeIdle()
 	}
 	return r.recorder.close(final, complete)
 }

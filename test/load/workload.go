@@ -9,8 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -112,29 +113,40 @@ func (w *workload) hop(from *site) *site {
 	return from
 }
 
-// pace starts each request when it is due, until the run stops.
-func (r *Run) pace() {
-	w, start := newWorkload(r.config, r.sites), r.Elapsed()
+// A pacer starts each request when it is due.
+type pacer struct {
+	*Run
+	workload *workload
+	start    time.Duration
+	alarm    *notify.Alarm
+}
+
+// run waits for the next request and makes it, since it is awake. It leaves the pacing
+// to a new goroutine, which has until the request after to get going.
+func (r *pacer) run() {
 	for !r.stopping.Load() && r.ctx.Err() == nil {
-		p := w.next(start)
-		// The runtime's timers round up to a millisecond, which would count as the service's wait.
-		for early := p.due - r.Elapsed(); early > 0; early = p.due - r.Elapsed() {
-			span := syscall.NsecToTimespec(int64(early))
-			_ = syscall.Nanosleep(&span, nil) // an interrupted sleep goes round again
-		}
+		p := r.workload.next(r.start)
+		r.alarm.Until(func() bool {
+			early := r.Elapsed() < p.due
+			if early {
+				r.alarm.Set(r.started.Add(p.due))
+			}
+			return !early
+		})
 		if p.home == nil {
 			continue
 		}
 		select {
 		case r.inFlight <- struct{}{}:
-			r.requests.Go(func() {
-				r.perform(p)
-				<-r.inFlight
-			})
+			r.requests.Go(r.run)
+			r.perform(p)
+			<-r.inFlight
+			return
 		default:
 			r.shed(p)
 		}
 	}
+	r.alarm.Close()
 }
 
 func (r *Run) shed(p plan) {

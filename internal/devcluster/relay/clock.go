@@ -3,25 +3,21 @@ package relay
 import (
 	"container/heap"
 	"context"
-	"os"
 	"sync"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // leastInterval lets a busy network deliver several pieces on one wake-up. On average
 // half of it is added to each delay.
 const leastInterval = 100 * time.Microsecond
 
-// clock wakes goroutines on time. Go's own timers wait in epoll, which counts
-// whole milliseconds; this one is a timerfd, which epoll reports at once.
+// clock wakes many goroutines on time, with one alarm.
 type clock struct {
-	timer *os.File
+	alarm *notify.Alarm
 
 	mu       sync.Mutex
-	fd       int // negative once stopped
 	sleepers sleepers
 	fired    time.Time
 }
@@ -32,19 +28,11 @@ type sleeper struct {
 }
 
 func newClock() (*clock, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
-	}
-	return &clock{timer: os.NewFile(uintptr(fd), "timerfd"), fd: fd}, nil
+	alarm, err := notify.NewAlarm()
+	return &clock{alarm: alarm}, err
 }
 
-func (c *clock) stop() {
-	c.mu.Lock()
-	c.fd = -1
-	c.mu.Unlock()
-	_ = c.timer.Close()
-}
+func (c *clock) stop() { c.alarm.Close() }
 
 func (c *clock) sleepUntil(ctx context.Context, until time.Time) error {
 	if time.Until(until) <= 0 {
@@ -65,12 +53,7 @@ func (c *clock) sleepUntil(ctx context.Context, until time.Time) error {
 }
 
 func (c *clock) run() {
-	raw, err := c.timer.SyscallConn()
-	if err != nil { // it has been stopped already
-		return
-	}
-	// Called on each expiry until the timer is closed. Arming it anew resets it, so it need not be read.
-	_ = raw.Read(func(uintptr) bool {
+	c.alarm.Until(func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.fired = time.Now()
@@ -83,11 +66,8 @@ func (c *clock) run() {
 }
 
 func (c *clock) arm() {
-	if len(c.sleepers) > 0 && c.fd >= 0 {
-		next := later(c.sleepers[0].until, c.fired.Add(leastInterval))
-		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(next)), 1))} // zero would disarm it
-		// Raw for the same reason as transmit. It can fail only on a bad descriptor or a bad time.
-		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(c.fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if len(c.sleepers) > 0 {
+		c.alarm.Set(later(c.sleepers[0].until, c.fired.Add(leastInterval)))
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 var (
@@ -191,6 +191,9 @@ func (c *client) get(deadline time.Time) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		raw = socket.New(tcp)
+	}
 	cn := &conn{Conn: raw, socket: raw}
 	if c.heldFor != nil {
 		cn.Conn = &patientConn{Conn: raw, heldFor: c.heldFor}
@@ -204,20 +207,9 @@ func (c *client) get(deadline time.Time) (*conn, error) {
 }
 
 // silent reports whether the app has neither written to an idle connection nor closed it.
-func (cn *conn) silent() (silent bool) {
-	socket, ok := cn.socket.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	err = raw.Control(func(fd uintptr) {
-		_, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		silent = errors.Is(err, syscall.EAGAIN)
-	})
-	return silent && err == nil
+func (cn *conn) silent() bool {
+	tcp, ok := cn.socket.(*socket.Conn)
+	return ok && tcp.Silent()
 }
 
 func (c *client) takeIdle() *conn {

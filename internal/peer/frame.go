@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// frameBufferBytes is what one read of a connection takes in.
+	frameBufferBytes = 16 << 10
+	// maxPendingBytes is the backlog at which a frameWriter makes its callers wait.
+	maxPendingBytes = 64 << 10
+)
+
+// receiveFrame reads one frame of a bare protocol, in which each follows its length.
+func receiveFrame(r *bufio.Reader) ([]byte, error) {
+	length, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	} else if length > maxFrameBytes {
+		return nil, fmt.Errorf("a frame of %d bytes is too large", length)
+	}
+	data := make([]byte, length)
+	_, err = io.ReadFull(r, data)
+	return data, err
+}
+
+func appendFrame(to, head, body []byte) []byte {
+	to = binary.AppendUvarint(to, uint64(len(head)+len(body)))
+	return append(append(to, head...), body...)
+}
+
+// frameWriter lets many goroutines send on one connection. A frame that finds it idle is
+// written by its own goroutine, so that no other has to wake. Those that arrive
+// meanwhile go together, on a goroutine that ends when there are no more.
+type frameWriter struct {
+	conn io.Writer
+	// hasRoom reports whether a small write would return at once.
+	hasRoom func() bool
+	// fail ends the connection, which is how senders hear of an error.
+	fail  func()
+	taken notify.Signal
+
+	mu             sync.Mutex
+	pending, spare []byte
+	writing        bool
+}
+
+// send fails only if ctx ends first, and then nothing was sent.
+func (w *frameWriter) send(ctx context.Context, head, body []byte) error {
+	w.mu.Lock()
+	for len(w.pending) >= maxPendingBytes {
+		taken := w.taken.Wait()
+		w.mu.Unlock()
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		w.mu.Lock()
+	}
+	w.pending = appendFrame(w.pending, head, body)
+	if w.writing {
+		w.mu.Unlock()
+		return nil
+	}
+	w.writing = true
+	batch := w.take()
+	w.mu.Unlock()
+	if len(batch) <= frameBufferBytes && w.hasRoom() {
+		batch = w.write(batch)
+	}
+	if batch != nil {
+		go func() {
+			for batch != nil {
+				batch = w.write(batch)
+			}
+		}()
+	}
+	return nil
+}
+
+// take empties pending. The caller holds mu.
+func (w *frameWriter) take() (batch []byte) {
+	batch, w.pending, w.spare = w.pending, w.spare[:0], nil
+	if len(batch) >= maxPendingBytes {
+		w.taken.Broadcast()
+	}
+	return batch
+}
+
+// write sends a batch and returns the next, or nil if the writer is now idle.
+func (w *frameWriter) write(batch []byte) (next []byte) {
+	if _, err := w.conn.Write(batch); err != nil {
+		w.fail()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if cap(batch) <= maxPendingBytes {
+		w.spare = batch
+	}
+	if w.writing = len(w.pending) > 0; !w.writing {
+		return nil
+	}
+	return w.take()
+}
