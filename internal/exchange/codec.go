@@ -33,6 +33,7 @@ func encodeRequest(w *wire.Writer, req *Request) {
 	w.Bool(req.Nearby)
 	w.Int(int64(req.MaxWait))
 	w.Text(string(req.Unreachable))
+	w.Text(string(req.RelayTo))
 }
 
 func decodeRequest(r *wire.Reader) *Request {
@@ -51,6 +52,7 @@ func decodeRequest(r *wire.Reader) *Request {
 	req.Nearby = r.Bool()
 	req.MaxWait = time.Duration(r.Int())
 	req.Unreachable = id.Node(r.Text())
+	req.RelayTo = id.Node(r.Text())
 	return req
 }
 

@@ -17,6 +17,9 @@ const (
 	Starting Code = "starting"
 	// NoQuorum comes from a member that cannot reach enough of its group.
 	NoQuorum Code = "no-quorum"
+	// CanRelay comes from a member that has waited in vain for a successor to a
+	// request's Unreachable, and is still in touch with it. See [Request.RelayTo].
+	CanRelay Code = "can-relay"
 	// Unreachable means that the request was never delivered to the node.
 	Unreachable Code = "unreachable"
 	// Behind comes from a copy that cannot meet a read's Need in time.
@@ -24,7 +27,8 @@ const (
 	// NoReader comes from a member that has no reader running.
 	NoReader Code = "no-reader"
 	// StaleKey means that a key from [OwnKey] is older than the ledger remembers
-	// such keys. The refusal carries the current Version.
+	// such keys, and that it holds no record of this one. That is committed, so no
+	// attempt with the key will run from now on. The refusal carries the current Version.
 	StaleKey Code = "stale-key"
 )
 

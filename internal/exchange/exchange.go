@@ -62,6 +62,9 @@ type Request struct {
 	// it or been turned away by it. Naming it is no help, so a member that would
 	// do so holds the request as if there were no primary.
 	Unreachable id.Node
+	// RelayTo, if set, is the node that the request is meant for. The one that is
+	// sent it only passes it on, and passes the outcome back.
+	RelayTo id.Node
 }
 
 // Answer is the app's answer, released once all that it shows is committed.

@@ -5,9 +5,13 @@ import (
 	"encoding/base64"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
+
+// KeepOwnKeys is the least time for which the ledger remembers a write with a key from [OwnKey].
+const KeepOwnKeys = 5 * time.Minute
 
 const (
 	ownKeyPrefix      = "driftwell."

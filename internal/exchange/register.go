@@ -19,7 +19,7 @@ const parkFor = 15 * time.Second
 
 // Register lets other nodes reach server by [Forward].
 func Register(mesh *peer.Mesh, spool *Spool, server Server) {
-	e := &endpoint{server: server, spool: spool, parked: map[uint64]parkedBody{}}
+	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedBody{}}
 	mesh.Handle(serveMethod, e.serveCall)
 	mesh.HandleStream(serveMethod, e.serveUpload)
 	mesh.HandleStream(collectMethod, e.serveCollect)
@@ -27,6 +27,7 @@ func Register(mesh *peer.Mesh, spool *Spool, server Server) {
 
 // endpoint is the member's end of [Forward].
 type endpoint struct {
+	mesh   *peer.Mesh
 	server Server
 	spool  *Spool
 
@@ -45,6 +46,17 @@ type parkedBody struct {
 	expiry *time.Timer
 }
 
+// serve relays a request at most one step. What became of it beyond is what became of
+// the attempt, so a refusal there is still a refusal, and nothing else is.
+func (e *endpoint) serve(ctx context.Context, req *Request) (*Answer, error) {
+	to := req.RelayTo
+	if to == "" {
+		return e.server.Serve(ctx, req)
+	}
+	req.RelayTo = ""
+	return Forward(ctx, e.mesh, e.spool, to, req)
+}
+
 func (e *endpoint) serveCall(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
 	r := wire.NewReader(data)
 	req := decodeRequest(r)
@@ -52,7 +64,7 @@ func (e *endpoint) serveCall(ctx context.Context, _ id.Node, data []byte) ([]byt
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	return e.reply(e.server.Serve(ctx, req)), nil
+	return e.reply(e.serve(ctx, req)), nil
 }
 
 func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
@@ -65,7 +77,7 @@ func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWri
 		return err
 	default:
 		defer req.Body.Close()
-		answer, err = e.server.Serve(ctx, req)
+		answer, err = e.serve(ctx, req)
 	}
 	_, err = stream.Write(e.reply(answer, err))
 	return err

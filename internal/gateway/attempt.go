@@ -181,9 +181,13 @@ func (a *attempt) make(ctx context.Context) (o outcome) {
 			o.err = &exchange.Unknown{Reason: "an internal error"}
 		}
 	}()
-	if a.target.node == a.cfg.Self {
+	switch {
+	case a.target.node == a.cfg.Self:
 		o.answer, o.err = a.cfg.Local.Serve(ctx, &a.req)
-	} else {
+	case a.target.via != "":
+		a.req.RelayTo = a.target.node
+		o.answer, o.err = a.cfg.Forward(ctx, a.target.via, &a.req)
+	default:
 		o.answer, o.err = a.cfg.Forward(ctx, a.target.node, &a.req)
 	}
 	return o

@@ -31,7 +31,8 @@ type delivery struct {
 	spacing      time.Duration
 	readFailures int
 	ownKey       bool
-	// unknown is set, for good, once an attempt at a write may have taken effect.
+	mintedAt     time.Duration // on the boot clock (I9)
+	// unknown is set once an attempt at a write may have taken effect with its present key.
 	unknown bool
 	// obstacle is what last kept the request from an answer.
 	obstacle string
@@ -58,6 +59,7 @@ func (d *delivery) mintKey() {
 	if d.attempts > 0 {
 		d.req.Header = d.req.Header.Clone() // the member may still hold the old one
 	}
+	d.mintedAt, d.unknown = d.cfg.Clock(), false
 	d.req.Key = exchange.OwnKey(d.svc.ID.Incarnation, max(d.route.latestVersion(), d.req.Need.MinVersion))
 	d.req.Header.Set(headerKey, d.req.Key)
 }
@@ -132,8 +134,9 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		// Whether the request had an effect is not known until those have ended.
 		return nil
 	case refused.Code == exchange.StaleKey:
-		// A new key is a new write, so it is safe only if the old key never ran.
-		if !d.ownKey || d.unknown {
+		// A new key is a new write, so it is safe only if the old key never ran. Had an
+		// attempt of unknown fate run so lately, the ledger would still have its record.
+		if !d.ownKey || d.unknown && d.cfg.Clock()-d.mintedAt > exchange.KeepOwnKeys/2 {
 			d.shown = refused.Version
 			return settled(exchange.InDoubt, d.req.Key)
 		}

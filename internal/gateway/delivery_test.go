@@ -37,6 +37,12 @@ func TestOutcomes(t *testing.T) {
 		}
 		return ok(ctx, req)
 	}
+	staleAfter := func(pause time.Duration) memberFunc {
+		return func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+			time.Sleep(pause)
+			return nil, &exchange.Refused{Code: exchange.StaleKey}
+		}
+	}
 	switching := func(context.Context, *exchange.Request) (*exchange.Answer, error) {
 		return &exchange.Answer{Status: 101}, nil
 	}
@@ -57,7 +63,8 @@ func TestOutcomes(t *testing.T) {
 		"deleted":                    {"POST", "", refusing(exchange.Deleted), 404, codeUnknownService, 1},
 		"unknown, then deleted":      {"POST", "", inTurn(unknown, refusing(exchange.Deleted)), 504, codeOutcomeUnknown, 1},
 		"own key is stale":           {"POST", "", inTurn(refusing(exchange.StaleKey), ok), 200, "", 2},
-		"unknown, then stale":        {"POST", "", inTurn(unknown, refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
+		"unknown, then stale":        {"POST", "", inTurn(unknown, refusing(exchange.StaleKey), ok), 200, "", 2},
+		"unknown, much later stale":  {"POST", "", inTurn(unknown, staleAfter(exchange.KeepOwnKeys), ok), 409, exchange.InDoubt, 1},
 		"client's own key is stale":  {"POST", exchange.OwnKey(2, 1), inTurn(refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
 		"answer gone":                {"POST", "k", final(exchange.AnswerGone), 409, exchange.AnswerGone, 1},
 		"key reused":                 {"POST", "k", final(exchange.KeyReused), 422, exchange.KeyReused, 1},

@@ -4,9 +4,9 @@
 //
 // It promises that:
 //
-//   - Every attempt at a write carries the same key, unless all earlier attempts
-//     were refused. The ledger does the rest of at most once.
-//   - A 503 means that no attempt had any effect. Once the fate of one is
+//   - Every attempt at a write carries the same key, unless that key is known never
+//     to have run, and never will. The ledger does the rest of at most once.
+//   - A 503 means that no attempt had any effect. While the fate of one is
 //     unknown, the only answers left are the app's, the ledger's and 504.
 //   - A write goes on when its client hangs up.
 //   - Every answer for a known service carries a token that covers the one sent
@@ -29,6 +29,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -101,6 +102,8 @@ type Config struct {
 	Observe func(Observation)
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Clock is monotonic, and runs on while the machine is suspended. Default [bootclock.Now].
+	Clock func() time.Duration
 }
 
 // Observation describes a finished request.
@@ -138,6 +141,9 @@ func New(cfg Config) *Gateway {
 	cfg.MaxRequests = cmp.Or(cfg.MaxRequests, 1<<14)
 	cfg.MaxBufferedBytes = cmp.Or(cfg.MaxBufferedBytes, 1<<30)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Clock == nil {
+		cfg.Clock = bootclock.Now
+	}
 	return &Gateway{cfg: cfg, tenants: map[string]*tenant{}}
 }
 

@@ -28,6 +28,9 @@ const (
 // wait in line, and only a few go ahead as scouts, to all members that can be
 // reached. So a failover costs a group the same traffic at any load, and the
 // line moves as soon as any member has named the new primary.
+//
+// If instead a scout comes back with word that its member still hears the old
+// primary, only this node's link has failed, and requests go through that member.
 type route struct {
 	peers Peers
 	// line admits one waiting request at a time to watch for news, so that a
@@ -38,6 +41,7 @@ type route struct {
 	mu             sync.Mutex
 	deposed        id.Node // the last to deny being the primary
 	primary        id.Node // may be down; empty if it denied being the primary
+	relay          id.Node // has offered to pass requests on to the primary
 	catalogPrimary id.Node
 	catalogMembers []id.Node
 	namedMembers   []id.Node // by the latest refusal that named any
@@ -55,8 +59,9 @@ type member struct {
 // target is where an attempt goes, and what it tells the member there.
 type target struct {
 	node        id.Node
-	nearby      bool // not taken for the primary
-	scout       bool // not known to be a working primary
+	via         id.Node // the relay, if the node cannot be reached directly
+	nearby      bool    // not taken for the primary
+	scout       bool    // not known to be a working primary
 	maxWait     time.Duration
 	unreachable id.Node
 }
@@ -87,10 +92,16 @@ func (r *route) follow(svc Service) {
 }
 
 func (r *route) setPrimary(node id.Node) {
-	r.primary = node
+	if node != r.primary {
+		r.primary, r.relay = node, ""
+	}
 	if node != "" && r.members[node] == nil {
 		r.listMembers()
 	}
+	r.announce()
+}
+
+func (r *route) announce() {
 	select {
 	case r.news <- struct{}{}:
 	default:
@@ -109,7 +120,22 @@ func (r *route) listMembers() {
 	r.members = members
 }
 
-func (r *route) primaryAlive() bool { return r.primary != "" && r.peers.Alive(r.primary) }
+// wayToPrimary reports whether the primary can be reached, and through whom if not directly.
+func (r *route) wayToPrimary() (via id.Node, ok bool) {
+	if r.primary == "" || r.peers.Alive(r.primary) {
+		r.relay = ""
+		return "", r.primary != ""
+	}
+	if r.relay == "" || !r.peers.Alive(r.relay) {
+		return "", false
+	}
+	return r.relay, true
+}
+
+func (r *route) primaryAlive() bool {
+	_, ok := r.wayToPrimary()
+	return ok
+}
 
 func (r *route) primaryWorks() bool {
 	if !r.primaryAlive() {
@@ -143,7 +169,7 @@ func (r *route) pick(c choice) (target, bool) {
 		}
 	}
 	if works {
-		return target{node: r.primary, maxWait: holdFor, unreachable: r.justDeposed()}, c.allows(r.primary)
+		return target{node: r.primary, via: r.relay, maxWait: holdFor, unreachable: r.justDeposed()}, c.allows(r.primary)
 	}
 	return r.pickScout(c)
 }
@@ -161,7 +187,8 @@ func (r *route) justDeposed() id.Node {
 // member that was asked longest ago, or the nearest of those.
 func (r *route) pickScout(c choice) (target, bool) {
 	t := target{node: r.primary, scout: true, maxWait: holdFor}
-	if !r.primaryAlive() {
+	var reachable bool
+	if t.via, reachable = r.wayToPrimary(); !reachable {
 		t.node, t.unreachable = "", r.primary
 		for node := range r.members {
 			if c.allows(node) && r.peers.Alive(node) && (t.node == "" || r.scoutBefore(node, t.node)) {
@@ -220,6 +247,15 @@ func (r *route) refused(t target, refusal *exchange.Refused) {
 	case m == nil:
 	case t.nearby:
 		m.detour.failed(refusal)
+	case refusal.Code == exchange.CanRelay && t.unreachable == r.primary:
+		if !r.primaryAlive() {
+			r.relay = t.node
+			r.announce()
+		}
+	case refusal.Code == exchange.Unreachable && t.via != "":
+		if t.via == r.relay {
+			r.relay = ""
+		}
 	case isAboutRoute(refusal.Code):
 		m.refused = time.Now()
 		if refusal.Code == exchange.Starting && !r.primaryWorks() {
@@ -240,7 +276,7 @@ func (r *route) refused(t target, refusal *exchange.Refused) {
 func isAboutRoute(code exchange.Code) bool {
 	switch code {
 	case exchange.NotPrimary, exchange.NotMember, exchange.Starting, exchange.NoQuorum,
-		exchange.Unreachable, exchange.Behind, exchange.NoReader:
+		exchange.CanRelay, exchange.Unreachable, exchange.Behind, exchange.NoReader:
 		return true
 	default:
 		return false

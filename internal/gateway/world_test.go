@@ -69,6 +69,8 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 		rtt: map[id.Node]time.Duration{}, down: map[id.Node]bool{}, members: map[id.Node]memberFunc{},
 	}
 	cfg := Config{Self: "self", Directory: w, Peers: w, Forward: w.forward, Spool: w.spool}
+	born := time.Now()
+	cfg.Clock = func() time.Duration { return time.Since(born) }
 	cfg.Local = memberFunc(func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 		return w.forward(ctx, "self", req)
 	})

@@ -98,6 +98,8 @@ func (s *stay) redirect(req *exchange.Request) *exchange.Refused {
 		refusal.Code, refusal.Reason = exchange.Starting, "the primary is starting"
 	case leader != "" && leader != req.Unreachable:
 		refusal.Code, refusal.Reason, refusal.Primary = exchange.NotPrimary, "the primary is on another node", leader
+	case leader != "" && h.Peers.Alive(leader):
+		refusal.Code, refusal.Reason = exchange.CanRelay, "the primary cannot be reached from the gateway's node"
 	case status.Problem != "":
 		refusal.Code, refusal.Reason = exchange.NoQuorum, status.Problem
 	default:

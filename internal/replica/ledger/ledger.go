@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -37,16 +38,13 @@ type Options struct {
 	// KeepKeys is how long a client's key is remembered.
 	KeepKeys time.Duration
 	// KeepAnswers is how long an answer can be replayed. A gateway's own keys
-	// last as long, but at least minKeepOwnKeys.
+	// last as long, but at least [exchange.KeepOwnKeys].
 	KeepAnswers time.Duration
 	// BudgetBytes is the size at which the ledger reports itself full.
 	BudgetBytes int64
 	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
 	Random io.Reader
 }
-
-// minKeepOwnKeys outlasts any gateway's retries.
-const minKeepOwnKeys = 5 * time.Minute
 
 // Key is a request's ID.
 type Key struct {
@@ -203,7 +201,7 @@ func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 		keep  time.Duration
 	}{
 		{&l.header.keys, l.options.KeepKeys},
-		{&l.header.ownKeys, max(l.options.KeepAnswers, minKeepOwnKeys)},
+		{&l.header.ownKeys, max(l.options.KeepAnswers, exchange.KeepOwnKeys)},
 		{&l.header.answers, l.options.KeepAnswers},
 	} {
 		if err := l.expire(kind.files, kind.keep); err != nil {

@@ -90,7 +90,9 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	if p.ctx.Err() != nil {
 		return nil, p.refuse(exchange.NotPrimary, ErrStopped)
 	}
-	if record.State != ledger.Absent {
+	if record.State == ledger.Stale {
+		return nil, p.refuseStale(ctx)
+	} else if record.State != ledger.Absent {
 		return p.replay(w, record, arrived)
 	}
 	if err := p.room(req); err != nil {
@@ -136,12 +138,19 @@ func (p *Primary) nearQuota(bodyBytes int64) bool {
 	return quota > 0 && used+bodyBytes > quota-min(quota/8, maxMarginBytes)
 }
 
+// refuseStale waits until what the ledger has forgotten is committed. The gateway will
+// then use a new key, and no later primary may run a delayed attempt with the old one.
+func (p *Primary) refuseStale(ctx context.Context) error {
+	if err := p.await(ctx, p.batches.join(nil)); err != nil {
+		return p.refuse(exchange.NoQuorum, err)
+	}
+	return p.refuse(exchange.StaleKey, errStaleKey)
+}
+
 // replay answers from a committed record.
 func (p *Primary) replay(w *write, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
 	version := p.batches.committedVersion()
 	switch {
-	case record.State == ledger.Stale:
-		return nil, p.refuse(exchange.StaleKey, errStaleKey)
 	case record.Fingerprint != w.fingerprint:
 		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
 	case record.State == ledger.Running:
