@@ -13,9 +13,10 @@ LINT := .cache/bin/golangci-lint
 build: setup
 	go build $(TAGS) -o bin/driftwell ./cmd/driftwell
 
-## demo: Quaystall on three continents, until Ctrl-C
+## demo: Quaystall follows the sun over three continents, with the dashboard, until Ctrl-C
 demo: can-run build
 	go run ./test/cmd/mkimage quaystall
+	go build -o build/driftload ./test/cmd/driftload
 	scripts/demo
 
 ## test: all that CI runs

@@ -123,7 +123,7 @@ func newRootCommand() *cobra.Command {
 	group("Services:", newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
 		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
-	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand())
+	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

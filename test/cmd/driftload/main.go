@@ -14,9 +14,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -53,12 +55,13 @@ func run(args []string) error {
 	config := load.Config{Mix: load.DefaultMix}
 	flags.StringVar(&config.Host, "host", "quaystall", "the service's name")
 	flags.StringVar(&config.Path, "out", "load.record", "where to save the record")
-	flags.Float64Var(&config.Rate, "rate", 1000, "requests a second, over all sites")
+	flags.Float64Var(&config.Rate, "rate", 1000, "requests a second, over all sites; with --day, at the one whose noon it is")
 	flags.Float64Var(&config.Mix.Writes, "writes", config.Mix.Writes, "the share of requests that are writes")
 	flags.Float64Var(&config.Mix.Hops, "hops", config.Mix.Hops, "the share of requests whose client changes site")
 	flags.Float64Var(&config.Mix.ReadAfterWrite, "read-after-write", config.Mix.ReadAfterWrite, "the share of writes that are read back at once")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the workload's seed (default random)")
 	flags.BoolVar(&config.Bare, "bare", false, "the URL is the app's own, with no Driftwell before it")
+	day := flags.Duration("day", 0, "make demand follow the sun, which passes the sites in their order once in this time")
 	length := flags.Duration("for", 30*time.Second, "how long to keep the load up")
 	if err := flags.Parse(args); err != nil || flags.NArg() == 0 {
 		return errUsage
@@ -69,6 +72,9 @@ func run(args []string) error {
 			url = arg
 		}
 		config.Gateways = append(config.Gateways, load.Gateway{Site: site, URL: strings.TrimSuffix(url, "/")})
+	}
+	if *day > 0 {
+		config.Demand = followTheSun(config.Gateways, config.Rate, *day)
 	}
 	config.Level, config.Staleness = verdict.options.Level, verdict.options.Staleness
 
@@ -82,6 +88,22 @@ func run(args []string) error {
 	errFinish := r.Finish()
 	debug.SetGCPercent(gcPercent)
 	return errors.Join(errFinish, verdict.give(config.Path))
+}
+
+// followTheSun gives each site a noon, at which it sends the peak rate, and a night of a twentieth of that.
+func followTheSun(gateways []load.Gateway, peak float64, day time.Duration) func(string, time.Duration) float64 {
+	const night = 0.05
+	var sites []string
+	for _, g := range gateways {
+		if !slices.Contains(sites, g.Site) {
+			sites = append(sites, g.Site)
+		}
+	}
+	return func(site string, at time.Duration) float64 {
+		noon := float64(slices.Index(sites, site)) / float64(len(sites))
+		sun := max(0, math.Cos(2*math.Pi*(at.Seconds()/day.Seconds()-noon)))
+		return peak * (night + (1-night)*sun*sun)
+	}
 }
 
 // showProgress returns when the time is up, or at the first interrupt.
