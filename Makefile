@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run clean
+.PHONY: test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -26,11 +26,11 @@ lint: setup $(LINT)
 	$(LINT) run
 
 ## unit: every package but the cluster tests, under the race detector
-unit: can-run
+unit: can-test
 	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault
-e2e: can-run
+e2e: can-test
 	go test $(TAGS) -count 1 -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
@@ -101,8 +101,15 @@ FUZZTIME ?= 10000x
 fuzz: can-run
 	scripts/fuzz $(FUZZTIME)
 
+## schema: rewrite the JSON Schema after a change to the spec's keys or to docs/spec.md
+schema: setup
+	go test $(TAGS) -count 1 ./internal/spec -run SchemaIsInStep -write-schema
+
 setup:
 	@scripts/setup
+
+can-test:
+	@scripts/setup --test
 
 can-run:
 	@scripts/setup --run

@@ -120,11 +120,11 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Services:", newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
+	group("Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
 		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root
 }
 

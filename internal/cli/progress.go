@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,11 +21,16 @@ import (
 // plainInterval is how often a long phase is mentioned again in plain lines.
 const plainInterval = 5 * time.Second
 
+const spinnerWidth = 2
+
 // display shows progress on stderr: as bars on a terminal, and otherwise as
 // plain lines that suit a log. It is safe for concurrent use.
 type display struct {
 	cmd  *cobra.Command
 	bars *mpb.Progress // nil without a terminal
+
+	// latest is the phase that was last heard of, which has the spinner.
+	latest atomic.Pointer[phase]
 
 	mu     sync.Mutex
 	phases map[string]*phase // nil once closed
@@ -101,16 +107,17 @@ func (d *display) show(p replica.Progress) {
 		}
 		return
 	}
-	state.detail.Store(detail)
+	state.detail.Store(strings.TrimSpace(detail))
+	d.latest.Store(state)
 	if state.bar == nil {
-		state.bar = d.addBar(title, &state.detail)
+		state.bar = d.addBar(title, state)
 	}
 	state.bar.SetTotal(p.Total, false)
 	state.bar.SetCurrent(p.Done)
 }
 
 // addBar adds a line that shows a bar for as long as its total is known.
-func (d *display) addBar(title string, detail *atomic.Value) *mpb.Bar {
+func (d *display) addBar(title string, state *phase) *mpb.Bar {
 	onlyWithTotal := func(bar mpb.BarFiller) mpb.BarFiller {
 		return mpb.BarFillerFunc(func(w io.Writer, s decor.Statistics) error {
 			if s.Total <= 0 {
@@ -119,9 +126,17 @@ func (d *display) addBar(title string, detail *atomic.Value) *mpb.Bar {
 			return bar.Fill(w, s)
 		})
 	}
+	// Without it, a phase that has no amount, such as an app's slow start, looks hung.
+	onlyLatest := func(frame string) string {
+		if d.latest.Load() != state {
+			return strings.Repeat(" ", spinnerWidth)
+		}
+		return frame
+	}
+	spinner := decor.Meta(decor.Spinner(nil, decor.WC{W: spinnerWidth, C: decor.DindentRight}), onlyLatest)
 	return d.bars.AddBar(0, mpb.BarFillerMiddleware(onlyWithTotal),
-		mpb.PrependDecorators(decor.Name(title, decor.WCSyncSpaceR)),
-		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return detail.Load().(string) })))
+		mpb.PrependDecorators(spinner, decor.Name(title, decor.WCSyncSpaceR)),
+		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return state.detail.Load().(string) })))
 }
 
 func amount(done, total int64) string {
@@ -140,6 +155,7 @@ func (d *display) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.bars != nil {
+		d.latest.Store(nil)
 		for _, state := range d.phases {
 			state.bar.Abort(false)
 		}

@@ -30,7 +30,8 @@ import (
 )
 
 const (
-	maxEvents = 60
+	// Only a service's members have events about it, but every node has some about all.
+	maxServiceEvents, maxClusterEvents = 200, 50
 	// askTimeout is long enough to give up on one node and ask another.
 	askTimeout = 20 * time.Second
 )
@@ -64,7 +65,10 @@ func New(cluster Cluster) *Dashboard {
 		return cluster.Status(ctx, r.FormValue("service"))
 	})
 	d.handle("GET /api/events", func(ctx context.Context, r *http.Request) (any, error) {
-		return cluster.Events(ctx, r.FormValue("service"), maxEvents)
+		if name := r.FormValue("service"); name != "" {
+			return cluster.Events(ctx, name, maxServiceEvents)
+		}
+		return cluster.Events(ctx, "", maxClusterEvents)
 	})
 	return d
 }

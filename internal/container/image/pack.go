@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
@@ -27,19 +26,11 @@ const (
 // an OCI archive (either may be gzipped), the path of an OCI layout, or a
 // registry reference, for which Docker's saved credentials are used.
 func Pack(ctx context.Context, ref string, w io.Writer) (digest string, err error) {
-	scratch, err := os.MkdirTemp("", "driftwell-image-")
-	if err != nil {
-		return "", err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	img, err := locate(ctx, ref, scratch)
-	if err == nil {
+	err = withImage(ctx, ref, func(img v1.Image) (err error) {
 		digest, err = writePack(ctx, img, w)
-	}
-	if err != nil {
-		return "", fmt.Errorf("read image %s: %w", ref, err)
-	}
-	return digest, nil
+		return err
+	})
+	return digest, err
 }
 
 func writePack(ctx context.Context, img v1.Image, w io.Writer) (_ string, err error) {

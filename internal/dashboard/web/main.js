@@ -8,6 +8,8 @@ import { Watch } from "./watch.js";
 
 // A gateway's figures change no more often than this.
 const refreshMillis = 2000;
+// Every node has events about some service, so those of all are asked for less often.
+const allEventsMillis = 10_000;
 const typingMillis = 200;
 
 let stopWatching = new AbortController();
@@ -34,13 +36,13 @@ async function ask(what, selection, signal) {
 }
 
 // poll skips its turns while the tab is hidden, so a forgotten one costs the cluster nothing.
-async function poll(signal, delayMillis, step) {
+async function poll(signal, delayMillis, everyMillis, step) {
   for (let wait = delayMillis; ; ) {
     await new Promise((resolve) => setTimeout(resolve, wait));
     if (signal.aborted) return;
     const began = performance.now();
     if (!document.hidden) await step();
-    wait = refreshMillis - (performance.now() - began);
+    wait = (document.hidden ? refreshMillis : everyMillis) - (performance.now() - began);
   }
 }
 
@@ -51,8 +53,9 @@ function watch(delayMillis) {
   const service = takeAddress();
   const selection = { service, search: service ? "" : byID("search").value.trim().toLowerCase() };
   const seen = new Watch(selection);
+  byID("routine").addEventListener("change", () => draw(seen), { signal });
   const follow = (what, take, fail) =>
-    poll(signal, delayMillis, async () => {
+    poll(signal, delayMillis, what === "events" && !service ? allEventsMillis : refreshMillis, async () => {
       await ask(what, selection, signal).then(take, fail);
       if (!signal.aborted) draw(seen);
     });

@@ -119,6 +119,6 @@ function drawLegend(service) {
   render(byID("legend"), keys.map(([symbol, name]) => {
     const x = right + 12;
     right += 44 + name.length * 6.5;
-    return svg("g", { transform: `translate(${x} 10)` }, symbol, svg("text", { x: 17, y: 4 }, name));
+    return svg("g", { transform: `translate(${x} 12)` }, symbol, svg("text", { x: 17, y: 4 }, name));
   }));
 }

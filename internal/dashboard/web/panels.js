@@ -18,18 +18,20 @@ export function drawHeading({ service, overview, status, statusTrouble, trouble 
 }
 
 // An unknown kind of event is drawn plainly, so this need not list them all.
+const routine = /^(reader-.*|promoted|demoted|joined|fetching|elected|handover|handover-started|witness-added|removed)$/;
 const tones = [
-  [/damaged|failed|abandoned|stuck|lost|restarted|recovered/, "bad"],
+  [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered/, "bad"],
   [/^planned|^placement/, "demand"],
   [/^primary|^handover|^copied|^deployed/, "good"],
 ];
 
 export function drawEvents({ events, service, search }) {
-  const items = events.filter((e) => (e.service ?? "").includes(search)).reverse().map((e) =>
+  const wanted = (e) => (e.service ?? "").includes(search) && (byID("routine").checked || !routine.test(e.kind));
+  const items = events.filter(wanted).reverse().map((e) =>
     html("li", { class: tones.find(([kinds]) => kinds.test(e.kind))?.[1] ?? "" },
       html("div", {}, html("b", {}, e.kind), !service && e.service && link(e.service), muted(e.node), html("time", { datetime: e.time }, clock(e.time))),
       html("p", {}, e.message)));
-  render(byID("events"), items.length > 0 ? items : html("p", { class: "muted" }, "Nothing yet."));
+  render(byID("events"), items.length > 0 ? items : html("p", { class: "muted" }, "Nothing of note lately."));
 }
 
 // A title that begins with # heads a column of numbers.

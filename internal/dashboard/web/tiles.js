@@ -11,7 +11,7 @@ export function drawTiles(seen) {
       chart(seen.traffic, { faint: (s) => s[kind].p99_ms || null, wait: (s) => s[kind].p50_ms || null }));
   const failed = traffic.failed_per_s > 0 && html("b", { class: "bad" }, ` · ${count(traffic.failed_per_s)} fail`);
   render(byID("tiles"),
-    tile("Requests", `${count(seen.traffic.at(-1).rate)}/s`, [`${count(traffic.writes.per_s)} write`, failed],
+    tile("Requests", `${count(seen.traffic.at(-1).rate)}/s`, [`${count(traffic.writes.per_s)} are writes`, failed],
       chart(seen.traffic, { demand: (s) => s.rate, failed: (s) => s.failed_per_s || null })),
     waits("A read waits", "reads"),
     waits("A write waits", "writes"),

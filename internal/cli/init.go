@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// draftText leaves every request a write, which is safe whatever the app does.
+const draftText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
+name: %s
+image: %s
+port: %d
+state: %s # the one directory that is replicated
+%s
+
+# Whatever matches no read is a write, and goes to the primary. If no GET changes
+# anything, uncomment these lines, and copies near your users will answer them.
+# consistency: session
+# reads:
+#   - GET /
+
+# health: /healthz # a path that succeeds once the app is ready
+`
+
+var (
+	notInName = regexp.MustCompile(`[^a-z0-9]+`)
+	// plainText begins with a letter or a slash, so YAML takes it for no number.
+	plainText = regexp.MustCompile(`^\.{0,2}[/a-zA-Z]([\w./:@-]*\w)?$`)
+)
+
+// draft is the little that a spec must say. What is left zero is taken from the image.
+type draft struct {
+	name, image, state string
+	port               int
+	command            []string
+}
+
+func newInitCommand() *cobra.Command {
+	var d draft
+	cmd := &cobra.Command{
+		Use:   "init IMAGE [-- COMMAND...]",
+		Short: "Write a spec for an image",
+		Long: "Write a spec for an image: a `docker save` archive, an OCI layout or a registry reference.\n" +
+			"The port, the state directory and the command are the image's own, if it declares one of each.",
+		Example: "  driftwell init ./shop.tar\n  driftwell init ./pocketbase.tar --port 8090 --state /data -- /pocketbase serve --dir /data",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+				args = args[:dash]
+			}
+			return exactArgs("IMAGE")(cmd, args)
+		},
+	}
+	cmd.Flags().StringVar(&d.name, "name", "", "the service's `name` (default: the image's)")
+	cmd.Flags().IntVar(&d.port, "port", 0, "the `port` on which the app speaks HTTP")
+	cmd.Flags().StringVar(&d.state, "state", "", "the `directory` in which the app keeps its data")
+	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		declared, err := image.Inspect(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		d.name, d.image, d.command = cmp.Or(d.name, nameOfImage(args[0])), imageFrom(filepath.Dir(*output), args[0]), args[1:]
+		if err := d.complete(declared); err != nil {
+			return usageError{err}
+		}
+		text := d.text(declared)
+		if _, err := spec.Parse(*output, []byte(text)); err != nil {
+			return err
+		}
+		for _, volume := range declared.Volumes {
+			if !strings.HasPrefix(path.Clean(volume)+"/", path.Clean(d.state)+"/") {
+				note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.", printable(volume), printable(d.state))
+			}
+		}
+		if *output == "-" {
+			_, err := io.WriteString(cmd.OutOrStdout(), text)
+			return err
+		}
+		if err := createFile(*output, text); err != nil {
+			return err
+		}
+		note(cmd, "Wrote %[1]s. Say in it which requests are reads, and then run `driftwell deploy %[1]s`.", *output)
+		return nil
+	}
+	return cmd
+}
+
+// complete guesses nothing: a wrong directory would look fine until its data was lost.
+func (d *draft) complete(declared image.Declared) error {
+	var noCommand error
+	if len(d.command)+len(declared.Command) == 0 {
+		noCommand = errors.New("the image has no command: give one after --")
+	}
+	return errors.Join(
+		theOnly(&d.port, declared.Ports, "TCP port", "say with --port where the app speaks HTTP"),
+		theOnly(&d.state, declared.Volumes, "volume", "say with --state which directory holds all of the app's data"),
+		noCommand)
+}
+
+func theOnly[T comparable](into *T, declared []T, what, advice string) error {
+	var zero T
+	switch {
+	case *into != zero:
+	case len(declared) == 0:
+		return fmt.Errorf("the image declares no %s: %s", what, advice)
+	case len(declared) > 1:
+		return fmt.Errorf("the image declares the %ss %s: %s", what, printable(fmt.Sprint(declared)), advice)
+	default:
+		*into = declared[0]
+	}
+	return nil
+}
+
+func (d draft) text(declared image.Declared) string {
+	command := "# command: " + yamlList(declared.Command) + " # the image's own"
+	if len(d.command) > 0 {
+		command = "command: " + yamlList(d.command)
+	}
+	return fmt.Sprintf(draftText, yamlText(d.name), yamlText(d.image), d.port, yamlText(d.state), command)
+}
+
+// yamlText writes any text on one line, and quotes it only if need be.
+func yamlText(text string) string {
+	if plainText.MatchString(text) && !slices.Contains([]string{"null", "true", "false"}, strings.ToLower(text)) {
+		return text
+	}
+	return strconv.Quote(text) // YAML has all of Go's escapes
+}
+
+func yamlList(texts []string) string {
+	items := make([]string, len(texts))
+	for i, text := range texts {
+		items[i] = yamlText(text)
+	}
+	return "[" + strings.Join(items, ", ") + "]"
+}
+
+// nameOfImage makes "shop" of "./shop.tar" and of "example.com/team/shop:1.2".
+func nameOfImage(ref string) string {
+	base := strings.ToLower(path.Base(ref))
+	if end := strings.IndexAny(base, ".:@"); end >= 0 {
+		base = base[:end]
+	}
+	return cmp.Or(strings.Trim(notInName.ReplaceAllString(base, "-"), "-"), "app")
+}
+
+// imageFrom returns ref as a spec in dir must give it.
+func imageFrom(dir, ref string) string {
+	if _, err := os.Stat(ref); err != nil || filepath.IsAbs(ref) {
+		return ref
+	}
+	from, _ := filepath.Abs(dir) // Stat has shown that there is a working directory
+	to, _ := filepath.Abs(ref)
+	relative, _ := filepath.Rel(from, to)
+	if filepath.IsLocal(relative) {
+		return "./" + relative
+	}
+	return relative
+}
+
+func createFile(path, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists already: remove it, or name another file with --output", path)
+	} else if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Close())
+}
+
+func newSchemaCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "schema",
+		Short: "Print the JSON Schema of specs, for editors",
+		Example: "  driftwell schema > driftwell.schema.json\n" +
+			"  sed -i '1i # yaml-language-server: $schema=driftwell.schema.json' driftwell.yaml",
+		Args: exactArgs(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := io.WriteString(cmd.OutOrStdout(), spec.Schema)
+			return err
+		},
+	}
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+func (sh shell) writeImage(file string, command, ports, volumes []string) {
+	config := v1.Config{Cmd: command, ExposedPorts: map[string]struct{}{}, Volumes: map[string]struct{}{}}
+	for _, port := range ports {
+		config.ExposedPorts[port] = struct{}{}
+	}
+	for _, volume := range volumes {
+		config.Volumes[volume] = struct{}{}
+	}
+	built, err := mutate.Config(empty.Image, config)
+	controltest.Check(sh.t, err)
+	controltest.Check(sh.t, tarball.WriteToFile(sh.path(file), name.MustParseReference("shop"), built))
+}
+
+func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
+	sh := newShell(t)
+	t.Chdir(sh.dir)
+	sh.writeImage("My_Shop.tar", []string{"/shop"}, []string{"8080/tcp", "53/udp"}, []string{"/var/lib/shop/"})
+	sh.write("specs/other.yaml", "")
+	sh.run("init My_Shop.tar -o specs/shop.yaml", exitOK, "Wrote specs/shop.yaml")
+
+	file, err := readSpec("specs/shop.yaml")
+	controltest.Check(t, err)
+	if file.Name != "my-shop" || file.Port != 8080 || file.State != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
+		t.Errorf("the spec is:\n%s", file.text)
+	}
+	if ref, err := file.imageRef(); err != nil || ref != sh.path("My_Shop.tar") {
+		t.Errorf("the spec's image is %q, %v", ref, err)
+	}
+	sh.run("init My_Shop.tar -o specs/other.yaml", exitFailed, "exists already")
+}
+
+func TestInitAsksForWhatTheImageDoesNotSettle(t *testing.T) {
+	sh := newShell(t)
+	sh.writeImage("shop.tar", nil, nil, []string{"/data", "/data-logs"})
+	sh.run("init $DIR/shop.tar -o -", exitUsage, "no TCP port", "the volumes [/data /data-logs]", "no command")
+	sh.run("init $DIR/shop.tar -o - --port 80 --state data -- /shop", exitUsage, "not an absolute path")
+	text := sh.run("init $DIR/shop.tar -o - --port 80 --state /data -- /shop --listen :80", exitOK, "/data-logs is outside /data")
+	if got, err := spec.Parse("", []byte(text)); err != nil || !slices.Equal(got.Command, []string{"/shop", "--listen", ":80"}) {
+		t.Errorf("the spec is:\n%s\n%v", text, err)
+	}
+}
+
+func TestNameOfImage(t *testing.T) {
+	for ref, want := range map[string]string{"./shop.tar.gz": "shop", "example.com:5000/team/shop:1.2": "shop", "shop@sha256:0f": "shop", ".": "app"} {
+		if got := nameOfImage(ref); got != want {
+			t.Errorf("%s is named %q, want %q", ref, got, want)
+		}
+	}
+}
+
+// What an image declares is somebody else's text, and must never add keys to a spec.
+func FuzzDraft(f *testing.F) {
+	for _, text := range []string{"/shop", "null", "a: b", "x\nf: 0", "x\u0085f: 0", "x\u2028f: 0", "a]#"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		d := draft{name: "shop", image: "shop", port: 80, state: "/data"}
+		want, _ := spec.Parse("", []byte(d.text(image.Declared{})))
+		if got, err := spec.Parse("", []byte(d.text(image.Declared{Command: []string{text}}))); err != nil || !got.Equal(want) {
+			t.Errorf("an image whose command is %q gives %+v, %v", text, got, err)
+		}
+	})
+}

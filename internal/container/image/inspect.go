@@ -1,0 +1,61 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+)
+
+// Declared is what an image's author says about running it.
+type Declared struct {
+	// Ports are the exposed TCP ports, in order.
+	Ports   []int
+	Volumes []string
+	// Command is the entrypoint and then the command.
+	Command []string
+}
+
+// Inspect reads the configuration of an image that [Pack] could read. It fetches
+// no layers from a registry.
+func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
+	err = withImage(ctx, ref, func(img v1.Image) error {
+		file, err := img.ConfigFile()
+		if err != nil {
+			return err
+		}
+		config := file.Config
+		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd)}
+		for exposed := range config.ExposedPorts {
+			if port, err := strconv.Atoi(strings.TrimSuffix(exposed, "/tcp")); err == nil {
+				declared.Ports = append(declared.Ports, port)
+			}
+		}
+		slices.Sort(declared.Ports)
+		return nil
+	})
+	return declared, err
+}
+
+// withImage lends use the image that ref names.
+func withImage(ctx context.Context, ref string, use func(v1.Image) error) (err error) {
+	scratch, err := os.MkdirTemp("", "driftwell-image-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	img, err := locate(ctx, ref, scratch)
+	if err == nil {
+		err = use(img)
+	}
+	if err != nil {
+		return fmt.Errorf("read image %s: %w", ref, err)
+	}
+	return nil
+}
