@@ -36,16 +36,18 @@ export class Camera {
     else this.#shift(0, 0, factor);
   }
 
-  fit(locations) {
+  // fit frames the locations above a strip along the bottom.
+  fit(locations, stripPixels) {
+    const height = this.#element.clientHeight - stripPixels;
     const [xs, ys] = [locations.map((at) => at.lon * 10), locations.map((at) => at.lat * -10)];
     const { west, east, north, south } =
       locations.length === 0 ? world : { west: Math.min(...xs), east: Math.max(...xs), north: Math.min(...ys), south: Math.max(...ys) };
     const room = (pixels) => Math.max(pixels - 2 * marginPixels, pixels * 0.7);
-    const scale = Math.min(room(this.#element.clientWidth) / Math.max(east - west, leastSpan), room(this.#element.clientHeight) / stretch / Math.max(south - north, leastSpan / 2));
+    const scale = Math.min(room(this.#element.clientWidth) / Math.max(east - west, leastSpan), room(height) / stretch / Math.max(south - north, leastSpan / 2));
     // There is little to see near the pole, so the view slides south if it has room.
-    const halfHeight = this.#element.clientHeight / 2 / scale / stretch;
+    const halfHeight = height / 2 / scale / stretch;
     const y = Math.min(Math.max((north + south) / 2, world.north + halfHeight), north + halfHeight * 0.7);
-    this.#fitted = { x: (west + east) / 2, y: Math.max(y, (north + south) / 2), scale };
+    this.#fitted = { x: (west + east) / 2, y: Math.max(y, (north + south) / 2) + stripPixels / 2 / scale / stretch, scale };
   }
 
   // transform draws land.svg in this view.

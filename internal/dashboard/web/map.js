@@ -4,6 +4,9 @@ import { Camera } from "./camera.js";
 import { byID, render, svg } from "./dom.js";
 import { count, millis, plural, rate } from "./format.js";
 
+// Sites without a location stand on a shelf along the bottom.
+const shelfPixels = 64;
+
 const map = byID("map");
 let shown = null;
 const redraw = () => shown && drawMap(shown);
@@ -26,29 +29,33 @@ export function drawMap(seen) {
       svg("radialGradient", { id: "glow" }, [[0, 0.75], [0.45, 0.3], [1, 0.03]].map(([offset, opacity]) => svg("stop", { offset, "stop-opacity": opacity }))),
       svg("marker", { id: "arrow", viewBox: "0 0 10 10", refX: 19, refY: 5, markerWidth: 5, markerHeight: 5, orient: "auto" }, svg("path", { d: "M0 0l10 5-10 5z" }))),
     svg("use", { class: "land", href: "land.svg#land", transform: camera.transform }),
+    svg("g", {}, sites.some((site) => !site.location) && shelf()),
     svg("g", {}, sites.map(({ x, y, rate }) => svg("circle", { class: "glow", cx: x, cy: y, r: widest * Math.sqrt(rate / busiest) }))),
     svg("g", {}, links(seen).map(({ kind, from, to }) => from !== to && between.has(from) && between.has(to) && arc(kind, between.get(from), between.get(to)))),
     svg("g", {}, sites.map((site) => svg("g", { class: "site", "data-site": site.name, transform: `translate(${site.x} ${site.y})` }, mark(site.role), svg("title", {}, describe(site))))),
-    svg("g", {}, labels(sites)),
-    sites.some((site) => !site.location) && svg("text", { class: "note", x: 16, y: map.clientHeight - 10 }, "Sites in this row have no place on the map: start their nodes with --location LAT,LON."));
+    svg("g", {}, labels(sites)));
   drawLegend(seen.service);
 }
+
+const shelf = () => [
+  svg("rect", { class: "shelf", y: map.clientHeight - shelfPixels, width: "100%", height: shelfPixels }),
+  svg("text", { class: "note", x: 14, y: map.clientHeight - 8 }, "To put these sites on the map, start their nodes with --location LAT,LON."),
+];
 
 // placeSites gives each site its point, and the role that is drawn there.
 function placeSites({ overview, status, service }) {
   const unplaced = overview.sites.filter((site) => !site.location);
-  camera.fit(overview.sites.flatMap((site) => site.location ?? []));
+  camera.fit(overview.sites.flatMap((site) => site.location ?? []), unplaced.length > 0 ? shelfPixels : 0);
   return overview.sites.map((site) => {
     const members = status?.members.filter((m) => m.site === site.name) ?? [];
     const role = service
       ? ["primary", "backup", "copying", "witness"].find((role) => members.some((m) => m.up && m.role === role))
-      : site.primaries > 0 ? "primary" : site.members > 0 ? "backup" : null;
+      : site.members > 0 ? "host" : null;
     const down = site.nodes_down === site.nodes || (members.length > 0 && !role);
-    const inRow = { x: (map.clientWidth * (unplaced.indexOf(site) + 0.5)) / unplaced.length, y: map.clientHeight - 60 };
-    const caption = service ? role : site.primaries > 0 && `${count(site.primaries)} ${site.primaries === 1 ? "primary" : "primaries"}`;
+    const inRow = { x: (map.clientWidth * (unplaced.indexOf(site) + 0.5)) / unplaced.length, y: map.clientHeight - shelfPixels + 20 };
     return {
       ...site, ...(site.location ? camera.project(site.location) : inRow),
-      rate: rate(site.traffic), role: down ? "down" : role ?? "gateway", caption: down ? "down" : caption,
+      rate: rate(site.traffic), role: down ? "down" : role ?? "gateway", caption: down ? "down" : service && role,
     };
   });
 }
@@ -75,14 +82,14 @@ function arc(kind, a, b) {
 const line = (kind, d) => svg("g", { class: `link ${kind}` }, svg("path", { d }), svg("path", { class: "flow", d }));
 
 function mark(role) {
-  const radius = { primary: 6, gateway: 2.5 }[role] ?? 4.5;
+  const radius = { primary: 6, host: 3.5, gateway: 2.5 }[role] ?? 4.5;
   return svg("g", { class: `mark ${role}` },
     svg("circle", { class: "halo", r: 10.5 }),
     role === "down" ? svg("path", { d: "M-4-4l8 8m0-8l-8 8" }) : svg("circle", { class: "core", r: radius }));
 }
 
-function describe({ name, traffic, rate, nodes, nodes_down }) {
-  return `${name}: ${nodes - nodes_down} of ${plural(nodes, "node")} up\n${count(rate)} requests/s\n` +
+function describe({ name, traffic, rate, nodes, nodes_down, members, primaries }) {
+  return `${name}: ${nodes - nodes_down} of ${plural(nodes, "node")} up\n${plural(members, "member")}, ${count(primaries)} of them primary\n${count(rate)} requests/s\n` +
     `A read waits ${millis(traffic.reads.p50_ms)}, and a write ${millis(traffic.writes.p50_ms)}.`;
 }
 
@@ -90,7 +97,7 @@ function describe({ name, traffic, rate, nodes, nodes_down }) {
 // site that finds none goes without until the viewer zooms in.
 function labels(sites) {
   const gap = 14;
-  const rank = (site) => ["down", "primary", "copying", "backup", "witness", "gateway"].indexOf(site.role);
+  const rank = (site) => ["down", "primary", "copying", "backup", "witness", "host", "gateway"].indexOf(site.role);
   const taken = sites.map(({ x, y }) => ({ x: x - 7, y: y - 7, width: 14, height: 14 }));
   const overlap = (a, b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
   const free = (box) => box.x >= 0 && box.x + box.width <= map.clientWidth && !taken.some((other) => overlap(box, other));
@@ -113,7 +120,7 @@ function drawLegend(service) {
   const stroke = (kind) => line(kind, "M-12 0H12");
   const members = service
     ? [[mark("primary"), "primary"], [mark("backup"), "backup"], [mark("witness"), "witness"], [stroke("log"), "log"]]
-    : [[mark("primary"), "primaries"], [mark("backup"), "other members"]];
+    : [[mark("host"), "has members"]];
   const keys = [[svg("circle", { class: "glow", r: 10 }), "demand"], ...members, [stroke("copying"), "copy"], [stroke("move"), "move"]];
   let right = 0;
   render(byID("legend"), keys.map(([symbol, name]) => {

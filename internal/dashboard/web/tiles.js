@@ -2,7 +2,9 @@
 
 import { byID, html, render, svg } from "./dom.js";
 import { bytes, count, millis } from "./format.js";
-import { historyMillis } from "./watch.js";
+
+// A chart fills its width after this long, and then squeezes in more.
+const leastSpanMillis = 20_000;
 
 export function drawTiles(seen) {
   const { traffic, sites } = seen.overview;
@@ -43,7 +45,8 @@ const tile = (title, figure, detail, below) =>
 // chart draws each series, named by its class, on one scale from zero. Null leaves a gap.
 function chart(samples, series) {
   const top = Math.max(...Object.values(series).flatMap((value) => samples.map(value)), 1e-9);
-  const x = (sample) => (100 - (100 * (samples.at(-1).at - sample.at)) / historyMillis).toFixed(1);
+  const span = Math.max(samples.at(-1)?.at - samples[0]?.at, leastSpanMillis);
+  const x = (sample) => (100 - (100 * (samples.at(-1).at - sample.at)) / span).toFixed(1);
   const paths = Object.entries(series).map(([name, value]) => {
     const runs = [[]];
     for (const sample of samples) {

@@ -2,7 +2,7 @@
 
 import { rate } from "./format.js";
 
-export const historyMillis = 120_000;
+const historyMillis = 180_000;
 // A handover is over between two refreshes, so it stays on the map for a while.
 const moveMillis = 10_000;
 
