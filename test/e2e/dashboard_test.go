@@ -58,6 +58,6 @@ func TestABrowserBooksAStallAndWatchesAFailover(t *testing.T) {
 	tab.Await("#heading .pill", "redundancy is reduced")
 	tab.Await("#events b", "primary-started")
 	tab.Keep("failover")
-	clients.Writes(20)
+	clients.Writes(100)
 	clients.Check(check.Options{})
 }

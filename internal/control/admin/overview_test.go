@@ -74,8 +74,8 @@ func TestAnOverviewOfAFleetShowsTheTroubledAndTheBusiest(t *testing.T) {
 	if b.Traffic.Writes.P99Millis > 11 || c.Traffic.Writes.P50Millis < 190 {
 		t.Errorf("the waits at b are %+v, and at c %+v", b.Traffic, c.Traffic)
 	}
-	awaitOverview(t, f.client, admin.Selection{Search: "499"}, "a search finds its services and no other's requests", func(v admin.Overview) bool {
-		return v.Selected == 15 && v.Traffic == admin.Traffic{}
+	awaitOverview(t, f.client, admin.Selection{Search: "-499"}, "a search finds its services and no other's requests", func(v admin.Overview) bool {
+		return v.Selected == 10 && v.Traffic == admin.Traffic{}
 	})
 }
 

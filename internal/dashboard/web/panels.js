@@ -72,7 +72,7 @@ function members(list) {
     : m.problem ? pill("warn", m.problem)
     : muted("up");
   const rows = list.toSorted((a, b) => order.indexOf(a.role) - order.indexOf(b.role)).map((m) =>
-    [m.node, html("span", { class: `role ${m.role}` }, m.role), m.voter ? "yes" : muted("no"), state(m), String(m.version), count(m.lag)]);
+    [m.node, html("span", { class: `role ${m.role}` }, m.role), m.voter ? "yes" : muted("no"), state(m), m.up ? String(m.version) : muted("–"), count(m.lag)]);
   return [html("h2", {}, "Members"), table(["Node", "Role", "Votes", "State", "#Version", "#Lag"], rows)];
 }
 
