@@ -120,7 +120,8 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
+	group("Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
+		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
 		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())

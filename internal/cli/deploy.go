@@ -85,15 +85,17 @@ func newValidateCommand() *cobra.Command {
 func newDeployCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "deploy FILE",
-		Short: "Deploy a service, and wait until it answers with full redundancy",
+		Short: "Deploy a service, or a new release of one",
 		Long: "Deploy the service that a spec declares, and wait until it answers with full redundancy.\n" +
-			"A deploy that fails or is interrupted leaves nothing behind. Repeating one changes nothing.",
+			"A first deploy that fails or is interrupted leaves nothing behind. Repeating one changes nothing.\n\n" +
+			"If the service exists, a new image or spec becomes its next release. Should that not become healthy,\n" +
+			"the old one goes on, with the data as it was. Once recorded, a release goes on if this command is interrupted.",
 		Example: "  driftwell deploy driftwell.yaml --import ./data --primary london",
 		Args:    exactArgs("FILE"),
 	}
 	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
-	asJSON := addJSONFlag(cmd)
+	secrets, unrehearsed, asJSON := addSecretsFlag(cmd), addRehearsalFlag(cmd), addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readSpec(args[0])
 		if err != nil {
@@ -107,59 +109,68 @@ func newDeployCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		progress := newDisplay(cmd)
-		deployed, err := deploy(cmd.Context(), client, file, *importDir, id.Site(*primary), progress)
-		progress.close()
-		switch {
-		case err != nil:
+		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Rollout: admin.Rollout{Unrehearsed: *unrehearsed}}
+		if request.Secrets, err = secrets(); err != nil {
 			return err
-		case *asJSON:
-			return printJSON(cmd, deployed)
-		case deployed.Unchanged:
-			note(cmd, "%s is already deployed just so, with its primary at %s.", deployed.Name, deployed.Primary.Site)
-		default:
-			note(cmd, "%s is ready, with its primary at %s. Every gateway serves it as %s.",
-				deployed.Name, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
 		}
-		return nil
+		progress := newDisplay(cmd)
+		deployed, err := deploy(cmd.Context(), client, file, request, *importDir, progress)
+		progress.close()
+		if err != nil {
+			return err
+		}
+		return printDeployed(cmd, deployed, *asJSON)
 	}
 	return cmd
 }
 
-func deploy(ctx context.Context, client *admin.Client, file specFile, importDir string, primary id.Site, progress *display) (admin.Deployed, error) {
-	request := admin.Deployment{Spec: file.text, Import: importDir != "", Primary: primary}
-	// The image's digest is known only once it has all been read, and is needed
-	// before any of it is sent, so it waits in a file that has no name.
-	packed, err := os.CreateTemp("", "driftwell-image-")
-	if err != nil {
-		return admin.Deployed{}, err
-	}
-	defer func() { _ = packed.Close() }() // it has been read back by then
-	if err := os.Remove(packed.Name()); err != nil {
-		return admin.Deployed{}, err
-	}
+func deploy(ctx context.Context, client *admin.Client, file specFile, request admin.Deployment, importDir string, progress *display) (admin.Deployed, error) {
 	ref, err := file.imageRef()
 	if err != nil {
 		return admin.Deployed{}, err
 	}
-	if request.ImageDigest, err = image.Pack(ctx, ref, io.MultiWriter(packed, progress.meter("reading the image", 0))); err != nil {
+	// The image's digest is known only once it has all been read, and is needed before any of it is sent.
+	packed, discard, err := setAside(func(w io.Writer) (err error) {
+		request.ImageDigest, err = image.Pack(ctx, ref, io.MultiWriter(w, progress.meter("reading the image", 0)))
+		return err
+	})
+	if err != nil {
 		return admin.Deployed{}, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
 	}
-	if request.ImageBytes, err = packed.Seek(0, io.SeekCurrent); err != nil {
-		return admin.Deployed{}, err
-	}
+	defer discard()
 
-	payload := io.TeeReader(io.NewSectionReader(packed, 0, request.ImageBytes), progress.meter("sending the image", request.ImageBytes))
-	if request.Import {
+	var state io.Reader
+	if importDir != "" {
 		total, err := archive.DirBytes(importDir)
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
 		tar, stop := packDir(ctx, importDir)
 		defer stop()
-		payload = io.MultiReader(payload, io.TeeReader(tar, progress.meter("sending the state", total)))
+		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}
-	return client.Deploy(ctx, file.Name, request, payload, progress.show)
+	return client.Deploy(ctx, file.Name, request, packed, state, progress.show)
+}
+
+// setAside keeps what write writes in a file that has no name.
+func setAside(write func(io.Writer) error) (content *io.SectionReader, discard func(), err error) {
+	file, err := os.CreateTemp("", "driftwell-")
+	if err != nil {
+		return nil, nil, err
+	}
+	discard = func() { _ = file.Close() } // it has been read back by then
+	var size int64
+	if err = os.Remove(file.Name()); err == nil {
+		err = write(file)
+	}
+	if err == nil {
+		size, err = file.Seek(0, io.SeekCurrent)
+	}
+	if err != nil {
+		discard()
+		return nil, nil, err
+	}
+	return io.NewSectionReader(file, 0, size), discard, nil
 }
 
 // packDir returns a tar of dir that is made as it is read.

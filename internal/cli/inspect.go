@@ -94,6 +94,7 @@ func printStatus(cmd *cobra.Command, status replica.Status, asJSON bool) error {
 	}
 	summary := [][]string{
 		{"Primary:", place(status.Primary)},
+		{"Release:", fmt.Sprint(status.Release)},
 		{"Version:", fmt.Sprint(status.Version)},
 		{"Redundant:", yesOrNo(status.Redundant)},
 		{"State:", spec.FormatSize(status.StateBytes)},

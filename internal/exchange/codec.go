@@ -25,6 +25,7 @@ func encodeRequest(w *wire.Writer, req *Request) {
 	w.Text(req.URI)
 	w.Text(req.Host)
 	encodeHeader(w, req.Header)
+	w.Uint(uint64(req.Release))
 	w.Bool(req.Write)
 	w.Text(req.Key)
 	w.Uint(uint64(req.Need.MinVersion))
@@ -44,6 +45,7 @@ func decodeRequest(r *wire.Reader) *Request {
 	req.URI = r.Text()
 	req.Host = r.Text()
 	req.Header = decodeHeader(r)
+	req.Release = id.Release(r.Uint())
 	req.Write = r.Bool()
 	req.Key = r.Text()
 	req.Need.MinVersion = id.Version(r.Uint())
@@ -84,6 +86,8 @@ func encodeError(w *wire.Writer, err error) {
 			w.Text(string(member))
 		}
 		w.Uint(uint64(refused.Version))
+		w.Uint(uint64(refused.Release))
+		w.Text(refused.Spec)
 	} else if final, ok := errors.AsType[*Final](err); ok {
 		w.Byte(kindFinal)
 		w.Text(string(final.Code))
@@ -118,6 +122,7 @@ func decodeOutcome(r *wire.Reader) (*Answer, error) {
 			refused.Members = append(refused.Members, id.Node(r.Text()))
 		}
 		refused.Version = id.Version(r.Uint())
+		refused.Release, refused.Spec = id.Release(r.Uint()), r.Text()
 		return nil, refused
 	case kindFinal:
 		return nil, &Final{Code: Code(r.Text()), Version: id.Version(r.Uint())}

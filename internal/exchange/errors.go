@@ -30,6 +30,9 @@ const (
 	// such keys, and that it holds no record of this one. That is committed, so no
 	// attempt with the key will run from now on. The refusal carries the current Version.
 	StaleKey Code = "stale-key"
+	// Outdated means that the request was routed by an earlier release's spec. The
+	// refusal carries the current Release and its Spec.
+	Outdated Code = "outdated"
 )
 
 // Refusals that the gateway passes on to the client, as it does any code that
@@ -68,6 +71,9 @@ type Refused struct {
 	Members []id.Node
 	// Version is a committed version, or zero.
 	Version id.Version
+	// Release and Spec, which is JSON, come with [Outdated].
+	Release id.Release
+	Spec    string
 }
 
 func (e *Refused) Error() string { return "refused (" + string(e.Code) + "): " + e.Reason }

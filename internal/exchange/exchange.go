@@ -42,6 +42,9 @@ type Request struct {
 	Header http.Header
 	Body   *Body
 
+	// Release is the one by whose spec Write and Need were decided. Only its app
+	// may be given the request.
+	Release id.Release
 	// Write is set unless the spec calls the request a read.
 	Write bool
 	// Key is the ID of a write: the client's, or one from [OwnKey].

@@ -15,14 +15,18 @@ import (
 // maxReadFailures spares the app a read that may be what makes it fail.
 const maxReadFailures = 3
 
+// reroute ends the delivery of a read that a later release's spec must route.
+var reroute = new(problem)
+
 // delivery is all the attempts at one request, and what their outcomes add up to.
 type delivery struct {
-	cfg    *Config
-	svc    Service
-	route  *route
-	req    *exchange.Request
-	choice choice
-	start  time.Time
+	cfg     *Config
+	svc     Service
+	route   *route
+	lessons *lessons
+	req     *exchange.Request
+	choice  choice
+	start   time.Time
 
 	outcomes     chan outcome // of the attempts that choice.pending lists
 	attempts     int
@@ -40,13 +44,13 @@ type delivery struct {
 	shown id.Version
 }
 
-func newDelivery(cfg *Config, svc Service, route *route, req *exchange.Request) *delivery {
+func newDelivery(cfg *Config, svc Service, t *tenant, req *exchange.Request) *delivery {
 	d := &delivery{
-		cfg: cfg, svc: svc, route: route, req: req, start: time.Now(),
+		cfg: cfg, svc: svc, route: t.route, lessons: &t.lessons, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: !req.Need.Linearizable && svc.Spec.Readers != spec.ReadersNone},
 		obstacle: "no working primary was found",
 	}
-	route.follow(svc)
+	d.route.follow(svc)
 	if d.ownKey = req.Write && req.Key == ""; d.ownKey {
 		d.mintKey()
 	} else if req.Write {
@@ -110,6 +114,9 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 	// Learning that this node is only a witness, or not ready, has cost the read nothing.
 	free := isRefusal && t.node == d.cfg.Self && (refused.Code == exchange.NoReader || refused.Code == exchange.Starting)
 	d.choice.detoured = d.choice.detoured || t.nearby && !free
+	if isRefusal && refused.Code == exchange.Outdated {
+		return d.catchUp(refused)
+	}
 	if isRefusal {
 		d.route.refused(t, refused)
 		return d.judgeRefusal(ctx, t, refused)
@@ -124,6 +131,20 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 		if d.readFailures++; d.readFailures == maxReadFailures {
 			return d.giveUp(ctx)
 		}
+	}
+	return nil
+}
+
+// catchUp learns a later release's spec. A write stays one whatever that says,
+// which is always safe, and keeps the key that an earlier attempt may have used.
+func (d *delivery) catchUp(refused *exchange.Refused) *problem {
+	if d.req.Write {
+		d.req.Release = max(d.req.Release, refused.Release)
+	}
+	if err := d.lessons.learn(refused); err != nil {
+		d.obstacle = fmt.Sprintf("the spec of release %d cannot be read: %v", refused.Release, err)
+	} else if !d.req.Write {
+		return reroute
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -392,4 +393,33 @@ func TestNoRefusalWhileAScoutIsPending(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		strict := *w.svc.Spec
+		strict.Reads = nil
+		outdated := &exchange.Refused{Code: exchange.Outdated, Release: 2, Spec: string(must(json.Marshal(strict)))}
+		var seen []exchange.Request
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if seen = append(seen, *req); req.Release < outdated.Release {
+				return nil, outdated
+			}
+			return primaryAt("a", 50)(ctx, req)
+		})
+		for range 2 {
+			expect(t, w.do(request("GET", "/", "")), 200, "")
+		}
+		if len(seen) != 3 || seen[0].Write || !seen[1].Write || seen[1].Key == "" || !seen[2].Write {
+			t.Fatalf("a read that has become a write arrived as %+v", seen)
+		}
+
+		// An attempt at a write may have run, so it keeps its key even if it has become a read.
+		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3, Spec: string(must(json.Marshal(w.svc.Spec)))}, nil
+		expect(t, w.do(request("GET", "/", "")), 200, "")
+		if len(seen) != 2 || !seen[1].Write || seen[1].Key != seen[0].Key {
+			t.Errorf("a write that has become a read arrived as %+v", seen)
+		}
+	})
 }

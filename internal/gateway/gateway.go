@@ -13,7 +13,9 @@
 //     and all that the answer shows.
 //
 // What the gateway believes about primaries and members only saves time. Members
-// decide who may answer, so a wrong belief never gives a wrong answer.
+// decide who may answer, so a wrong belief never gives a wrong answer. So it is
+// with the spec: each attempt names the release that it was routed by, and a
+// member that knows a later one refuses it and tells the gateway the new spec.
 //
 // Each request runs on the HTTP server's goroutine. Only while it looks for a
 // primary does it start others, one for each attempt, and cancels them as it ends.
@@ -44,9 +46,11 @@ var ErrUnknownService = errors.New("no such service")
 
 // Service is what the gateway needs of a service's record.
 type Service struct {
-	ID     id.Service
-	Spec   *spec.Spec
-	Router *spec.Router
+	ID id.Service
+	// Release is the one that Spec and Router belong to.
+	Release id.Release
+	Spec    *spec.Spec
+	Router  *spec.Router
 	// TokenKey signs tokens, and stays the same across incarnations.
 	TokenKey []byte
 	// Members and Primary are hints, and may be out of date.
@@ -133,6 +137,7 @@ type tenant struct {
 	incarnation id.Incarnation
 	route       *route
 	load        load
+	lessons     lessons
 }
 
 // New returns a gateway that is ready for requests.
@@ -218,18 +223,17 @@ type visit struct {
 
 // serve relays the app's answer, or returns the problem to give instead.
 func (v *visit) serve() *problem {
+	v.svc = v.tenant.lessons.update(v.svc)
 	route := v.svc.Router.Route(v.r)
 	v.seen.Write = route.Write
 	v.session = readSession(v.svc, v.r)
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
-	req, p := newRequest(v.svc.ID, v.r, route.Write)
+	req, p := v.newRequest(route)
 	if p != nil {
 		return p
 	}
-	policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
-	req.Need = policy.Need(route.Write, v.session.token.Version)
 
 	limitBytes := v.svc.Spec.Limits.BodyBytes
 	share, ok := v.tenant.load.admit(v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, limitBytes))
@@ -242,10 +246,8 @@ func (v *visit) serve() *problem {
 	}
 	defer req.Body.Close()
 
-	d := newDelivery(v.cfg, v.svc, v.tenant.route, req)
-	answer, p := d.run(v.r.Context())
-	v.seen.Attempts, v.seen.AnyCopy = d.attempts, d.choice.anyCopy
-	v.session.cover(d.shown)
+	start := time.Now()
+	answer, p := v.deliver(req)
 	if answer == nil {
 		return p
 	}
@@ -253,6 +255,35 @@ func (v *visit) serve() *problem {
 	req.Body.Close()
 	share.add(answer.Body.Len() - req.Body.Len())
 	v.seen.Status = answer.Status
-	v.relay(answer, time.Since(d.start))
+	v.relay(answer, time.Since(start))
 	return nil
+}
+
+// newRequest returns all of the request but its body.
+func (v *visit) newRequest(route spec.Route) (*exchange.Request, *problem) {
+	req, p := newRequest(v.svc.ID, v.r, route.Write)
+	if p == nil {
+		policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
+		req.Release, req.Need = v.svc.Release, policy.Need(route.Write, v.session.token.Version)
+	}
+	return req, p
+}
+
+// deliver routes a read anew each time that it meets a later release, by whose
+// spec it may need more, or be a write.
+func (v *visit) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
+	for body := req.Body; ; req.Body = body {
+		d := newDelivery(v.cfg, v.svc, v.tenant, req)
+		answer, p := d.run(v.r.Context())
+		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
+		v.seen.Attempts += d.attempts
+		v.session.cover(d.shown)
+		if p != reroute {
+			return answer, p
+		}
+		v.svc = v.tenant.lessons.update(v.svc)
+		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
+			return nil, p
+		}
+	}
 }

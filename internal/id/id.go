@@ -45,6 +45,10 @@ func ParseService(text string) (Service, error) {
 // same bytes on every copy, for the life of the incarnation.
 type Version uint64
 
+// Release counts the deploys of an incarnation, from 1. It names one image, spec
+// and set of secrets.
+type Release uint64
+
 // Term is a Raft term. At most one member is primary in each.
 type Term uint64
 

@@ -32,6 +32,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // finishTimeout is how long a stopping node waits for requests in flight.
@@ -173,9 +174,13 @@ func (n *node) openHost() error {
 	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: replica.SpoolReserveBytes}); err != nil {
 		return fmt.Errorf("open the spool: %w", err)
 	}
+	vault, err := release.NewVault(n.Credentials.SecretsKey)
+	if err != nil {
+		return err
+	}
 	n.host, err = replica.NewHost(replica.Config{
 		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
-		Spool: n.spool, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
+		Spool: n.spool, Vault: vault, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the node's services: %w", err)
@@ -201,7 +206,7 @@ func (n *node) openFrontDoors() {
 		},
 	})
 	n.admin = admin.NewServer(admin.Config{
-		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images,
+		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }

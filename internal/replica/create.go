@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -32,13 +33,20 @@ type AppError struct {
 func (e *AppError) Error() string { return e.Err.Error() }
 func (e *AppError) Unwrap() error { return e.Err }
 
-// Create founds a service's group on this node, from a tar archive of its state
-// if there is one. It returns when the app is healthy and the group has full
+// Founding is what a new service begins with.
+type Founding struct {
+	// First asks for its first release.
+	First release.Request
+	// State, if set, is a tar archive of its files.
+	State io.Reader
+}
+
+// Create founds a service's group on this node. It returns when the app is healthy and the group has full
 // redundancy. After an error the caller deletes the record, which erases the rest.
-func (h *Host) Create(ctx context.Context, record catalog.Service, state io.Reader, progress func(Progress)) error {
+func (h *Host) Create(ctx context.Context, record catalog.Service, founding Founding, progress func(Progress)) error {
 	m, err := h.found(record.ID.Name, func() (*member, error) {
 		m := newMember(h, record)
-		if err := m.createVolume(ctx, state); err != nil {
+		if err := m.createVolume(ctx, founding); err != nil {
 			return nil, errors.Join(err, os.RemoveAll(m.dir()))
 		}
 		return m, nil
@@ -78,8 +86,8 @@ func (h *Host) found(name string, prepare func() (*member, error)) (*member, err
 	return m, nil
 }
 
-func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) {
-	img, err := m.host.Images.Get(m.imageDigest)
+func (m *member) createVolume(ctx context.Context, founding Founding) (err error) {
+	img, err := m.host.Images.Get(founding.First.Code.ImageDigest)
 	if err != nil {
 		return err
 	}
@@ -96,10 +104,13 @@ func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) 
 		return err
 	}
 	if err := archive.Furnish(ctx, head, archive.Furniture{
-		Stream: state, ImageRoot: img.Root, State: m.spec.State, Scratch: m.spec.Scratch,
+		Stream: founding.State, ImageRoot: img.Root, State: m.spec().State, Scratch: m.spec().Scratch,
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	}); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
+	}
+	if err := release.Found(founding.First, time.Now()).Store(head); err != nil {
+		return err
 	}
 	cut, err := head.Seal()
 	if err != nil {
@@ -113,7 +124,7 @@ func (m *member) createVolume(ctx context.Context, state io.Reader) (err error) 
 
 // awaitHealthy gives a new app one chance.
 func (m *member) awaitHealthy(ctx context.Context) error {
-	for deadline := time.Now().Add(m.spec.Limits.StartTimeout + stallTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(m.spec().Limits.StartTimeout + stallTimeout); time.Now().Before(deadline); {
 		if failure := m.failure.Load(); failure != nil {
 			return *failure
 		}
@@ -134,12 +145,7 @@ func (m *member) awaitHealthy(ctx context.Context) error {
 }
 
 func (m *member) appError(err error) error {
-	e := &AppError{Err: err}
-	lines := m.output.Lines()
-	for _, line := range lines[max(0, len(lines)-lastLogLines):] {
-		e.Output = append(e.Output, line.Text)
-	}
-	return e
+	return &AppError{Err: err, Output: m.output.Tail(lastLogLines)}
 }
 
 func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) error {
@@ -150,7 +156,7 @@ func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) er
 			return err
 		}
 		status, serving := c.status(), c.reports[c.best].Serving
-		if status.Redundant && serving && len(c.record.Members) >= m.spec.Voters() {
+		if status.Redundant && serving && len(c.record.Members) >= m.spec().Voters() {
 			return nil
 		}
 		now := map[Progress]bool{}
@@ -170,7 +176,7 @@ func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) er
 			if !serving {
 				return m.appError(errors.New(status.Problem))
 			}
-			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec.Voters(), status.Problem)
+			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec().Voters(), status.Problem)
 		}
 		if !sleep(ctx, progressPoll) {
 			return context.Cause(ctx)

@@ -4,8 +4,8 @@
 // member for each service. A member has a stay for each time that it joins its
 // group; a failure ends the stay, and never the node. A stay's log drives its
 // machine, which holds a store while the member has a full copy, and a tenure
-// for each term in which it leads. A tenure keeps a primary running. Each of
-// them owns its goroutines, and has ended them when it stops.
+// for each term in which it leads. A tenure keeps a primary running, and takes
+// it from one release to the next. Each of them owns its goroutines, and has ended them when it stops.
 //
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
@@ -35,6 +35,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 const reclaimInterval = time.Second
@@ -47,6 +48,7 @@ type Catalog interface {
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error
+	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
 	Connected() bool
 	Grant(ctx context.Context, permit placement.Permit) error
@@ -63,6 +65,7 @@ type Config struct {
 	Runtime *container.Runtime
 	Images  *image.Store
 	Spool   *exchange.Spool
+	Vault   *release.Vault
 	Catalog Catalog
 	Events  *event.Log
 	Logger  *slog.Logger

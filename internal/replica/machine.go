@@ -113,6 +113,9 @@ func (m *machine) Apply(committed driver.Entry) error {
 	switch t := m.tenure.Load(); e.Kind {
 	case entry.Part, entry.Report:
 		if !s.follower.MidCut() {
+			if err := s.followBook(); err != nil {
+				return err
+			}
 			s.show()
 		}
 		if p := t.current(); p != nil {

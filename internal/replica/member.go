@@ -36,14 +36,18 @@ const (
 
 // member is this node's part in one service, across all of its stays.
 type member struct {
-	host        *Host
-	id          id.Service
-	spec        spec.Spec
-	imageDigest string
-	logger      *slog.Logger
-	output      app.Output
+	host *Host
+	id   id.Service
+	// founding is the spec that the catalog had when the member started.
+	founding spec.Spec
+	logger   *slog.Logger
+	output   app.Output
 
 	stay atomic.Pointer[stay] // nil between stays
+	// edition is that of its store, while it has one.
+	edition atomic.Pointer[edition]
+	// staged is the digest of the last image that it was asked to fetch for a deploy.
+	staged atomic.Pointer[string]
 	// failure is why the last stay ended or could not begin.
 	failure atomic.Pointer[error]
 	// damaged is set while the volume must not be opened, even if the disk is
@@ -63,9 +67,20 @@ type member struct {
 
 func newMember(h *Host, record catalog.Service) *member {
 	return &member{
-		host: h, id: record.ID, spec: record.Spec, imageDigest: record.ImageDigest,
+		host: h, id: record.ID, founding: record.Spec,
 		logger: h.Logger.With("service", record.ID.String()), done: make(chan struct{}),
 	}
+}
+
+// spec returns the current release's. A member without a copy has only the catalog's word.
+func (m *member) spec() *spec.Spec {
+	if e := m.edition.Load(); e != nil {
+		return &e.current.Spec
+	}
+	if record, _ := m.host.Catalog.Service(m.id.Name); record.ID == m.id && record.State != catalog.Deleted {
+		return &record.Spec
+	}
+	return &m.founding
 }
 
 // run keeps the member in its group, and returns why it no longer should be.
@@ -156,14 +171,9 @@ func (m *member) makeDir() error {
 
 func (m *member) volumeOptions() volume.Options {
 	return volume.Options{
-		QuotaBytes: m.spec.Resources.DiskBytes,
+		QuotaBytes: m.spec().Resources.DiskBytes,
 		MaySpill:   func() bool { return m.host.freeBytes() >= floorBytes },
 	}
-}
-
-func (m *member) launcher(ctx context.Context) (app.Launcher, error) {
-	img, err := m.image(ctx)
-	return app.Launcher{Runtime: m.host.Runtime, Image: img, Spec: m.spec, Spool: m.host.Spool, Output: &m.output}, err
 }
 
 func isDamage(err error) bool {

@@ -37,7 +37,7 @@ func (t *tenure) nurse(ctx context.Context) {
 			doubted = false
 		case !doubted:
 			doubted = true
-			t.member.doubtImage(ctx)
+			t.member.doubtImage(ctx, t.releaser.book().Current().ImageDigest)
 		case stats.AppFailures >= giveUpAppAfter && stats.AppError != nil && !t.member.gaveUpLately():
 			why := fmt.Errorf("the app keeps failing here: %w", stats.AppError)
 			// A handover that succeeds may end ctx before it returns.
@@ -64,12 +64,12 @@ func (t *tenure) report(kind, message string) {
 	}
 }
 
-func (m *member) doubtImage(ctx context.Context) {
-	if !m.host.Images.Doubt(m.imageDigest) {
+func (m *member) doubtImage(ctx context.Context, digest string) {
+	if !m.host.Images.Doubt(digest) {
 		return
 	}
 	m.record("image-damaged", "the app's image has changed on this node's disk, and is being restored")
-	if _, err := m.image(ctx); err != nil {
+	if _, err := m.image(ctx, digest); err != nil {
 		m.logger.Warn("restoring the image", "error", err)
 	}
 }

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 
-	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/state/archive"
@@ -31,6 +29,9 @@ const (
 	methodRetire    = "replica.retire"
 	methodSurvey    = "replica.survey"
 	methodRecover   = "replica.recover"
+	methodRelease   = "replica.release"
+	methodStage     = "replica.stage"
+	methodBook      = "replica.book"
 
 	// A stream begins with a line that names its subject.
 	methodCopy   = "replica.copy"
@@ -57,6 +58,9 @@ func (h *Host) handlePeers() {
 	handle(h, methodRetire, h.commitTombstone)
 	handle(h, methodSurvey, h.surveyRemains)
 	handle(h, methodRecover, h.refound)
+	handle(h, methodRelease, h.acceptRelease)
+	handle(h, methodStage, h.stageImage)
+	handle(h, methodBook, h.committedBook)
 	h.handleStream(methodCopy, h.sendCopy)
 	h.handleStream(methodExport, h.sendExport)
 	h.handleStream(methodImage, h.sendImage)
@@ -148,40 +152,6 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream servedStre
 		return err
 	}
 	return w.Flush()
-}
-
-func (h *Host) sendImage(_ context.Context, digest string, stream servedStream) error {
-	pack, err := h.Images.Open(digest)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(stream, pack)
-	return errors.Join(err, pack.Close())
-}
-
-// image returns the service's image, and first fetches it from another node if need be.
-func (m *member) image(ctx context.Context) (*image.Image, error) {
-	h := m.host
-	img, err := h.Images.Get(m.imageDigest)
-	if !errors.Is(err, image.ErrNotFound) {
-		return img, err
-	}
-	sources := m.contacts()
-	if s := m.stay.Load(); s != nil {
-		sources = append(sources, nodesOf(s.driver.Status())...)
-	}
-	for _, source := range slices.DeleteFunc(sources, func(n id.Node) bool { return n == h.Self }) {
-		var stream io.ReadCloser
-		if stream, err = h.openStream(ctx, source, methodImage, m.imageDigest); err != nil {
-			continue
-		}
-		err = h.Images.Put(m.imageDigest, stream)
-		_ = stream.Close() // Put has checked all that was read
-		if err == nil {
-			return h.Images.Get(m.imageDigest)
-		}
-	}
-	return nil, fmt.Errorf("fetch the image from another member: %w", err)
 }
 
 func (h *Host) stay(service id.Service) (*stay, error) {

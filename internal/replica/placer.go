@@ -54,12 +54,15 @@ type placer struct {
 
 func newPlacer(t *tenure) *placer { return &placer{tenure: t, steward: t.steward, member: t.member} }
 
-func (p *placer) automatic() bool { return p.member.spec.Placement == spec.PlacementAuto }
+func (p *placer) automatic() bool { return p.member.spec().Placement == spec.PlacementAuto }
 
 func (p *placer) run(ctx context.Context) {
 	// A new primary looks once by itself, for a pin or for copies to give back.
 	reported, wake := p.member.demand.reported.Wait(), time.After(pendingPoll)
-	for pending := false; p.automatic() && !p.tenure.machine.retired.Load(); {
+	for pending := false; !p.tenure.machine.retired.Load(); {
+		if !p.automatic() && p.tenure.awaitRelease(ctx, p.automatic) != nil {
+			return
+		}
 		select {
 		case <-reported:
 		case <-wake:
@@ -144,7 +147,7 @@ func (p *placer) look(ctx context.Context) Placement {
 }
 
 func (p *placer) situation(g mover.Group, chart chart) placement.Situation {
-	declared, stats := p.member.spec, p.tenure.store.volume.Stats()
+	declared, stats := p.member.spec(), p.tenure.store.volume.Stats()
 	stateBytes := stats.StateBytes + stats.SystemBytes
 	s := placement.Situation{
 		Now: time.Now(), Network: chart.network, History: &p.member.demand.history,

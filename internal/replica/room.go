@@ -46,7 +46,7 @@ var (
 type room struct {
 	freeBytes  func() int64
 	log        *wal.Log
-	limitBytes int64
+	limitBytes func() int64
 
 	overdrawnBytes atomic.Int64
 	// refusingSince is when forEntry began to refuse, or nil.
@@ -55,11 +55,11 @@ type room struct {
 
 func (r *room) logBytes() int64 { return r.log.Bytes(r.log.First()) }
 
-func (r *room) fullLogBytes() int64 { return r.limitBytes + max(r.limitBytes, minLogSlackBytes) }
+func (r *room) fullLogBytes() int64 { return r.limitBytes() + max(r.limitBytes(), minLogSlackBytes) }
 
 // retainBytes is how much log is worth keeping for members that are away.
 func (r *room) retainBytes() int64 {
-	return min(r.limitBytes, max(0, r.freeBytes()+r.logBytes()-2*writeReserveBytes)/4)
+	return min(r.limitBytes(), max(0, r.freeBytes()+r.logBytes()-2*writeReserveBytes)/4)
 }
 
 // forWrite returns why a write with such a body should be refused, or nil.

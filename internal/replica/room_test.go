@@ -17,7 +17,7 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 			t.Fatal(err)
 		}
 		var free int64
-		r := &room{freeBytes: func() int64 { return free }, log: logs.Log("s"), limitBytes: 1 << 30}
+		r := &room{freeBytes: func() int64 { return free }, log: logs.Log("s"), limitBytes: func() int64 { return 1 << 30 }}
 		const entryBytes = overdraftBytes/2 + 1
 		for _, step := range []struct {
 			freeMiB, retainMiB                   int64

@@ -32,6 +32,9 @@ func (m *member) serve(ctx context.Context, req *exchange.Request) (*exchange.An
 		if s.machine.retired.Load() {
 			return nil, &exchange.Refused{Code: exchange.Deleted, Reason: "the service has been deleted"}
 		}
+		if err := m.outdated(req); err != nil {
+			return nil, err
+		}
 		t := s.machine.tenure.Load()
 		if p := t.current(); p != nil && p != ended {
 			answer, err := t.serve(ctx, p, req)

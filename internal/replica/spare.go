@@ -87,7 +87,7 @@ func keptSince(entry fs.DirEntry) time.Time {
 func (h *Host) sweepSpares(wantedBytes int64) {
 	err := h.spares.sweep(func(service id.Service) bool {
 		record, known := h.Catalog.Service(service.Name)
-		return known && isOver(service, record) || h.freeBytes() < wantedBytes ||
+		return known && (isOver(service, record) || !record.Spec.AllowsSite(h.Site)) || h.freeBytes() < wantedBytes ||
 			slices.ContainsFunc(h.Catalog.Nodes(), func(n catalog.Node) bool { return n.Name == h.Self && n.Draining })
 	})
 	if err != nil {

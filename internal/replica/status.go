@@ -42,8 +42,10 @@ type Status struct {
 	Name        string         `json:"name"`
 	Incarnation id.Incarnation `json:"incarnation"`
 	// Primary is empty while there is none.
-	Primary Place          `json:"primary"`
-	Version id.Version     `json:"version"`
+	Primary Place      `json:"primary"`
+	Version id.Version `json:"version"`
+	// Release is the one that is serving.
+	Release id.Release     `json:"release"`
 	Members []MemberStatus `json:"members"`
 	// Redundant is set while the service could lose f members.
 	Redundant bool `json:"redundant"`
@@ -109,6 +111,7 @@ type report struct {
 	Running                 bool
 	Group                   driver.Status
 	Plan                    mover.Plan
+	Release                 id.Release
 	Problem                 string
 	Serving                 bool
 	CopiedBytes, TotalBytes int64
@@ -156,7 +159,7 @@ func (m *member) report() (r report) {
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
 		codec := store.encoder.Stats()
 		r.IndexBytes, r.IndexReady, r.DeltaFallbacks = codec.IndexBytes, codec.IndexReady, codec.Fallbacks
-		r.Reader = store.reader.Stats()
+		r.Reader, r.Release = store.reader.Stats(), store.edition.Load().current.Number
 	}
 	if p := s.machine.progress.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
@@ -288,11 +291,12 @@ func (h *Host) Status(ctx context.Context, name string) (Status, error) {
 func (c *census) status() Status {
 	best, f := c.reports[c.best], c.record.Spec.F
 	status := Status{
-		Name: c.record.ID.Name, Incarnation: c.record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan,
+		Name: c.record.ID.Name, Incarnation: c.record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.record.Release,
 		Problem: best.Problem, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 	}
 	for _, r := range c.reports {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)
+		status.Release = max(status.Release, r.Release)
 	}
 	voters, copies := 0, 0
 	for _, m := range best.Group.Members {

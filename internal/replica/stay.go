@@ -68,7 +68,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	s := &stay{
 		member: m, logs: logs, started: make(chan struct{}), failed: make(chan error, 1),
 	}
-	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: m.spec.Limits.LogBytes}
+	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: func() int64 { return m.spec().Limits.LogBytes }}
 	s.retainedBytes = s.room.retainBytes()
 	s.machine = &machine{stay: s}
 	s.leader.Store(&Place{})
@@ -81,7 +81,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 		start = driver.Found
 	}
 	s.driver, err = start(driver.Config{
-		Self: h.Self, Site: h.Site, F: m.spec.F, Service: m.id,
+		Self: h.Self, Site: h.Site, F: m.spec().F, Service: m.id,
 		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Mark: mark,
 		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, Logger: m.logger,
 	})

@@ -141,7 +141,7 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 
 // request commits the plan that grants r, in place of any other.
 func (s *steward) request(ctx context.Context, r mover.Request) (planReply, error) {
-	if spec := s.member.spec; !spec.AllowsSite(r.Site) {
+	if spec := s.member.spec(); !spec.AllowsSite(r.Site) {
 		return planReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", r.Site, spec.Sites)}, nil
 	}
 	s.mu.Lock()
@@ -178,13 +178,15 @@ func (s *steward) commitPlan(ctx context.Context, plan mover.Plan) error {
 func (s *steward) publish(ctx context.Context) {
 	for ctx.Err() == nil {
 		groupChanged, catalogChanged := s.tenure.stay.group().Changed(), s.host.Catalog.Changed()
-		if err := s.publishOnce(ctx); err != nil {
+		released := s.tenure.store.released.Wait()
+		if err := errors.Join(s.publishOnce(ctx), s.tenure.releaser.publish(ctx)); err != nil {
 			sleep(ctx, stepRetry)
 			continue
 		}
 		select {
 		case <-groupChanged:
 		case <-catalogChanged:
+		case <-released:
 		case <-ctx.Done():
 		}
 	}

@@ -12,11 +12,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/reader"
-	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -40,15 +37,18 @@ const (
 
 // store is an open volume, and the background work that keeps it sound.
 type store struct {
+	member   *member
 	volume   *volume.Volume
 	follower *follow.Follower
 	encoder  *patch.Encoder
-	launcher app.Launcher
 	reader   *reader.Reader
 	shown    atomic.Uint64
 	// committed is broadcast after each entry that is applied.
 	committed notify.Signal
 	pins      pins
+	edition   atomic.Pointer[edition]
+	// released is broadcast when the edition changes.
+	released notify.Signal
 
 	closing    <-chan struct{}
 	cancel     context.CancelFunc
@@ -59,26 +59,23 @@ type store struct {
 // unusable later ends the stay.
 func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error) {
 	m := owner.member
-	// Fetching and checking an image takes too long to leave for a failover.
-	launcher, err := m.launcher(ctx)
-	if err != nil {
-		return nil, err
-	}
 	follower, err := follow.New(v)
 	if err != nil {
 		return nil, err
 	}
 	s := &store{
-		volume: v, follower: follower, launcher: launcher,
+		member: m, volume: v, follower: follower,
 		encoder: patch.NewEncoder(v, patch.Options{Logger: m.logger}),
 		reader: reader.New(reader.Config{
-			Volume: v, Launcher: launcher, Dir: filepath.Join(m.host.mountsDir(m.id), "readers"), Logger: m.logger, OnEvent: m.record,
+			Volume: v, Dir: filepath.Join(m.host.mountsDir(m.id), "readers"), Logger: m.logger, OnEvent: m.record,
 		}),
 	}
 	// Any full copy may be the next primary, which must not start with a cold index.
 	follower.Warm(s.encoder)
-	if m.spec.Readers == spec.ReadersLive {
-		locks.Prepare()
+	equipped, err := s.openBook(ctx)
+	if err != nil {
+		s.letGo()
+		return nil, err
 	}
 	s.show()
 
@@ -89,6 +86,7 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 		func() error { return s.scrubLoop(ctx) },
 		func() error { return s.encoder.BuildIndex(ctx) },
 		func() error { return s.watch(ctx) },
+		func() error { return s.equipLoop(ctx, equipped, &owner.machine.mu) },
 	} {
 		s.goroutines.Go(func() {
 			if err := work(); err != nil && ctx.Err() == nil {
@@ -182,10 +180,16 @@ func (s *store) scrubLoop(ctx context.Context) error {
 func (s *store) close() error {
 	s.cancel()
 	s.goroutines.Wait()
+	s.letGo()
+	return s.volume.Close()
+}
+
+// letGo ends all use of the volume.
+func (s *store) letGo() {
+	s.member.edition.Store(nil)
 	s.reader.Close()
 	s.follower.Reset()
 	s.encoder.Close()
-	return s.volume.Close()
 }
 
 // sleep reports whether d passed before ctx ended.

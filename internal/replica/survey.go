@@ -45,7 +45,7 @@ func newSurveyor(t *tenure) surveyor {
 
 // survey describes the group from what is known here, and asks nobody.
 func (s *surveyor) survey(undrainable bool) mover.Group {
-	spec := s.tenure.member.spec
+	spec := s.tenure.member.spec()
 	g := mover.Group{
 		F: spec.F, MaxCopies: spec.Copies, Primary: s.host.Self,
 		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable,
@@ -75,8 +75,8 @@ func (s *surveyor) nodes() (nodes []mover.Node) {
 	for _, n := range s.host.Catalog.Nodes() {
 		i := slices.IndexFunc(nodes, func(known mover.Node) bool { return known.Name == n.Name })
 		if i >= 0 {
-			nodes[i].Draining = n.Draining
-		} else if s.tenure.member.spec.AllowsSite(n.Site) {
+			nodes[i].Draining = n.Draining || !s.tenure.member.spec().AllowsSite(n.Site)
+		} else if s.tenure.member.spec().AllowsSite(n.Site) {
 			up := s.host.Peers.Alive(n.Name) && time.Since(s.shunnedAt[n.Name]) >= shunFor
 			nodes = append(nodes, mover.Node{Name: n.Name, Site: n.Site, Down: s.downFor(n.Name, up), Draining: n.Draining})
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -38,9 +40,12 @@ type tenure struct {
 
 	primary atomic.Pointer[primary.Primary]
 	// barrier is broadcast when one is applied.
-	barrier notify.Signal
-	steward *steward
-	placer  *placer
+	barrier  notify.Signal
+	steward  *steward
+	placer   *placer
+	releaser *releaser
+	// probations receives when the primary is to give way to a pending release.
+	probations chan *probation
 	// appFailed wakes the nurse.
 	appFailed chan struct{}
 	// handingOver is held for each attempt at a handover.
@@ -56,6 +61,7 @@ func newTenure(m *machine, s *store, term id.Term) *tenure {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.steward = newSteward(t)
 	t.placer = newPlacer(t)
+	t.releaser, t.probations = newReleaser(t), make(chan *probation)
 	return t
 }
 
@@ -67,6 +73,7 @@ func (t *tenure) begin() {
 	t.goroutines.Go(func() { t.steward.publish(ctx) })
 	t.goroutines.Go(func() { t.steward.permits.keep(ctx) })
 	t.goroutines.Go(func() { t.placer.run(ctx) })
+	t.goroutines.Go(func() { t.releaser.run(ctx) })
 }
 
 // end returns when the app is dead and the volume is back at its committed version.
@@ -93,7 +100,7 @@ func (t *tenure) keepPrimary(ctx context.Context) {
 	t.member.record("primary-started", fmt.Sprintf("starting the app at version %d", t.store.version()))
 	for failures := 0; !t.machine.retired.Load(); failures++ {
 		began := time.Now()
-		err := t.runPrimary(ctx)
+		err := t.runPrimaries(ctx)
 		if time.Since(began) >= primarySteadyAfter {
 			failures = 0
 		}
@@ -132,10 +139,34 @@ func (t *tenure) passBarrier(ctx context.Context) bool {
 	}
 }
 
-// runPrimary returns why the primary ended, once all trace of it is gone.
-func (t *tenure) runPrimary(ctx context.Context) error {
+// runPrimaries runs one primary after another for as long as deploys end them,
+// and returns why the last one ended.
+func (t *tenure) runPrimaries(ctx context.Context) error {
+	for trial := (*probation)(nil); ; {
+		next, err := t.runPrimary(ctx, trial)
+		if trial != nil {
+			trial.ended <- err
+		}
+		if _, unproven := errors.AsType[*primary.UnprovenError](err); next == nil && !unproven || !t.passBarrier(ctx) {
+			return err
+		}
+		trial = next
+	}
+}
+
+// runPrimary runs the current release, or else the one on probation. It returns
+// why the primary ended, once all trace of it is gone, and what is to follow it.
+func (t *tenure) runPrimary(ctx context.Context, trial *probation) (next *probation, err error) {
+	code := t.releaser.book().Current()
+	if trial != nil {
+		code = trial.release
+	}
+	launcher, err := t.member.launcher(ctx, code, sourcePrimary)
+	if err != nil {
+		return nil, err
+	}
 	t.machine.mu.Lock()
-	p, mount, err := t.startPrimary()
+	p, mount, err := t.startPrimary(launcher, trial)
 	t.primary.Store(p)
 	t.machine.mu.Unlock()
 
@@ -143,6 +174,7 @@ func (t *tenure) runPrimary(ctx context.Context) error {
 		t.member.changed.Broadcast()
 		select {
 		case <-p.Done():
+		case next = <-t.probations:
 		case <-ctx.Done():
 		}
 		p.Stop()
@@ -156,28 +188,33 @@ func (t *tenure) runPrimary(ctx context.Context) error {
 	if err := t.machine.rollBack(t.store); err != nil {
 		t.stay.fail(err)
 	}
-	return err
+	return next, err
 }
 
 // startPrimary runs with the machine locked, so that none of the primary's
 // entries is applied before the machine knows whose they are.
-func (t *tenure) startPrimary() (*primary.Primary, *capture.Mount, error) {
+func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary.Primary, *capture.Mount, error) {
 	t.store.follower.Lead()
+	t.store.volume.SetQuota(launcher.Spec.Resources.DiskBytes)
 	head, err := t.store.volume.Head()
 	if err != nil {
 		return nil, nil, err
 	}
 	mount, err := capture.New(filepath.Join(t.member.host.mountsDir(t.member.id), "primary"), head, capture.Options{
-		Locks: t.member.spec.Readers == spec.ReadersLive, Logger: t.member.logger,
+		Locks: launcher.Spec.Readers == spec.ReadersLive, Logger: t.member.logger,
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	t.goroutines.Go(func() { mount.Warm(t.store.volume.Recent(maxWarmBytes / volume.BlockSize)) })
-	launcher := t.store.launcher
+	var proven func() error
+	if trial != nil {
+		launcher.Output = io.MultiWriter(launcher.Output, trial.output.From(sourcePrimary))
+		proven = func() error { return trial.promote(head) }
+	}
 	launcher.HeldFor = mount.HeldFor
 	p, err := primary.Start(primary.Config{
-		Service: t.member.id, Spec: t.member.spec, Group: t,
+		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Group: t, Proven: proven,
 		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
 		Launch:       func() (primary.App, error) { return launcher.Start(mount.Dir()) },
 		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.report,
@@ -198,8 +235,17 @@ func (t *tenure) view(ctx context.Context) (*volume.View, error) {
 
 // await returns when done, which it asks again after each change to the member.
 func (t *tenure) await(ctx context.Context, done func() bool) error {
+	return t.awaitSignal(ctx, &t.member.changed, done)
+}
+
+// awaitRelease is await for what only a change to the book of releases can bring about.
+func (t *tenure) awaitRelease(ctx context.Context, done func() bool) error {
+	return t.awaitSignal(ctx, &t.store.released, done)
+}
+
+func (t *tenure) awaitSignal(ctx context.Context, signal *notify.Signal, done func() bool) error {
 	for {
-		changed := t.member.changed.Wait()
+		changed := signal.Wait()
 		if done() {
 			return nil
 		}

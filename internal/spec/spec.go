@@ -9,6 +9,7 @@
 package spec
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -139,6 +140,22 @@ func (s Spec) Voters() int { return 2*s.F + 1 }
 // AllowsSite reports whether the service's data and log may be at site.
 func (s Spec) AllowsSite(site id.Site) bool {
 	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
+}
+
+// CheckSuccessor returns why a running service cannot go from s to next.
+func (s Spec) CheckSuccessor(next Spec) error {
+	if next.F != s.F {
+		return fmt.Errorf("%s runs with another spec, whose `f: %d` cannot be changed in place; back it up, delete it, and restore it with --spec", s.Name, s.F)
+	}
+	return nil
+}
+
+// MayUndercut reports whether a site that still goes by s could answer, without
+// the primary, a request that next routes differently.
+func (s Spec) MayUndercut(next Spec) bool {
+	weak := slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
+	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
+	return weak && s.Readers != ReadersNone && !alike
 }
 
 // Equal reports whether two specs declare the same service. Where the image

@@ -118,7 +118,7 @@ type unhealthyError struct{ error }
 
 func (s *stage) start(ctx context.Context, mount *capture.Mount) (*app.App, error) {
 	launcher, output := s.launcher, &app.Output{}
-	launcher.Output = output
+	launcher.Output = output.From("app")
 	started, err := launcher.Start(mount.Dir())
 	if err != nil {
 		return nil, fmt.Errorf("the app could not be started: %w", err)
@@ -127,11 +127,7 @@ func (s *stage) start(ctx context.Context, mount *capture.Mount) (*app.App, erro
 		return started, nil
 	}
 	err = errors.Join(err, started.Close())
-	var last []string
-	for _, line := range output.Lines() {
-		last = append(last[max(0, len(last)-outputLines+1):], line.Text)
-	}
-	if len(last) > 0 {
+	if last := output.Tail(outputLines); len(last) > 0 {
 		err = fmt.Errorf("%w, and printed `%s`", err, strings.Join(last, " | "))
 	}
 	return nil, unhealthyError{err}

@@ -10,6 +10,7 @@
 //
 //	GET  /audit         checks the whole state; start-up checks only the newest part
 //	ANY  /echo          the request's method, URI, host, headers and body size, as JSON
+//	GET  /release       which release is running, on the state of which; see [EnvSchema]
 //	GET  /visit         a read that changes a file
 //	POST /faults/crash  exits without answering
 //	POST /faults/hang   never answers
@@ -92,6 +93,9 @@ func start(name, dir string) (http.Handler, error) {
 	}
 	for _, kind := range Kinds {
 		if kind.Name == name {
+			if err := migrate(dir); err != nil {
+				return nil, err
+			}
 			m, err := openMarket(kind, dir)
 			if err != nil {
 				return nil, err

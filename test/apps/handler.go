@@ -70,6 +70,7 @@ func newHandler(m *market, dir string) http.Handler {
 		"POST /stalls/{stall}/bookings": h.book,
 		"GET /bookings":                 h.bookings,
 		"GET /audit":                    h.audit,
+		"GET /release":                  h.release,
 		"GET /visit":                    h.visit,
 		"POST /faults/{fault}":          h.fault,
 		"/echo":                         echo,

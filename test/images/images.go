@@ -154,6 +154,24 @@ func (a App) pack(binary, archive string) error {
 	}, layer)
 }
 
+// Relabel writes a copy of an image that differs only in a label, and so in its digest.
+func Relabel(archive, path, label string) error {
+	image, err := tarball.ImageFromPath(archive, nil)
+	if err != nil {
+		return err
+	}
+	file, err := image.ConfigFile()
+	if err != nil {
+		return err
+	}
+	layers, err := image.Layers()
+	if err != nil {
+		return err
+	}
+	file.Config.Labels = map[string]string{"build": label}
+	return writeImage(path, "relabelled", file.Config, layers...)
+}
+
 func layerOf(tarFile []byte) (v1.Layer, error) {
 	return tarball.LayerFromOpener(func() (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(tarFile)), nil

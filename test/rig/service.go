@@ -40,14 +40,22 @@ func (s Spec) With(changes Spec) Spec {
 	return s
 }
 
+// archive builds the spec's image if need be, and returns its path.
+func (c *Cluster) archive(spec Spec) string {
+	c.T.Helper()
+	app, ok := spec["image"].(images.App)
+	if !ok {
+		return spec["image"].(string)
+	}
+	path, err := app.Archive(c.T.Context())
+	c.Must(err)
+	return path
+}
+
 // WriteSpec builds the spec's image and returns the path of its file.
 func (c *Cluster) WriteSpec(spec Spec) string {
 	c.T.Helper()
-	if app, ok := spec["image"].(images.App); ok {
-		archive, err := app.Archive(c.T.Context())
-		c.Must(err)
-		spec = spec.With(Spec{"image": archive})
-	}
+	spec = spec.With(Spec{"image": c.archive(spec)})
 	text, err := yaml.Marshal(map[string]any(spec))
 	c.Must(err)
 	path := filepath.Join(c.T.TempDir(), "driftwell.yaml")

@@ -48,12 +48,9 @@ func start(t *testing.T) fixture {
 }
 
 func (f fixture) deploy(ctx context.Context, text string, primary id.Site, tar io.Reader) (admin.Deployed, error) {
-	request := admin.Deployment{Spec: text, ImageDigest: digest, ImageBytes: int64(len(packed)), Import: tar != nil, Primary: primary}
-	payload := io.Reader(strings.NewReader(packed))
-	if tar != nil {
-		payload = io.MultiReader(payload, tar)
-	}
-	return f.client.Deploy(ctx, "shop", request, payload, func(replica.Progress) {})
+	request := admin.Deployment{Spec: text, ImageDigest: digest, Primary: primary}
+	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+	return f.client.Deploy(ctx, "shop", request, image, tar, func(replica.Progress) {})
 }
 
 func (f fixture) mustDeploy(primary id.Site) admin.Deployed {

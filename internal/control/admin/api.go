@@ -10,7 +10,7 @@
 // It promises that:
 //   - a tenant reaches only its own services, since every route says whom it is for;
 //   - when a deploy or a delete returns, every live node has the new record;
-//   - a deploy that fails or is interrupted leaves nothing behind. If its node
+//   - a first deploy that fails or is interrupted leaves nothing behind. If its node
 //     dies or cannot reach the catalog, any other node clears up, at the latest
 //     when the name is next wanted.
 //
@@ -27,6 +27,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // Code is a stable name for a kind of failure.
@@ -82,9 +83,9 @@ func describe(err error) *Error {
 		described.Output = app.Output
 	}
 	switch {
-	case errors.Is(err, catalog.ErrConflict):
+	case errors.Is(err, catalog.ErrConflict), errors.As(err, new(release.Refusal)):
 		described.Code = Conflict
-	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded):
+	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded), errors.Is(err, replica.ErrUnsettled):
 		described.Code = Unavailable
 	}
 	return described
@@ -111,6 +112,7 @@ type Summary struct {
 	Tenant      id.Tenant      `json:"tenant,omitempty"`
 	Incarnation id.Incarnation `json:"incarnation"`
 	State       catalog.State  `json:"state"`
+	Release     id.Release     `json:"release"`
 	Image       string         `json:"image"`
 	// Primary is the last that was published, and may be out of date.
 	Primary replica.Place `json:"primary"`
@@ -119,6 +121,7 @@ type Summary struct {
 
 // Deployment is a request to deploy.
 type Deployment struct {
+	Rollout
 	// Spec is the YAML that the tenant wrote.
 	Spec        string `json:"spec"`
 	ImageDigest string `json:"image_digest"`
@@ -139,7 +142,7 @@ type Deployed struct {
 	Unchanged bool `json:"unchanged"`
 }
 
-// plan says where to send a deploy, or else that there is nothing to do.
+// plan says where to send a first deploy, or else that the service exists.
 type plan struct {
 	Founder  catalog.Node `json:"founder,omitzero"`
 	Existing *Summary     `json:"existing,omitempty"`

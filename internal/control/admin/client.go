@@ -139,14 +139,19 @@ func ask[T any](ctx context.Context, c *Client, method, path string, request any
 }
 
 // atAnyNode calls try with a node's address, and with another if that node is lost.
-func atAnyNode[T any](ctx context.Context, c *Client, try func(address string) (T, error)) (result T, err error) {
+func atAnyNode[T any](ctx context.Context, c *Client, try func(address string) (T, error)) (T, error) {
+	return atEachNode(ctx, c, isLost, try)
+}
+
+// atEachNode calls try with one node's address after another, while again says so of its error.
+func atEachNode[T any](ctx context.Context, c *Client, again func(error) bool, try func(address string) (T, error)) (result T, err error) {
 	var tried []string
 	for len(tried) < min(maxTries, len(c.config.Endpoints)) {
 		address, failure := c.pick(ctx, tried)
 		if failure != nil {
 			return result, cmp.Or(err, failure)
 		}
-		if result, err = try(address); !isLost(err) {
+		if result, err = try(address); !again(err) {
 			break
 		}
 		tried = append(tried, address)

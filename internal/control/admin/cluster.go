@@ -38,8 +38,8 @@ type eventsQuery struct {
 func (s *Server) handlePeers() {
 	peer.HandleJSON(s.Peers, methodBusiest, s.reportBusiest)
 	peer.HandleJSON(s.Peers, methodTraffic, s.reportTraffic)
-	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
-		return struct{}{}, s.Catalog.Learn(record)
+	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (id.Node, error) {
+		return s.self, s.Catalog.Learn(record)
 	})
 	peer.HandleJSON(s.Peers, methodLearnTenant, func(_ context.Context, _ id.Node, record tenant.Tenant) (struct{}, error) {
 		return struct{}{}, s.Catalog.LearnTenant(record)
@@ -84,8 +84,8 @@ func askAll[T any](ctx context.Context, s *Server, method string, request any) [
 
 // announce gives a changed record to every live node, whether or not that node
 // can reach the catalog. The others learn it from the catalog when they return.
-func (s *Server) announce(ctx context.Context, record catalog.Service) {
-	askAll[struct{}](context.WithoutCancel(ctx), s, methodLearn, record)
+func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []id.Node) {
+	return askAll[id.Node](context.WithoutCancel(ctx), s, methodLearn, record)
 }
 
 // inTouch reports whether this node hears most of the cluster, and so whether

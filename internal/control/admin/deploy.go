@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
@@ -23,6 +24,10 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 		return Deployed{}, err
 	}
 	declared, owner, err := s.admit(r.Context(), request)
+	if err != nil {
+		return Deployed{}, err
+	}
+	first, err := s.seal(declared.Name, request.Rollout, release.Request{Reason: "deploy", Code: request.code(declared)})
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -42,7 +47,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 		return Deployed{}, err
 	}
 	s.announce(steady, service)
-	if err := s.found(r, service, request, payload, progress); err != nil {
+	if err := s.found(r, service, request, first, payload, progress); err != nil {
 		if failure := s.abandon(steady, service, err.Error()); failure != nil {
 			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
 		}
@@ -58,7 +63,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 
 // found stores the image and starts the service. It gives up if the client goes
 // or another node abandons the deploy.
-func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, payload io.Reader, progress func(replica.Progress)) error {
+func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, first release.Request, payload io.Reader, progress func(replica.Progress)) error {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {
@@ -69,17 +74,14 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
 		return err
 	}
-	packed := io.LimitReader(payload, request.ImageBytes)
-	if err := s.Images.Put(request.ImageDigest, packed); err != nil {
-		return fmt.Errorf("store the image: %w", err)
+	if err := s.receiveImage(request, payload); err != nil {
+		return err
 	}
-	if _, err := io.Copy(io.Discard, packed); err != nil { // the store may have had it already
-		return fmt.Errorf("receive the image: %w", err)
+	founding := replica.Founding{First: first}
+	if request.Import {
+		founding.State = payload
 	}
-	if !request.Import {
-		payload = nil
-	}
-	err := s.Host.Create(ctx, service, payload, progress)
+	err := s.Host.Create(ctx, service, founding, progress)
 	return cmp.Or(context.Cause(ctx), err)
 }
 

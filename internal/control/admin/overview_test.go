@@ -21,7 +21,7 @@ func (f fixture) list(name string, owner id.Tenant, members ...id.Node) id.Servi
 	declared := spec.Default()
 	declared.Name = name
 	record := catalog.Service{
-		ID: id.Service{Name: name, Incarnation: 1}, Revision: 1, State: catalog.Ready, Spec: declared,
+		ID: id.Service{Name: name, Incarnation: 1}, Revision: 1, State: catalog.Ready, Publication: catalog.Publication{Spec: declared},
 		Tenant: owner, TokenKey: []byte("key"), Primary: members[0], Members: members,
 	}
 	for _, node := range f.Nodes {

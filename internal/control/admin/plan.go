@@ -41,7 +41,7 @@ func (s *Server) plan(r *http.Request) (plan, error) {
 	}
 	if existing.State == catalog.Ready {
 		summary := s.summarize(existing)
-		return plan{Existing: &summary}, request.checkUnchanged(declared, existing)
+		return plan{Existing: &summary}, s.checkSuccessor(existing, request, declared)
 	}
 	founder, err := s.awaitFounder(r.Context(), declared, request.Primary)
 	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}}, err
@@ -80,19 +80,6 @@ func (d Deployment) parseSpec() (spec.Spec, error) {
 	return declared, nil
 }
 
-func (d Deployment) checkUnchanged(declared spec.Spec, existing catalog.Service) error {
-	const advice = "; to replace it, export its state, delete it, and deploy with --import"
-	switch name := declared.Name; {
-	case existing.ImageDigest != d.ImageDigest:
-		return errorf(Conflict, "%s is already deployed with another image, and cannot be updated in place"+advice, name)
-	case !existing.Spec.Equal(declared):
-		return errorf(Conflict, "%s is already deployed with another spec, and cannot be updated in place"+advice, name)
-	case d.Import:
-		return errorf(Conflict, "%s is already deployed, and --import never replaces a service's state; delete it first", name)
-	}
-	return nil
-}
-
 var errTooFewUp = errorf(Unavailable, "too few nodes are up")
 
 // chooseFounder returns the live node with the fewest primaries at the wanted
@@ -105,9 +92,8 @@ func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node
 		}
 	}
 	nodes = usable(declared, nodes)
-	if sites := sitesOf(nodes); len(sites) < declared.Voters() {
-		return catalog.Node{}, errorf(Invalid, "f: %d needs %d sites, but the cluster has only %d that %s may use (%s); add sites, or lower f",
-			declared.F, declared.Voters(), len(sites), declared.Name, join(sites))
+	if err := checkEnoughSites(declared, nodes); err != nil {
+		return catalog.Node{}, err
 	}
 	nodes = s.alive(nodes)
 	up := sitesOf(nodes)
@@ -128,6 +114,14 @@ func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node
 		primaries[service.Primary]++
 	}
 	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(primaries[a.Name], primaries[b.Name]) }), nil
+}
+
+func checkEnoughSites(declared spec.Spec, usable []catalog.Node) error {
+	if sites := sitesOf(usable); len(sites) < declared.Voters() {
+		return errorf(Invalid, "f: %d needs %d sites, but the cluster has only %d that %s may use (%s); add sites, or lower f",
+			declared.F, declared.Voters(), len(sites), declared.Name, join(sites))
+	}
+	return nil
 }
 
 // usable returns the nodes that may be given a member of the service.

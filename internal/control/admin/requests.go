@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -132,23 +133,38 @@ func (c *Client) Export(ctx context.Context, name string, unpack func(tar io.Rea
 	return err
 }
 
-// Deploy returns once the service of that name answers with full redundancy.
-// payload is the packed image and then, for an import, the tar; it is not read
-// if the service is already deployed just so.
-func (c *Client) Deploy(ctx context.Context, name string, request Deployment, payload io.Reader, progress func(replica.Progress)) (Deployed, error) {
+// Deploy returns once a new service of that name answers with full redundancy, or
+// an existing one runs what was asked for. image is packed, and state, if it is
+// set, is a tar to import.
+func (c *Client) Deploy(ctx context.Context, name string, request Deployment, image *io.SectionReader, state io.Reader, progress func(replica.Progress)) (Deployed, error) {
+	request.ID, request.ImageBytes, request.Import = rand.Text(), image.Size(), state != nil
 	planned, err := ask[plan](ctx, c, "POST", "/v1/plans", request)
 	if err != nil {
 		return Deployed{}, err
 	}
-	if planned.Existing != nil {
-		return Deployed{Summary: *planned.Existing, Unchanged: true}, nil
+	if planned.Existing != nil && planned.Existing.Image == request.ImageDigest {
+		request.ImageBytes = 0
 	}
+	sendImage := func() io.Reader {
+		return &imageSender{image: io.NewSectionReader(image, 0, request.ImageBytes), progress: progress}
+	}
+	if planned.Existing != nil {
+		return c.roll(ctx, servicePath(name)+"/releases", request, sendImage, progress)
+	}
+	payload := sendImage()
+	if state != nil {
+		payload = io.MultiReader(payload, state)
+	}
+	return c.found(ctx, name, planned.Founder, request, payload, progress)
+}
+
+func (c *Client) found(ctx context.Context, name string, founder catalog.Node, request Deployment, payload io.Reader, progress func(replica.Progress)) (Deployed, error) {
 	header, err := json.Marshal(request)
 	if err != nil {
 		return Deployed{}, err
 	}
 	body := &watchedReader{Reader: io.MultiReader(bytes.NewReader(header), payload)}
-	deployed, err := follow[Deployed](ctx, c, c.addressOf(planned.Founder), "/v1/deploys", body, progress)
+	deployed, err := follow[Deployed](ctx, c, c.addressOf(founder), "/v1/deploys", body, progress)
 	if err == nil || !isLost(err) && ctx.Err() == nil {
 		return deployed, err
 	}

@@ -21,11 +21,15 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // Host runs services. It is a *[replica.Host].
 type Host interface {
-	Create(ctx context.Context, service catalog.Service, state io.Reader, progress func(replica.Progress)) error
+	Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(replica.Progress)) error
+	Deploy(ctx context.Context, name string, request release.Request, progress func(replica.Progress)) (replica.Deployed, error)
+	Releases(ctx context.Context, name string) (release.Book, error)
+	ImagesInUse() []string
 	Status(ctx context.Context, name string) (replica.Status, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
 	Verify(ctx context.Context, name string) (replica.Verification, error)
@@ -50,6 +54,7 @@ type Config struct {
 	Peers       *peer.Mesh
 	Host        Host
 	Images      Images
+	Vault       *release.Vault
 	Events      *event.Log
 	Traffic     *traffic.Meter
 	Metrics     prometheus.Gatherer
@@ -67,6 +72,8 @@ type Server struct {
 	mu        sync.Mutex
 	deploying map[string]bool   // by name: the deploys that this node is running
 	calls     map[id.Tenant]int // how many each has running
+	// heldImages has the digest of each deploy over a ready service that this node is running.
+	heldImages []string
 }
 
 // NewServer returns a server, which at once answers its peers.
@@ -107,6 +114,11 @@ func (s *Server) routes() map[string]route {
 		"/debug/pprof/profile":               forOperator(http.HandlerFunc(pprof.Profile)),
 		"/debug/pprof/symbol":                forOperator(http.HandlerFunc(pprof.Symbol)),
 		"/debug/pprof/trace":                 forOperator(http.HandlerFunc(pprof.Trace)),
+
+		"GET /v1/services/{name}/releases":   forOwner(answer(onReady(s, s.releases))),
+		"POST /v1/services/{name}/releases":  forOwner(stream(s.redeploy)),
+		"POST /v1/services/{name}/rollbacks": forOwner(stream(s.rollBack)),
+		"POST /v1/services/{name}/secrets":   forOwner(stream(s.changeSecrets)),
 
 		"GET /v1/whoami":                             forAnyTenant(answer(s.whoami)),
 		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),

@@ -58,6 +58,7 @@ func (s *Server) summarize(service catalog.Service) Summary {
 		Tenant:      service.Tenant,
 		Incarnation: service.ID.Incarnation,
 		State:       service.State,
+		Release:     service.Release,
 		Image:       service.ImageDigest,
 		Primary:     replica.Place{Node: service.Primary, Site: primary.Site},
 		Hosts:       append([]string{service.ID.Name + "." + s.Domain}, service.Spec.Hosts...),

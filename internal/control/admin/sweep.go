@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -58,17 +59,24 @@ func (s *Server) sweepDeploys(ctx context.Context, before map[id.Service]time.Ti
 	return heard
 }
 
-// pruneImages asks the mirror again before it lets an image go, in case it is
-// being deployed just now: a deploy's record always comes before its image.
+// pruneImages asks again before it lets an image go, in case it is
+// being deployed just now: a deploy's record or hold always comes before its image.
 func (s *Server) pruneImages() error {
 	used := s.usedImages()
 	return s.Images.Prune(func(digest string) bool { return used[digest] || s.usedImages()[digest] })
 }
 
 func (s *Server) usedImages() map[string]bool {
-	used := make(map[string]bool)
+	s.mu.Lock()
+	digests := slices.Clone(s.heldImages)
+	s.mu.Unlock()
+	digests = append(digests, s.Host.ImagesInUse()...)
 	for _, service := range s.Catalog.Services() {
-		used[service.ImageDigest] = true
+		digests = append(digests, imagesOf(service)...)
+	}
+	used := make(map[string]bool)
+	for _, digest := range digests {
+		used[digest] = true
 	}
 	return used
 }

@@ -52,7 +52,7 @@ func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spe
 		if s.TokenKey == nil {
 			s.TokenKey = freshKey
 		}
-		s.State, s.Tenant, s.Spec, s.ImageDigest = Creating, owner, declared, imageDigest
+		s.State, s.Tenant, s.Publication = Creating, owner, Publication{Release: 1, Spec: declared, ImageDigest: imageDigest}
 		s.refound(founder)
 		return nil
 	})
@@ -109,6 +109,22 @@ func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primar
 	return err
 }
 
+// PublishRelease records what a service now runs, and claims its hosts. It never
+// goes back to an earlier release.
+func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
+	_, err := c.update(ctx, service.Name, func(s *Service) error {
+		if err := s.expect(service); err != nil {
+			return err
+		}
+		if p.Release < s.Release || s.Shows(p) {
+			return errUnchanged
+		}
+		s.Publication = p
+		return nil
+	})
+	return err
+}
+
 // Reincarnate gives a ready service its next incarnation, to be founded from
 // the copy at founder. Of several calls for one incarnation, one succeeds.
 func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.Node) (Service, error) {
@@ -119,6 +135,7 @@ func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.No
 		if s.State != Ready {
 			return conflictf("%s is %s", old.Name, s.State)
 		}
+		s.Release = 0
 		s.refound(founder)
 		return nil
 	})

@@ -125,7 +125,7 @@ func (m *Mirror) claims(s Service) []string {
 		return nil
 	}
 	claims := []string{s.ID.Name}
-	for _, host := range s.Spec.Hosts {
+	for _, host := range slices.Concat(s.Spec.Hosts, s.ReservedHosts) {
 		claims = append(claims, m.claim(host))
 	}
 	slices.Sort(claims)

@@ -19,6 +19,7 @@ package catalog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -45,9 +46,8 @@ type Service struct {
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
 	// Tenant is empty for a service of the operator's own. A tombstone keeps it.
-	Tenant      id.Tenant `json:"tenant,omitempty"`
-	Spec        spec.Spec `json:"spec,omitzero"`
-	ImageDigest string    `json:"image_digest,omitempty"`
+	Tenant id.Tenant `json:"tenant,omitempty"`
+	Publication
 	// TokenKey signs session tokens. It stays with the name across incarnations,
 	// so that a token from an earlier one is seen as old rather than forged.
 	TokenKey []byte `json:"token_key"`
@@ -58,6 +58,25 @@ type Service struct {
 	Primary id.Node   `json:"primary,omitempty"`
 	// Router is compiled from Spec by the mirror. It is nil in a tombstone.
 	Router *spec.Router `json:"-"`
+}
+
+// Publication is what a service's primary has last said of its releases. The
+// group's log decides, and may be ahead.
+type Publication struct {
+	// Release is the one that Spec and ImageDigest belong to. After a recovery it
+	// is zero, until the new primary has said what the surviving copy runs.
+	Release     id.Release `json:"release,omitempty"`
+	Spec        spec.Spec  `json:"spec,omitzero"`
+	ImageDigest string     `json:"image_digest,omitempty"`
+	// KeptImages are those of a pending release, and of the ones to roll back to.
+	KeptImages []string `json:"kept_images,omitempty"`
+	// ReservedHosts are those of a pending release.
+	ReservedHosts []string `json:"reserved_hosts,omitempty"`
+}
+
+// Shows reports whether publishing other would change nothing.
+func (p Publication) Shows(other Publication) bool {
+	return p.Release == other.Release && slices.Equal(p.KeptImages, other.KeptImages) && slices.Equal(p.ReservedHosts, other.ReservedHosts)
 }
 
 // newerThan reports whether s supersedes other, a record of the same name.

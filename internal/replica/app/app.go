@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -31,10 +33,14 @@ const (
 type Launcher struct {
 	Runtime *container.Runtime
 	Image   *image.Image
+	// Release is the one that the image, the spec and the secrets belong to.
+	Release id.Release
 	Spec    spec.Spec
+	// Secrets are added to the spec's environment, and masked in the output.
+	Secrets map[string]string
 	// Spool buffers the app's answers.
 	Spool *exchange.Spool
-	// Output gets the app's stdout and stderr.
+	// Output gets the app's stdout and stderr, a line in each write.
 	Output io.Writer
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
 	// A request's deadline does not count that time.
@@ -46,21 +52,25 @@ type App struct {
 	*container.Container
 	client *client
 	spec   spec.Spec
+	output *lineWriter
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
 func (l Launcher) Start(stateDir string) (*App, error) {
+	env, output := map[string]string{}, newLineWriter(l.Output, l.Secrets)
+	maps.Copy(env, l.Spec.Env)
+	maps.Copy(env, l.Secrets)
 	c, err := l.Runtime.Start(container.Config{
-		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: l.Spec.Env,
+		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: env,
 		StateSource: stateDir, StateTarget: l.Spec.State, Scratch: l.Spec.Scratch,
 		Resources: container.Resources{CPUs: l.Spec.Resources.CPUs, MemoryBytes: l.Spec.Resources.MemoryBytes},
-		Output:    l.Output,
+		Output:    output,
 	})
 	if err != nil {
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
+	return &App{Container: c, spec: l.Spec, output: output, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,
@@ -136,5 +146,6 @@ func (a *App) ask(method, uri string) (status int, err error) {
 // Close kills the container, and returns when it is dead.
 func (a *App) Close() error {
 	defer a.client.close()
+	defer a.output.flush()
 	return a.Container.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -136,13 +137,28 @@ func TestARejectedRequestDoesNotSpoilTheNext(t *testing.T) {
 
 func TestOutputIsBounded(t *testing.T) {
 	var o Output
+	w := newLineWriter(o.From("app"), nil)
 	for i := range 3 * maxLines {
-		_, _ = fmt.Fprintf(&o, "line %d\n", i)
+		_, _ = fmt.Fprintf(w, "line %d\n", i)
 	}
-	_, _ = o.Write(bytes.Repeat([]byte("x"), 1<<20))
+	_, _ = w.Write(bytes.Repeat([]byte("x"), 1<<20))
+	w.flush()
 	lines := o.Lines()
-	if last := lines[len(lines)-1]; len(lines) != maxLines+1 || lines[0].Text != fmt.Sprint("line ", 2*maxLines) || len(last.Text) != maxLineBytes {
+	if last := lines[len(lines)-1]; len(lines) != maxLines || lines[0].Text != fmt.Sprint("line ", 2*maxLines+1) || len(last.Text) != maxLineBytes {
 		t.Fatalf("%d lines from %q, the last of %d bytes", len(lines), lines[0].Text, len(last.Text))
+	}
+}
+
+func TestSecretsAreMaskedHoweverTheyArrive(t *testing.T) {
+	var o Output
+	w := newLineWriter(o.From("app"), map[string]string{"SHORT": "swordfish", "LONG": "swordfish-and-chips", "PEM": "first line\nsecond line\n"})
+	padding := strings.Repeat("x", maxLineBytes-4)
+	for _, b := range []byte("a=swordfish-and-chips b=swordfish\nfirst line\nsecond line\n" + padding + "swordfish swordfish\nlast: swordfish") {
+		_, _ = w.Write([]byte{b})
+	}
+	w.flush()
+	if got, want := o.Tail(9), []string{"a=[secret] b=[secret]", mask, mask, padding + mask, "last: " + mask}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -2,7 +2,11 @@ package app
 
 import (
 	"bytes"
+	"cmp"
+	"io"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -10,44 +14,133 @@ import (
 const (
 	maxLines     = 1000
 	maxLineBytes = 2048
+	// minMaskedBytes spares a log the masking of every "1" or "}" that is part of a secret.
+	minMaskedBytes = 4
+	mask           = "[secret]"
 )
 
 // Line is one line that an app printed.
 type Line struct {
-	Time time.Time `json:"time"`
-	Text string    `json:"text"`
+	// Number counts the lines of one Output, from 1.
+	Number uint64    `json:"number"`
+	Time   time.Time `json:"time"`
+	// Source says which kind of container printed it.
+	Source string `json:"source"`
+	Text   string `json:"text"`
 }
 
 // Output keeps the last lines that a service's containers printed, in bounded
 // memory. It is safe for concurrent use, and the zero value is empty.
 type Output struct {
+	mu    sync.Mutex
+	lines []Line
+	count uint64
+}
+
+// From returns a writer for a [Launcher], which takes each write as one line. It
+// never fails and never waits, so a flood cannot stall the app.
+func (o *Output) From(source string) io.Writer { return sourceWriter{o, source} }
+
+type sourceWriter struct {
+	output *Output
+	source string
+}
+
+func (w sourceWriter) Write(line []byte) (int, error) {
+	o := w.output
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.count++
+	o.lines = append(o.lines[max(0, len(o.lines)+1-maxLines):], Line{o.count, time.Now(), w.source, string(bytes.TrimSuffix(line, []byte("\n")))})
+	return len(line), nil
+}
+
+// Lines returns what is kept, oldest first.
+func (o *Output) Lines() []Line { return o.After(0) }
+
+// After returns the lines that are kept and have a higher number.
+func (o *Output) After(number uint64) []Line {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	later := min(o.count-min(number, o.count), uint64(len(o.lines)))
+	return slices.Clone(o.lines[len(o.lines)-int(later):])
+}
+
+// Tail returns the text of the last lines.
+func (o *Output) Tail(lines int) (texts []string) {
+	all := o.Lines()
+	for _, line := range all[max(0, len(all)-lines):] {
+		texts = append(texts, line.Text)
+	}
+	return texts
+}
+
+// blanks matches what a lineWriter's masker leaves of a secret.
+var blanks = regexp.MustCompile(`\x00+`)
+
+// lineWriter turns one container's output into whole lines of bounded length,
+// with its secrets masked, and passes each on in one write.
+type lineWriter struct {
+	to     io.Writer
+	masker *strings.Replacer
+	// keepBytes allows for a secret that begins just before a line is cut off.
+	keepBytes int
+
 	mu      sync.Mutex
-	lines   []Line
 	partial []byte
 }
 
-// Write never fails and never waits, so a flood cannot stall the app.
-func (o *Output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
+	w := &lineWriter{to: cmp.Or(to, io.Discard), keepBytes: maxLineBytes}
+	var pieces, pairs []string
+	for _, value := range secrets {
+		for piece := range strings.Lines(value) {
+			if piece = strings.TrimSpace(piece); len(piece) >= minMaskedBytes {
+				pieces = append(pieces, piece)
+			}
+		}
+	}
+	// One secret may begin with another.
+	slices.SortFunc(pieces, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	for _, piece := range pieces {
+		// A mask of the same length keeps the cut-off end of a line from moving into view.
+		pairs = append(pairs, piece, strings.Repeat("\x00", len(piece)))
+		w.keepBytes = max(w.keepBytes, maxLineBytes+len(piece))
+	}
+	if len(pairs) > 0 {
+		w.masker = strings.NewReplacer(pairs...)
+	}
+	return w
+}
+
+func (w *lineWriter) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for piece := range bytes.Lines(p) {
 		text, ended := bytes.CutSuffix(piece, []byte("\n"))
-		o.partial = append(o.partial, text[:min(len(text), maxLineBytes-len(o.partial))]...)
+		w.partial = append(w.partial, text[:min(len(text), w.keepBytes-len(w.partial))]...)
 		if ended {
-			o.lines = append(o.lines[max(0, len(o.lines)+1-maxLines):], Line{time.Now(), string(o.partial)})
-			o.partial = o.partial[:0]
+			w.endLine()
 		}
 	}
 	return len(p), nil
 }
 
-// Lines returns what is kept, oldest first.
-func (o *Output) Lines() []Line {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	lines := slices.Clone(o.lines)
-	if len(o.partial) > 0 {
-		lines = append(lines, Line{time.Now(), string(o.partial)})
+// flush passes on a last line that has no end.
+func (w *lineWriter) flush() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.partial) > 0 {
+		w.endLine()
 	}
-	return lines
+}
+
+func (w *lineWriter) endLine() {
+	line := w.partial
+	if w.masker != nil {
+		line = []byte(w.masker.Replace(string(line)))
+		line = blanks.ReplaceAllLiteral(line[:min(len(line), maxLineBytes)], []byte(mask))
+	}
+	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app
+	w.partial = w.partial[:0]
 }

@@ -36,6 +36,9 @@ type sealedCut struct {
 type halt struct{ proposed, resumed chan struct{} }
 
 func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
+	if err := p.serveProbation(); err != nil {
+		return err
+	}
 	var last time.Time
 	for {
 		h, err := p.waitForWork()

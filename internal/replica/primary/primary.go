@@ -77,6 +77,8 @@ type App interface {
 // Config is what a Primary works with. The caller keeps ownership of all of it.
 type Config struct {
 	Service id.Service
+	// Release is the one that Spec and Launch belong to.
+	Release id.Release
 	Spec    spec.Spec
 	Group   Group
 	// Head is the volume's writable view, at the committed version, and Mount shows it to the app.
@@ -87,6 +89,9 @@ type Config struct {
 	Unquiet bool
 	// Launch starts the app on Mount.
 	Launch func() (App, error)
+	// Proven, if set, puts the app on probation: nothing is cut until it is healthy
+	// and Proven has returned. If it fails first, the Primary ends with an [UnprovenError].
+	Proven func() error
 	// RoomForWrite returns why the member cannot take a write, and
 	// RoomForEntry why its log cannot take such an entry now. They must be cheap.
 	RoomForWrite func(*exchange.Request) error

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -47,11 +48,11 @@ type runner struct {
 	launching sync.Mutex
 	container App
 
-	mu       sync.Mutex
-	healthy  *run
-	changed  notify.Signal
-	failures int
-	lastErr  error
+	mu                sync.Mutex
+	healthy           *run
+	changed           notify.Signal
+	failures          int
+	firstErr, lastErr error
 }
 
 func newRunner(launch func() (App, error), report func(kind, message string)) *runner {
@@ -72,7 +73,8 @@ func (r *runner) run(ctx context.Context, g *gate) {
 			backoff, r.failures = 0, 0
 		}
 		r.failures++
-		r.lastErr = err
+		r.firstErr, r.lastErr = cmp.Or(r.firstErr, err), err
+		r.changed.Broadcast()
 		r.mu.Unlock()
 		r.report("app-failed", fmt.Sprintf("%v; starting it again in %v", err, backoff))
 		select {

@@ -18,10 +18,16 @@ const (
 	exitNotice = 100 * time.Millisecond
 )
 
-var errQueueWait = errors.New("the request waited too long for its turn")
+var (
+	errQueueWait    = errors.New("the request waited too long for its turn")
+	errOtherRelease = errors.New("the request was routed for another release")
+)
 
 // Serve makes one attempt at a request, under the rules of [exchange.Server].
 func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	if req.Release != p.cfg.Release {
+		return nil, p.refuse(exchange.NotPrimary, errOtherRelease)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.ctx, func() { cancel(ErrStopped) })()

@@ -28,11 +28,12 @@ const (
 // instance is one container with its mount. The Reader's lock guards the fields
 // after app, which like mount is set before the instance becomes current.
 type instance struct {
-	live  bool
-	born  time.Time
-	stop  context.CancelFunc
-	mount *capture.Mount
-	app   *app.App
+	launcher app.Launcher
+	live     bool
+	born     time.Time
+	stop     context.CancelFunc
+	mount    *capture.Mount
+	app      *app.App
 
 	at    *point        // whose view is not this instance's to use
 	moved time.Time     // when it came there
@@ -71,7 +72,7 @@ func (r *Reader) start(now time.Time) {
 	}
 	ctx, stop := context.WithCancel(r.ctx)
 	in := &instance{
-		live: r.kind(now) == spec.ReadersLive, born: now, stop: stop,
+		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, stop: stop,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
 	r.starting, r.demand = in, demand{}
@@ -99,7 +100,7 @@ func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volum
 	if err := in.mount.HoldLocks(held); err != nil {
 		return err
 	}
-	if in.app, err = r.cfg.Launcher.Start(dir); err != nil {
+	if in.app, err = in.launcher.Start(dir); err != nil {
 		return err
 	}
 	defer func() {
@@ -171,6 +172,9 @@ func awaitReady(ctx context.Context, in *instance) error {
 func (r *Reader) install(in *instance) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if in.retired { // by a switch of release
+		return
+	}
 	now := time.Now()
 	r.pace.started(now, now.Sub(in.born))
 	if old := r.current; old != nil {

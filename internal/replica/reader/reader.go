@@ -48,7 +48,7 @@ import (
 // Config is what a Reader needs.
 type Config struct {
 	Volume *volume.Volume
-	// Launcher's spec says which kind of reader to run.
+	// Launcher's spec says which kind of reader to run. [Reader.Switch] replaces it.
 	Launcher app.Launcher
 	// Dir is for the Reader's mounts alone.
 	Dir    string
@@ -138,7 +138,7 @@ func (r *Reader) Committed(version id.Version, quiet bool, lockReport []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	kind := r.cfg.Launcher.Spec.Readers
-	if kind == spec.ReadersNone || r.ctx.Err() != nil {
+	if kind == spec.ReadersNone || r.cfg.Launcher.Image == nil || r.ctx.Err() != nil {
 		return
 	}
 	var report locks.Report

@@ -113,7 +113,7 @@ func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *r
 	}
 	g.Reader = New(Config{
 		Volume:   g.volume,
-		Launcher: app.Launcher{Runtime: runtime, Image: img, Spec: service, Spool: spool, Output: &g.output},
+		Launcher: app.Launcher{Runtime: runtime, Image: img, Spec: service, Spool: spool, Output: g.output.From("app")},
 		Dir:      filepath.Join(dir, "readers"),
 		OnEvent: func(kind, message string) {
 			g.eventMu.Lock()

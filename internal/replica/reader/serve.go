@@ -50,7 +50,7 @@ func (d *demand) add(version id.Version) {
 // always an [*exchange.Refused], and a copy elsewhere may do better.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	arrived := time.Now()
-	rd, w := r.enqueue(arrived, atLeast, req.MaxWait)
+	rd, w := r.enqueue(arrived, req, atLeast)
 	if w != nil {
 		rd = r.await(ctx, w, req.MaxWait)
 	}
@@ -72,9 +72,12 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 }
 
 // enqueue gives a request its turn, or a place in the queue, or neither.
-func (r *Reader) enqueue(now time.Time, atLeast id.Version, maxWait time.Duration) (*read, *waiter) {
+func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Version) (*read, *waiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if req.Release != r.cfg.Launcher.Release {
+		return nil, nil
+	}
 	r.lastRead = now
 	if in := r.current; in.admits(atLeast) {
 		if !in.live && !r.demand.open && r.outdated(in) && now.Sub(in.moved) > snapshotRefresh {
@@ -87,7 +90,7 @@ func (r *Reader) enqueue(now time.Time, atLeast id.Version, maxWait time.Duratio
 		r.demand.add(atLeast)
 		r.poke()
 	}
-	if wait, ok := r.expectedWait(now, atLeast); !ok || wait >= maxWait || len(r.waiters) >= maxReads {
+	if wait, ok := r.expectedWait(now, atLeast); !ok || wait >= req.MaxWait || len(r.waiters) >= maxReads {
 		return nil, nil
 	}
 	w := &waiter{atLeast: atLeast, turn: make(chan *read, 1)}

@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // Cluster is some nodes, each at a site of its own name.
@@ -72,8 +73,10 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 
 	node := &Node{Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
 	node.LoseCatalog = controltest.Run(t, node.Catalog.Run)
+	vault, err := release.NewVault(issued.SecretsKey)
+	controltest.Check(t, err)
 	server := admin.NewServer(admin.Config{
-		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images,
+		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
 		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
 	stopSweeping := controltest.Run(t, server.Run)

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // Host is an admin.Host for one service, whose state is the tar that it was given.
@@ -26,6 +27,7 @@ type State struct {
 	// Failure is returned by Retire, and by Export after it has written the tar.
 	Failure   error
 	Tar       []byte
+	Book      release.Book
 	Primary   id.Node
 	Members   []id.Node
 	Differ    bool
@@ -46,20 +48,38 @@ func (h *Host) State() (state State) {
 }
 
 // Create keeps the tar.
-func (h *Host) Create(ctx context.Context, service catalog.Service, state io.Reader, progress func(replica.Progress)) (err error) {
+func (h *Host) Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(replica.Progress)) (err error) {
 	var tar []byte
-	if state != nil {
-		if tar, err = io.ReadAll(state); err != nil {
+	if founding.State != nil {
+		if tar, err = io.ReadAll(founding.State); err != nil {
 			return err
 		}
 	}
 	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
+	h.Edit(func(s *State) { s.Book = release.Found(founding.First, time.Now()) })
 	progress(replica.Progress{Phase: "starting the app", Node: service.Founder})
 	if creating := h.State().Creating; creating != nil {
 		return creating(ctx)
 	}
 	return nil
 }
+
+// Deploy makes each release current at once, and publishes none.
+func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ func(replica.Progress)) (deployed replica.Deployed, err error) {
+	h.Edit(func(s *State) {
+		var granted release.Release
+		s.Book, granted, err = s.Book.Begin(request, time.Now())
+		s.Book = s.Book.Promote(granted.Number)
+		deployed = replica.Deployed{Number: granted.Number, Book: s.Book, Unchanged: granted.State == release.Current}
+	})
+	return deployed, err
+}
+
+// Releases returns the book.
+func (h *Host) Releases(context.Context, string) (release.Book, error) { return h.State().Book, nil }
+
+// ImagesInUse leaves that to the catalog.
+func (h *Host) ImagesInUse() []string { return nil }
 
 // Status lists the primary and the members.
 func (h *Host) Status(context.Context, string) (replica.Status, error) {

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/release"
+)
+
+func newReleasesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "releases NAME", Short: "List a service's releases, and why any failed", Args: exactArgs("NAME")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		releases, err := client.Releases(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, releases)
+		}
+		var rows [][]string
+		for _, r := range releases {
+			rows = append(rows, []string{fmt.Sprint(r.Number), string(r.State), r.Time.Local().Format(timeLayout), fmt.Sprintf("%.19s", r.Image), r.Reason, r.Failure})
+		}
+		return printTable(cmd, []string{"RELEASE", "STATE", "TIME", "IMAGE", "REASON", ""}, rows)
+	})
+	return cmd
+}
+
+func addRehearsalFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("skip-rehearsal", false, "do not first start the release on a private copy of the state")
+}
+
+// roller asks for a release of the service that the first argument names.
+type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error)
+
+// rolling gives cmd the flags and the output of a command that makes a release.
+func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
+	unrehearsed, asJSON := addRehearsalFlag(cmd), addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		progress := newDisplay(cmd)
+		deployed, err := roll(cmd, client, args, admin.Rollout{Unrehearsed: *unrehearsed}, progress.show)
+		progress.close()
+		if err != nil {
+			return err
+		}
+		return printDeployed(cmd, deployed, *asJSON)
+	})
+	return cmd
+}
+
+func printDeployed(cmd *cobra.Command, deployed admin.Deployed, asJSON bool) error {
+	switch {
+	case asJSON:
+		return printJSON(cmd, deployed)
+	case deployed.Unchanged:
+		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
+	default:
+		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
+			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
+	}
+	return nil
+}
+
+func newRollbackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rollback NAME",
+		Short: "Deploy an earlier release's image and spec again",
+		Long: "Deploy an earlier release's image and spec again, as a new release.\n" +
+			"The state and the secrets stay as they are now. To go back to earlier data, restore a backup.",
+		Args: exactArgs("NAME"),
+	}
+	to := cmd.Flags().Uint64("to", 0, "the `number` of the release (default: the last with another image or spec)")
+	return rolling(cmd, func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error) {
+		return client.RollBack(cmd.Context(), args[0], admin.Rollback{Rollout: rollout, To: id.Release(*to)}, progress)
+	})
+}
+
+func newSecretsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "secrets",
+		Short: "Set, list or unset a service's secrets",
+		Long:  "A secret is a variable of the app's environment whose value is never shown again.\nEach change is a release.",
+		RunE:  func(*cobra.Command, []string) error { return usagef("secrets needs set, list or unset") },
+	}
+	set := &cobra.Command{
+		Use:   "set NAME [VARIABLE]",
+		Short: "Set a secret to what stdin holds, or several from lines of VARIABLE=value",
+		Example: "  driftwell secrets set shop TLS_KEY < key.pem\n" +
+			"  driftwell secrets set shop < .env",
+		Args: cobra.RangeArgs(1, 2),
+	}
+	unset := &cobra.Command{Use: "unset NAME VARIABLE...", Short: "Remove secrets", Args: cobra.MinimumNArgs(2)}
+	cmd.AddCommand(rolling(set, setSecrets), newSecretsListCommand(), rolling(unset, unsetSecrets))
+	return cmd
+}
+
+func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (_ admin.Deployed, err error) {
+	switch stdin := cmd.InOrStdin(); {
+	case isTerminal(stdin):
+		err = errors.New("secrets are read from stdin, and a terminal would show them; redirect a file or a pipe")
+	case len(args) == 1:
+		rollout.Secrets, err = parseSecrets(stdin)
+	default:
+		rollout.Secrets, err = readSecret(stdin, args[1])
+	}
+	if err != nil {
+		return admin.Deployed{}, usageError{err}
+	}
+	return client.ChangeSecrets(cmd.Context(), args[0], admin.SecretsChange{Rollout: rollout}, progress)
+}
+
+func unsetSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error) {
+	return client.ChangeSecrets(cmd.Context(), args[0], admin.SecretsChange{Rollout: rollout, Unset: args[1:]}, progress)
+}
+
+func newSecretsListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list NAME", Aliases: []string{"ls"}, Short: "List the names of the secrets", Args: exactArgs("NAME")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		releases, err := client.Releases(cmd.Context(), args[0])
+		for _, r := range releases {
+			if r.State == release.Current && *asJSON {
+				err = printJSON(cmd, r.Secrets)
+			} else if r.State == release.Current && len(r.Secrets) > 0 {
+				err = printLine(cmd, "%s", strings.Join(r.Secrets, "\n"))
+			}
+		}
+		return err
+	})
+	return cmd
+}
+
+// readSecret drops the one newline that `echo` or an editor puts at the end.
+func readSecret(r io.Reader, name string) (map[string]string, error) {
+	text, err := io.ReadAll(io.LimitReader(r, release.MaxSecretBytes+2))
+	value := strings.TrimSuffix(string(text), "\n")
+	return map[string]string{name: value}, cmp.Or(err, release.CheckSecret(name, value))
+}
+
+// parseSecrets reads lines of NAME=value, as `docker run --env-file` does: a value
+// is all that follows the sign, quotes included. No error shows a line.
+func parseSecrets(r io.Reader) (map[string]string, error) {
+	secrets, lines := map[string]string{}, bufio.NewScanner(r)
+	for number := 1; lines.Scan() && len(secrets) <= release.MaxSecrets; number++ {
+		line := strings.TrimLeft(lines.Text(), " \t")
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		// The padding of a bare base64 value would make a name of it.
+		name, value, _ := strings.Cut(line, "=")
+		if strings.Trim(value, "=") == "" {
+			return nil, fmt.Errorf("line %d of the secrets is not VARIABLE=value", number)
+		}
+		if err := release.CheckSecret(name, value); err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		secrets[name] = value
+	}
+	if len(secrets) == 0 || len(secrets) > release.MaxSecrets {
+		return nil, cmp.Or(lines.Err(), fmt.Errorf("give from 1 to %d secrets, as lines of VARIABLE=value", release.MaxSecrets))
+	}
+	return secrets, lines.Err()
+}
+
+// addSecretsFlag returns a function that reads the secrets that the flag names, if any.
+func addSecretsFlag(cmd *cobra.Command) func() (map[string]string, error) {
+	path := cmd.Flags().String("secrets", "", "set secrets from this `file` of VARIABLE=value lines, or - for stdin")
+	return func() (secrets map[string]string, err error) {
+		switch *path {
+		case "":
+		case "-":
+			secrets, err = parseSecrets(cmd.InOrStdin())
+		default:
+			var file *os.File
+			if file, err = os.Open(*path); err == nil {
+				secrets, err = parseSecrets(file)
+				err = errors.Join(err, file.Close())
+			}
+		}
+		if err != nil {
+			return nil, usagef("--secrets: %w", err)
+		}
+		return secrets, nil
+	}
+}
