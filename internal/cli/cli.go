@@ -124,7 +124,7 @@ func newRootCommand() *cobra.Command {
 		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
 		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
-	group("Clusters:", newDevCommand(), newCredentialsCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
+	group("Clusters:", newDevCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root
 }
@@ -173,13 +173,20 @@ func withCluster(run func(*cobra.Command, *admin.Client, []string) error) func(*
 }
 
 func connect(cmd *cobra.Command) (*admin.Client, error) {
-	path := cmp.Or(cmd.Flag("config").Value.String(), os.Getenv(configEnv))
-	if path == "" {
-		return nil, usagef("no cluster is named: pass --config or set %s to the config.yaml that `dev up` or `credentials` wrote", configEnv)
-	}
-	config, err := credentials.LoadClientConfig(path)
+	_, config, err := loadConfig(cmd)
 	if err != nil {
-		return nil, usageError{err}
+		return nil, err
 	}
 	return admin.NewClient(config), nil
+}
+
+func loadConfig(cmd *cobra.Command) (path string, config credentials.ClientConfig, err error) {
+	path = cmp.Or(cmd.Flag("config").Value.String(), os.Getenv(configEnv))
+	if path == "" {
+		return path, config, usagef("no cluster is named: pass --config or set %s to the config.yaml that `dev up` or `credentials` wrote", configEnv)
+	}
+	if config, err = credentials.LoadClientConfig(path); err != nil {
+		return path, config, usageError{err}
+	}
+	return path, config, nil
 }

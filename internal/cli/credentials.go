@@ -39,10 +39,11 @@ func newCredentialsCommand() *cobra.Command {
 		Long: "Issue credentials for the named nodes, and first create the cluster's authority if DIR has none.\n" +
 			"HOST is where this machine reaches the node's admin API. Copy DIR/nodes/NODE to that node alone.\n" +
 			"DIR/config.yaml is for --config. Keep it and DIR/authority secret.",
-		Example: "  driftwell credentials --dir cluster london=10.0.1.5 paris=10.0.2.5 tokyo=10.0.3.5",
+		Example: "  driftwell credentials --dir cluster --signer london=10.0.1.5 paris=10.0.2.5 tokyo=10.0.3.5",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	dir := cmd.Flags().String("dir", "", "the `directory` of the cluster's credentials")
+	signer := cmd.Flags().Bool("signer", false, "also give these nodes the authority's key, so that others can join and renew through them")
 	requireFlags(cmd, "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var added []credentials.Endpoint
@@ -56,12 +57,12 @@ func newCredentialsCommand() *cobra.Command {
 			}
 			added = append(added, credentials.Endpoint{Node: id.Node(name), Address: withPort(host, adminPort)})
 		}
-		return issueCredentials(cmd, *dir, added)
+		return issueCredentials(cmd, *dir, added, *signer)
 	}
 	return cmd
 }
 
-func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoint) error {
+func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoint, signer bool) error {
 	configPath := filepath.Join(dir, "config.yaml")
 	config, err := credentials.LoadClientConfig(configPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -73,15 +74,25 @@ func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoi
 	}
 	endpoints := config.Endpoints
 	for _, endpoint := range added {
+		if err := checkUnrevoked(config, endpoint.Node); err != nil {
+			return err
+		}
 		nodeDir := filepath.Join(dir, "nodes", string(endpoint.Node))
 		if err := authority.Issue(endpoint.Node, nodeDir); err != nil {
 			return err
+		}
+		if signer {
+			if err := authority.MakeSigner(nodeDir); err != nil {
+				return err
+			}
 		}
 		note(cmd, "Copy %s to the machine of %s.", nodeDir, endpoint.Node)
 		endpoints = slices.DeleteFunc(endpoints, func(old credentials.Endpoint) bool { return old.Node == endpoint.Node })
 		endpoints = append(endpoints, endpoint)
 	}
-	if err := authority.ClientConfig(endpoints).Save(configPath); err != nil {
+	updated := authority.ClientConfig(endpoints)
+	updated.Revoked = config.Revoked
+	if err := updated.Save(configPath); err != nil {
 		return err
 	}
 	note(cmd, "To use the cluster: export %s=%s", configEnv, configPath)

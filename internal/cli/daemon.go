@@ -13,13 +13,14 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/node"
 )
 
 const (
 	defaultCredentialsDir = "/etc/driftwell"
-	credentialsUsage      = "this machine's `directory` from \"driftwell credentials\""
+	credentialsUsage      = "this machine's `directory` from \"driftwell join\" or \"driftwell credentials\""
 )
 
 // nodeFlags are a node's configuration, and the flags from which the rest of it
@@ -41,7 +42,7 @@ func newNodeCommand() *cobra.Command {
 			if err := requireHost("a node"); err != nil {
 				return err
 			}
-			if err := f.complete(); err != nil {
+			if err := f.complete(cmd); err != nil {
 				return err
 			}
 			if err := container.Isolate(); err != nil {
@@ -73,15 +74,25 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", 20*time.Second, "how long the gateway tries to get a request answered")
 	flags.DurationVar(&f.Drain, "drain", time.Second, "how long a stopping node fails its health check and still takes requests")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
-	requireFlags(cmd, "site", "catalog")
-	cmd.AddCommand(newDrainCommand())
+	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
+	cmd.AddCommand(newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand())
 	return cmd
 }
 
 // complete checks the flags, and fills in what follows from them.
-func (f *nodeFlags) complete() (err error) {
-	if f.Site == "" || len(f.Catalog) == 0 {
-		return usagef("--site and --catalog cannot be empty")
+func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
+	joined, err := credentials.LoadSettings(f.credentialsDir)
+	if err != nil {
+		return usageError{err}
+	}
+	if len(f.Catalog) == 0 {
+		f.Catalog = joined.Catalog
+	}
+	if !cmd.Flags().Changed("domain") {
+		f.Domain = cmp.Or(joined.Domain, f.Domain)
+	}
+	if f.Site = cmp.Or(f.Site, joined.Site); f.Site == "" || len(f.Catalog) == 0 {
+		return usagef("a node needs --site and --catalog, unless `driftwell join` has been run on this machine")
 	}
 	if f.SourceIP != "" && net.ParseIP(f.SourceIP) == nil {
 		return usagef("--source-ip: %q is not an IP address", f.SourceIP)
@@ -90,7 +101,7 @@ func (f *nodeFlags) complete() (err error) {
 	if err != nil {
 		return usagef("--peer: %v", err)
 	}
-	f.Advertise = withPort(cmp.Or(f.Advertise, f.Peer), port)
+	f.Advertise = withPort(cmp.Or(f.Advertise, joined.Advertise, f.Peer), port)
 	if host, _, _ := net.SplitHostPort(f.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		return usagef("other nodes cannot reach %q: give this machine's address with --advertise", f.Advertise)
 	}
@@ -120,13 +131,14 @@ func (f *nodeFlags) loadCredentials() (err error) {
 func loadNodeCredentials(dir string) (*credentials.Node, error) {
 	issued, err := credentials.LoadNode(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%w; `driftwell credentials` issues them, and --credentials says where they are", err)
+		return nil, fmt.Errorf("%w; `driftwell join` or `driftwell credentials` makes them, and --credentials says where they are", err)
 	}
 	return issued, nil
 }
 
 func newCatalogCommand() *cobra.Command {
 	var config etcd.Config
+	var credentialsDir string
 	cmd := &cobra.Command{
 		Use:   "catalog",
 		Short: "Run one member of the catalog, the etcd that lists services and nodes",
@@ -135,10 +147,11 @@ func newCatalogCommand() *cobra.Command {
 		Example: "  driftwell catalog --cluster london=10.0.1.5,paris=10.0.2.5,tokyo=10.0.3.5",
 		Args:    exactArgs(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			issued, err := loadNodeCredentials(config.CredentialsDir)
+			issued, err := loadNodeCredentials(credentialsDir)
 			if err != nil {
 				return err
 			}
+			config.Credentials, config.Logger = issued, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			config.Name = cmp.Or(config.Name, issued.Identity().Name)
 			for name, addr := range config.Cluster {
 				config.Cluster[name] = withPort(addr, catalogPeerPort)
@@ -150,7 +163,7 @@ func newCatalogCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "this member's `name` in --cluster (default: the name in the credentials)")
 	flags.StringVar(&config.Dir, "dir", "/var/lib/driftwell/catalog", "the `directory` for etcd's data")
-	flags.StringVar(&config.CredentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
+	flags.StringVar(&credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
 	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
 	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")

@@ -54,6 +54,8 @@ type Machine struct {
 	Pid     int    `json:"pid"`               // zero while it is down
 	Dir     string `json:"dir"`               // can be read and changed while it is down, too
 	Log     string `json:"log"`
+	// Credentials is the directory of the machine's key and certificate.
+	Credentials string `json:"credentials"`
 	// ContainerPids lists every process in the node's containers.
 	ContainerPids []int `json:"container_pids,omitempty"`
 }

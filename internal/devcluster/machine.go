@@ -82,7 +82,7 @@ func (m *machine) running() *run {
 }
 
 func (m *machine) status() Machine {
-	status := Machine{Name: m.name, Site: m.site, Admin: m.admin, Dir: m.dir, Log: m.layout.log(m.name)}
+	status := Machine{Name: m.name, Site: m.site, Admin: m.admin, Dir: m.dir, Log: m.layout.log(m.name), Credentials: m.credentials()}
 	if m.isNode() {
 		status.Gateway = "http://" + m.listen
 	}

@@ -19,7 +19,11 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-const catalogMembers = 3
+const (
+	catalogMembers = 3
+	// signers is how many of the first nodes hold the authority's key.
+	signers = 3
+)
 
 // wire decides every machine's addresses, credentials and command line.
 func (s *supervisor) wire() (err error) {
@@ -195,7 +199,12 @@ func (s *supervisor) issueCredentials() error {
 		}
 	}
 	var endpoints []credentials.Endpoint
-	for _, m := range s.nodes {
+	for i, m := range s.nodes {
+		if i < signers {
+			if err := authority.MakeSigner(m.credentials()); err != nil {
+				return err
+			}
+		}
 		endpoints = append(endpoints, credentials.Endpoint{Node: id.Node(m.name), Address: m.admin})
 	}
 	return authority.ClientConfig(endpoints).Save(s.dir.config())

@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -57,6 +58,8 @@ type Config struct {
 	CatalogTLS *tls.Config
 	// Domain must be the same at all nodes. A service answers to NAME.Domain.
 	Domain string
+	// CertificateLifetime is that of the certificates that a signer gives other nodes.
+	CertificateLifetime time.Duration
 	// PeerTimeout is how long a peer may be silent before it counts as down.
 	PeerTimeout time.Duration
 	// RequestDeadline is how long the gateway tries to get a request answered.
@@ -78,6 +81,7 @@ type node struct {
 	events  *event.Log
 	catalog *catalog.Catalog
 	peers   *peer.Mesh
+	desk    *enrol.Desk
 	spool   *exchange.Spool
 	images  *image.Store
 	host    *replica.Host
@@ -135,10 +139,10 @@ func (n *node) join() (err error) {
 	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
-			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise,
+			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise, Signer: n.Credentials.Signer != nil,
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
 		},
-		Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
+		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
 		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger,
 	})
 	n.peers, err = peer.New(peer.Config{
@@ -149,6 +153,10 @@ func (n *node) join() (err error) {
 		return fmt.Errorf("open the peer port: %w", err)
 	}
 	n.closers = append(n.closers, n.peers.Close)
+	n.desk = enrol.NewDesk(enrol.Config{
+		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Events: n.events, Logger: n.Logger,
+		Settings: credentials.Settings{Catalog: n.Catalog, Domain: n.Domain}, Lifetime: n.CertificateLifetime,
+	})
 	return nil
 }
 
@@ -206,7 +214,7 @@ func (n *node) openFrontDoors() {
 		},
 	})
 	n.admin = admin.NewServer(admin.Config{
-		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Host: n.host, Images: n.images, Vault: n.host.Vault,
+		Credentials: n.Credentials, Catalog: n.catalog, Desk: n.desk, Peers: n.peers, Host: n.host, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
@@ -224,6 +232,7 @@ func (n *node) serve(stop context.Context) error {
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
+	parts.Go(func() error { n.desk.Run(cluster); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	parts.Go(func() error { return untilClosed(front.Serve(clients)) })

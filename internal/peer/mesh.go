@@ -6,7 +6,8 @@
 // another. The package promises that:
 //
 //   - Only node certificates of the cluster's authority are accepted, and a
-//     connection reaches the node that was asked for or nobody.
+//     connection reaches the node that was asked for or nobody. A node that is
+//     revoked loses its connections at once.
 //   - A peer is alive only while it answers heartbeats, which takes both
 //     directions. When it stops, the session and all that is in flight on it end
 //     at once, without waiting for TCP. No session outlives the peer's process,
@@ -106,6 +107,11 @@ func New(cfg Config) (*Mesh, error) {
 	m.server = newServer(listener, cfg.Credentials, m.boot, m.log)
 	m.running.Go(m.server.serve)
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	cfg.Credentials.OnRevoke(func(name string) {
+		if r := m.remote(id.Node(name)); r != nil {
+			r.stop()
+		}
+	})
 	return m, nil
 }
 

@@ -49,8 +49,10 @@ func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *
 			callsProtocol:     s.answerCalls,
 			messagesProtocol:  s.answerMessages,
 		},
-		conns: map[net.Conn]id.Node{},
+		conns:   map[net.Conn]id.Node{},
+		refuses: creds.Refuses,
 	}
+	creds.OnRevoke(func(name string) { s.inbound.closeFrom(id.Node(name)) })
 	s.handlers = map[string]handler{}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.inbound),
@@ -125,7 +127,8 @@ func nodeOf(auth credentials.AuthInfo) id.Node {
 // accepted socket, so that it can be closed without waiting for the other end.
 type inbound struct {
 	credentials.TransportCredentials
-	bare map[string]func(from id.Node, conn net.Conn)
+	bare    map[string]func(from id.Node, conn net.Conn)
+	refuses func(name string) error
 
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
@@ -154,7 +157,8 @@ func (in *inbound) track(conn net.Conn, from id.Node) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.conns[conn] = from
-	if in.closed {
+	// A revocation may have come since the handshake looked.
+	if in.closed || in.refuses(string(from)) != nil {
 		_ = conn.Close()
 	}
 }

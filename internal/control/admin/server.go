@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/traffic"
@@ -51,6 +52,7 @@ type Images interface {
 type Config struct {
 	Credentials *credentials.Node
 	Catalog     *catalog.Catalog
+	Desk        *enrol.Desk
 	Peers       *peer.Mesh
 	Host        Host
 	Images      Images
@@ -120,6 +122,10 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/services/{name}/rollbacks": forOwner(stream(s.rollBack)),
 		"POST /v1/services/{name}/secrets":   forOwner(stream(s.changeSecrets)),
 
+		"POST " + enrol.Path:      forAnyone(answer(s.enrol)),
+		"POST /v1/revocations":    forOperator(answer(s.revoke)),
+		"GET /v1/catalog/members": forOperator(answer(s.catalogMembers)),
+
 		"GET /v1/whoami":                             forAnyTenant(answer(s.whoami)),
 		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),
 		"GET /v1/tenants/{tenant}":                   forTenant(answer(s.tenant)),
@@ -135,7 +141,7 @@ func (s *Server) routes() map[string]route {
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           s.mux,
-		TLSConfig:         s.Credentials.AdminTLS(),
+		TLSConfig:         s.Credentials.OpenTLS(),
 		HTTP2:             keepAlive(),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

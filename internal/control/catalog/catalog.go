@@ -13,6 +13,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 // The keys in etcd. Mirrors follow all that is under recordsPrefix.
@@ -30,6 +32,8 @@ const cacheRetry = 2 * time.Second
 type Config struct {
 	// Self is registered whenever etcd lacks it.
 	Self Node
+	// Credentials are told of every revocation, from Open on.
+	Credentials *pki.Credentials
 	// Endpoints are etcd's client addresses, as URLs or as host:port for HTTPS.
 	Endpoints []string
 	TLS       *tls.Config
@@ -47,6 +51,8 @@ type Catalog struct {
 	config     Config
 	cache      *cache
 	cacheWhole bool
+
+	revocationCame notify.Signal
 
 	sessionMu sync.Mutex
 	session   *session      // nil while etcd is unreachable
@@ -146,6 +152,12 @@ func (c *Catalog) decode(key string, value []byte) (bool, error) {
 			return false, err
 		}
 		return c.putTenant(t)
+	case strings.HasPrefix(key, revocationKind):
+		var r pki.Revocation
+		if err := json.Unmarshal(value, &r); err != nil {
+			return false, err
+		}
+		return c.putRevocation(r)
 	default:
 		return false, fmt.Errorf("%q is no kind of record", key)
 	}
@@ -158,11 +170,14 @@ func (c *Catalog) encode(key string) ([]byte, error) {
 		return json.Marshal(s)
 	}
 	if name, ok := strings.CutPrefix(key, nodeKind); ok {
-		n, _ := c.Node(id.Node(name))
-		return json.Marshal(n)
+		return json.Marshal(c.nodeRecord(id.Node(name)))
 	}
 	if name, ok := strings.CutPrefix(key, tenantKind); ok {
 		return json.Marshal(c.tenantRecord(id.Tenant(name)))
+	}
+	if name, ok := strings.CutPrefix(key, revocationKind); ok {
+		r, _ := c.config.Credentials.Revocation(name)
+		return json.Marshal(r)
 	}
 	return nil, nil
 }

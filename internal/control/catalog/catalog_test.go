@@ -232,7 +232,7 @@ func TestAnotherClustersNodeIsKeptOut(t *testing.T) {
 	foreign, err := credentials.LoadNode(dir)
 	check(t, err)
 	config := cluster.Config(node("b"))
-	config.TLS.Certificates = foreign.CatalogTLS().Certificates
+	config.TLS.GetClientCertificate = foreign.CatalogTLS().GetClientCertificate
 	outsider, _ := follow(t, config)
 	if _, err := outsider.Fetch(t.Context(), "shop"); !errors.Is(err, catalog.ErrUnavailable) {
 		t.Errorf("got %v", err)

@@ -16,6 +16,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	grpcpeer "google.golang.org/grpc/peer"
+
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 const (
@@ -41,6 +45,7 @@ type session struct {
 	client *clientv3.Client
 	ctx    context.Context
 	end    context.CancelCauseFunc
+	member pki.Identity
 }
 
 // Connected reports whether etcd answered when it was last asked.
@@ -84,7 +89,7 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 		go func() {
 			s, err := c.dial(ctx, endpoint)
 			if err == nil {
-				if err = s.probe(race); err != nil {
+				if s.member, err = s.probe(race); err != nil {
 					s.end(err)
 					err = fmt.Errorf("%s: %w", endpoint, err)
 				}
@@ -139,20 +144,24 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 	return s, nil
 }
 
-// probe makes a linearizable read, which only a member of a quorum can answer.
-func (s *session) probe(ctx context.Context) error {
+// probe makes a linearizable read, which only a member of a quorum can
+// answer, and returns who did.
+func (s *session) probe(ctx context.Context) (pki.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	request := &etcdserverpb.RangeRequest{Key: []byte(recordsPrefix)}
 	// Unlike the client's Get, this fails at once if the connection is refused.
-	_, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request)
-	return err
+	var member grpcpeer.Peer
+	_, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request, grpc.Peer(&member))
+	security, _ := member.AuthInfo.(credentials.TLSInfo)
+	return pki.Remote(security.State), err
 }
 
 // mirror reads the whole catalog and then follows it, until the session fails.
 func (c *Catalog) mirror(s *session) error {
 	var probing sync.WaitGroup
 	probing.Go(s.keepProbing)
+	probing.Go(func() { c.enforceRevocations(s) })
 	defer probing.Wait()
 	defer c.endSession(s, nil)
 
@@ -182,7 +191,7 @@ func (s *session) keepProbing() {
 			return
 		case <-time.After(probeInterval):
 		}
-		if err := s.probe(s.ctx); err != nil {
+		if _, err := s.probe(s.ctx); err != nil {
 			s.end(err)
 		}
 	}

@@ -22,6 +22,7 @@ type Mirror struct {
 	mu       sync.RWMutex
 	services map[string]Service
 	nodes    map[id.Node]Node
+	dropped  map[id.Node]Node // the revoked
 	tenants  map[id.Tenant]tenant.Tenant
 	// claimants lists the services that claim each host. There are two only for
 	// as long as the tombstone of the former holder is on its way.
@@ -35,6 +36,7 @@ func newMirror(domain string) *Mirror {
 		domainSuffix: "." + spec.CanonicalHost(domain),
 		services:     make(map[string]Service),
 		nodes:        make(map[id.Node]Node),
+		dropped:      make(map[id.Node]Node),
 		tenants:      make(map[id.Tenant]tenant.Tenant),
 		claimants:    make(map[string][]string),
 		changed:      make(chan struct{}),
@@ -87,7 +89,7 @@ func (m *Mirror) Node(name id.Node) (Node, bool) {
 	return node, ok
 }
 
-// Nodes returns every node that has ever joined, by name.
+// Nodes returns every node that has joined and is not revoked, by name.
 func (m *Mirror) Nodes() []Node {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -169,7 +171,7 @@ func (m *Mirror) putNode(n Node) (bool, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.nodes[n.Name] == n {
+	if _, dropped := m.dropped[n.Name]; dropped || m.nodes[n.Name] == n {
 		return false, nil
 	}
 	m.nodes[n.Name] = n

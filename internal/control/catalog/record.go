@@ -11,6 +11,8 @@
 //   - Records carry their own order, so a mirror never goes back, by whatever
 //     way and however late a record arrives.
 //   - At most one service holds a host name.
+//   - A revocation is never forgotten: a mirror that knows one writes it back to
+//     an etcd that does not.
 //   - A name never passes from one tenant to another, so nothing that is known by
 //     the name (events, metrics, clients' links) can reach a stranger.
 //
@@ -97,6 +99,8 @@ type Node struct {
 	// Admin and Gateway are where operators and clients reach it.
 	Admin   string `json:"admin"`
 	Gateway string `json:"gateway"`
+	// Signer marks a node that can certify those that join or renew.
+	Signer bool `json:"signer,omitempty"`
 	// Draining marks a node that is to hold nothing and to fail its health check.
 	// Only an operator changes it.
 	Draining bool `json:"draining"`

@@ -39,7 +39,7 @@ func NewCluster(t testing.TB, members int) *Cluster {
 		peers[name] = FreeAddr(t)
 		c.Members = append(c.Members, etcd.Config{
 			Name: name, Dir: filepath.Join(t.TempDir(), "etcd"), Listen: FreeAddr(t), Peer: peers[name],
-			Cluster: peers, CredentialsDir: c.Issue(id.Node(name)),
+			Cluster: peers, Credentials: c.Load(id.Node(name)), Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	for i := range members {
@@ -51,6 +51,9 @@ func NewCluster(t testing.TB, members int) *Cluster {
 // Start starts a member that is stopped.
 func (c *Cluster) Start(member int) {
 	config := c.Members[member]
+	var err error
+	config.Credentials, err = credentials.LoadNode(config.Credentials.Dir) // a new process knows only its disk
+	Check(c.t, err)
 	c.stops[member] = Run(c.t, func(ctx context.Context) {
 		if err := etcd.Run(ctx, config); err != nil {
 			c.t.Errorf("%s: %v", config.Name, err)
@@ -68,12 +71,18 @@ func (c *Cluster) Issue(name id.Node) string {
 	return dir
 }
 
+// Load returns new credentials for a node.
+func (c *Cluster) Load(name id.Node) *credentials.Node {
+	issued, err := credentials.LoadNode(c.Issue(name))
+	Check(c.t, err)
+	return issued
+}
+
 // Config returns the configuration of a node's mirror, with an empty cache.
 func (c *Cluster) Config(self catalog.Node) catalog.Config {
-	issued, err := credentials.LoadNode(c.Issue(self.Name))
-	Check(c.t, err)
+	issued := c.Load(self.Name)
 	config := catalog.Config{
-		Self: self, TLS: issued.CatalogTLS(), Domain: "localhost",
+		Self: self, Credentials: issued.Credentials, TLS: issued.CatalogTLS(), Domain: "localhost",
 		CacheDir: c.t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, member := range c.Members {

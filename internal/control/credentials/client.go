@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 
 	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 // ClientConfig is the file by which commands find a cluster and prove that
@@ -21,6 +23,11 @@ type ClientConfig struct {
 	Token     string     `yaml:"token"`
 	// CA is the cluster's authority, in PEM.
 	CA string `yaml:"ca"`
+	// Authority is the directory with which nodes are invited and revoked, if this
+	// machine has it.
+	Authority string `yaml:"authority,omitempty"`
+	// Revoked nodes are never shown the token, wherever they turn up.
+	Revoked []id.Node `yaml:"revoked,omitempty"`
 }
 
 // Endpoint is one node's admin API.
@@ -65,14 +72,31 @@ func (c ClientConfig) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return writeSecret(path, data)
+	return pki.WriteSecret(path, data)
 }
 
 // TLS configures a client that trusts this cluster's nodes and nothing else.
 func (c ClientConfig) TLS() *tls.Config {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.CA))
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ClusterName}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ClusterName,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if server := pki.Remote(state); slices.Contains(c.Revoked, id.Node(server.Name)) {
+				return fmt.Errorf("%s %w", server, pki.ErrRevoked)
+			}
+			return nil
+		},
+	}
+}
+
+// Without returns the configuration as it must be once a node is revoked.
+func (c ClientConfig) Without(node id.Node) ClientConfig {
+	c.Endpoints = slices.DeleteFunc(slices.Clone(c.Endpoints), func(e Endpoint) bool { return e.Node == node })
+	if !slices.Contains(c.Revoked, node) {
+		c.Revoked = append(slices.Clone(c.Revoked), node)
+	}
+	return c
 }
 
 func certPool(caPEM []byte) (*x509.CertPool, error) {

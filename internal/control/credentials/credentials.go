@@ -4,8 +4,9 @@
 // An [Authority] is a directory that stays with the operator: it holds the
 // cluster's certificate authority and the admin token. A node is given its own
 // certificate and only a hash of the token, so its disk does not give the token
-// away. Operators are given a [ClientConfig]. All files are private to their
-// owner. The package starts no goroutines.
+// away. Only signers, the few nodes that let others join and renew, also hold
+// the authority's key. Operators are given a [ClientConfig]. All files are private
+// to their owner. The package starts no goroutines.
 package credentials
 
 import (
@@ -38,7 +39,8 @@ const (
 
 // Authority issues a cluster's credentials.
 type Authority struct {
-	issuer *pki.Authority
+	Issuer *pki.Authority
+	dir    string
 	caPEM  []byte
 	token  []byte
 	// secretsKey is the content of its file.
@@ -48,17 +50,25 @@ type Authority struct {
 // OpenAuthority returns the authority in dir, and first creates one if there is
 // none.
 func OpenAuthority(dir string) (*Authority, error) {
-	caFile := filepath.Join(dir, pki.AuthorityFile)
-	if _, err := os.Stat(caFile); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(dir, pki.AuthorityFile)); errors.Is(err, fs.ErrNotExist) {
 		if err := createAuthority(dir); err != nil {
 			return nil, err
 		}
+	}
+	return LoadAuthority(dir)
+}
+
+// LoadAuthority returns the authority in dir, which must exist.
+func LoadAuthority(dir string) (*Authority, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
 	}
 	issuer, err := pki.LoadAuthority(dir)
 	if err != nil {
 		return nil, err
 	}
-	caPEM, err := os.ReadFile(caFile)
+	caPEM, err := os.ReadFile(filepath.Join(dir, pki.AuthorityFile))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +80,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{issuer: issuer, caPEM: caPEM, token: bytes.TrimSpace(token), secretsKey: secretsKey}, nil
+	return &Authority{Issuer: issuer, dir: dir, caPEM: caPEM, token: bytes.TrimSpace(token), secretsKey: secretsKey}, nil
 }
 
 // createAuthority writes the certificate last, so that it marks a whole one.
@@ -79,10 +89,10 @@ func createAuthority(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := writeSecret(filepath.Join(dir, tokenFile), []byte(rand.Text()+"\n")); err != nil {
+	if err := pki.WriteSecret(filepath.Join(dir, tokenFile), []byte(rand.Text()+"\n")); err != nil {
 		return err
 	}
-	if err := writeSecret(filepath.Join(dir, secretsKeyFile), []byte(rand.Text()+rand.Text()+"\n")); err != nil {
+	if err := pki.WriteSecret(filepath.Join(dir, secretsKeyFile), []byte(rand.Text()+rand.Text()+"\n")); err != nil {
 		return err
 	}
 	return issuer.Save(dir)
@@ -91,30 +101,47 @@ func createAuthority(dir string) error {
 // Issue writes into dir all that the machine of that name needs, to run a node
 // or a member of the catalog.
 func (a *Authority) Issue(name id.Node, dir string) error {
-	issued, err := a.issuer.Issue(pki.Node, string(name), ClusterName)
+	issued, err := a.Issuer.Issue(pki.Node, string(name), ClusterName)
 	if err != nil {
 		return err
 	}
-	if err := issued.Save(dir); err != nil {
-		return err
+	return SaveNode(dir, issued, Shared{tokenHashFile: fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)), secretsKeyFile: a.secretsKey})
+}
+
+// MakeSigner adds the authority's key to a directory that [Authority.Issue] wrote.
+func (a *Authority) MakeSigner(dir string) error { return a.Issuer.Save(dir) }
+
+// Shared is the files, by name, that are the same at every node.
+type Shared map[string][]byte
+
+// sharedFiles are all that [Shared] may hold.
+var sharedFiles = []string{tokenHashFile, secretsKeyFile}
+
+// SaveNode writes the certificate last, so that it marks a whole directory.
+func SaveNode(dir string, issued *pki.Credentials, shared Shared) error {
+	for _, name := range sharedFiles {
+		if err := pki.WriteSecret(filepath.Join(dir, name), shared[name]); err != nil {
+			return err
+		}
 	}
-	if err := writeSecret(filepath.Join(dir, secretsKeyFile), a.secretsKey); err != nil {
-		return err
-	}
-	return writeSecret(filepath.Join(dir, tokenHashFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)))
+	return issued.Save(dir)
 }
 
 // ClientConfig returns what an operator needs to reach those endpoints.
 func (a *Authority) ClientConfig(endpoints []Endpoint) ClientConfig {
-	return ClientConfig{Endpoints: endpoints, Token: string(a.token), CA: string(a.caPEM)}
+	return ClientConfig{Endpoints: endpoints, Token: string(a.token), CA: string(a.caPEM), Authority: a.dir}
 }
 
 // Node is what [Authority.Issue] gave to one machine.
 type Node struct {
 	*pki.Credentials
+	Dir    string
+	Shared Shared
 	// SecretsKey is the same at all nodes, and encrypts services' secrets.
 	SecretsKey []byte
-	tokenHash  []byte
+	// Signer is nil unless the machine holds the authority's key.
+	Signer    *pki.Authority
+	tokenHash []byte
 }
 
 // LoadNode reads a directory that [Authority.Issue] wrote.
@@ -123,32 +150,27 @@ func LoadNode(dir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, tokenHashFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("load credentials: %w", err)
+	shared := Shared{}
+	for _, name := range sharedFiles {
+		if shared[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, fmt.Errorf("load credentials: %w", err)
+		}
 	}
-	hash, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	hash, err := hex.DecodeString(string(bytes.TrimSpace(shared[tokenHashFile])))
 	if err != nil || len(hash) != sha256.Size {
-		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", path)
+		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", filepath.Join(dir, tokenHashFile))
 	}
-	secretsKey, err := os.ReadFile(filepath.Join(dir, secretsKeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load credentials: %w", err)
+	signer, err := pki.LoadAuthority(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	return &Node{Credentials: issued, SecretsKey: bytes.TrimSpace(secretsKey), tokenHash: hash}, nil
+	return &Node{Credentials: issued, Dir: dir, Shared: shared, SecretsKey: bytes.TrimSpace(shared[secretsKeyFile]), Signer: signer, tokenHash: hash}, nil
 }
 
 // Admits reports, in constant time, whether token is the admin token.
 func (n *Node) Admits(token string) bool {
 	hash := sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(hash[:], n.tokenHash) == 1
-}
-
-// AdminTLS configures the admin API's server, whose clients show a token in
-// place of a certificate.
-func (n *Node) AdminTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: n.ServerTLS().Certificates}
 }
 
 // CatalogTLS configures a client of the cluster's own etcd.
@@ -170,20 +192,4 @@ func OutsideTLS(dir string) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, RootCAs: roots}, nil
-}
-
-// writeSecret replaces a file atomically.
-func writeSecret(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".secret-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
 }

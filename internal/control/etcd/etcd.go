@@ -2,24 +2,32 @@
 //
 // It is meant for a process of its own, because etcd exits the process when it
 // meets an error that it cannot handle. Clients and other members must show a
-// certificate of the cluster's authority. The goroutines are etcd's, and have
+// certificate of the cluster's authority, under a name that is not revoked. Only
+// members take part in etcd's consensus or may manage it. All goroutines have
 // ended when [Run] returns.
 package etcd
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -42,39 +50,100 @@ type Config struct {
 	Listen, Peer string
 	// Cluster gives every member's peer address, this one's included, as the
 	// others dial it. It must be the same at all of them.
-	Cluster map[string]string
-	// CredentialsDir is as [credentials.Authority.Issue] leaves it.
-	CredentialsDir string
+	Cluster     map[string]string
+	Credentials *credentials.Node
+	Logger      *slog.Logger
 }
+
+// errReconfigure means that etcd must start again, with a shorter list of members.
+var errReconfigure = errors.New("a member was revoked")
 
 // Run serves until ctx ends or etcd fails.
 func Run(ctx context.Context, config Config) error {
-	settings, err := config.settings()
+	g := &guard{
+		trust: config.Credentials.Credentials, members: slices.Sorted(maps.Keys(config.Cluster)),
+		path: filepath.Join(config.Dir, "revocations.json"), logger: config.Logger,
+	}
+	if err := g.load(); err != nil {
+		config.Logger.Warn("the list of revocations is damaged, and will be refilled", "error", err)
+	}
+	for {
+		if err := g.trust.Refuses(g.trust.Identity().Name); err != nil {
+			return err
+		}
+		if err := config.serve(ctx, g); !errors.Is(err, errReconfigure) {
+			return err
+		}
+		config.Logger.Info("a member was revoked, so etcd starts again without its connections")
+	}
+}
+
+func (c Config) serve(ctx context.Context, g *guard) error {
+	trusted := g.trustedMembers()
+	settings, err := c.settings(trusted)
 	if err != nil {
 		return err
 	}
+	settings.GRPCAdditionalServerOptions = g.options()
 	member, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
-	defer member.Close()
-	select {
-	case <-ctx.Done():
-		select {
-		case <-member.Server.ReadyNotify():
-		default:
-			// Close waits for listeners that in turn wait for a quorum or a stop.
-			member.Server.HardStop()
+	defer stop(member)
+	store := v3client.New(member.Server)
+	defer func() { _ = store.Close() }()
+
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chores.Go(func() { g.follow(ctx, store) })
+	chores.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
+	for {
+		revoked := g.revoked.Wait()
+		if len(g.trustedMembers()) < len(trusted) {
+			return errReconfigure
 		}
-		return nil
-	case err := <-member.Err():
-		return fmt.Errorf("etcd: %w", err)
-	case <-member.Server.StopNotify():
-		return errors.New("etcd stopped by itself; see its log")
+		select {
+		case <-revoked:
+		case <-ctx.Done():
+			return nil
+		case err := <-member.Err():
+			return fmt.Errorf("etcd: %w", err)
+		case <-member.Server.StopNotify():
+			return errors.New("etcd stopped by itself; see its log")
+		}
 	}
 }
 
-func (c Config) settings() (*embed.Config, error) {
+func stop(member *embed.Etcd) {
+	select {
+	case <-member.Server.ReadyNotify():
+	default:
+		// Close waits for listeners that in turn wait for a quorum or a stop.
+		member.Server.HardStop()
+	}
+	member.Close()
+}
+
+// askSigners renews through their admin API, since a member is no peer of theirs.
+func (c Config) askSigners(store *clientv3.Client) func(context.Context, enrol.Request) (enrol.Grant, error) {
+	return func(ctx context.Context, request enrol.Request) (enrol.Grant, error) {
+		nodes, err := store.Get(ctx, catalog.NodesPrefix, clientv3.WithPrefix(), clientv3.WithSerializable())
+		if err != nil {
+			return enrol.Grant{}, err
+		}
+		var addresses []string
+		for _, record := range nodes.Kvs {
+			if node := (catalog.Node{}); json.Unmarshal(record.Value, &node) == nil && node.Signer {
+				addresses = append(addresses, node.Admin)
+			}
+		}
+		return enrol.Ask(ctx, addresses, c.Credentials.ClientTLS(pki.Node, ""), request)
+	}
+}
+
+func (c Config) settings(trusted []string) (*embed.Config, error) {
 	advertised, ok := c.Cluster[c.Name]
 	if !ok {
 		return nil, fmt.Errorf("the cluster does not list this member, %q", c.Name)
@@ -86,9 +155,9 @@ func (c Config) settings() (*embed.Config, error) {
 	https := func(addr string) []url.URL { return []url.URL{{Scheme: "https", Host: addr}} }
 	// Certificates name the cluster, not addresses, which NAT and relays change.
 	security := transport.TLSInfo{
-		CertFile:            filepath.Join(c.CredentialsDir, pki.CertFile),
-		KeyFile:             filepath.Join(c.CredentialsDir, pki.KeyFile),
-		TrustedCAFile:       filepath.Join(c.CredentialsDir, pki.AuthorityFile),
+		CertFile:            filepath.Join(c.Credentials.Dir, pki.CertFile),
+		KeyFile:             filepath.Join(c.Credentials.Dir, pki.KeyFile),
+		TrustedCAFile:       filepath.Join(c.Credentials.Dir, pki.AuthorityFile),
 		ClientCertAuth:      true,
 		ServerName:          credentials.ClusterName,
 		SkipClientSANVerify: true,
@@ -100,6 +169,11 @@ func (c Config) settings() (*embed.Config, error) {
 	s.ListenPeerUrls, s.AdvertisePeerUrls = https(c.Peer), https(advertised)
 	s.InitialCluster, s.InitialClusterToken = strings.Join(members, ","), "driftwell"
 	s.ClientTLSInfo, s.PeerTLSInfo = security, security
+	// Where members are not named after their certificates, there is no telling
+	// them from other nodes.
+	if c.Name == c.Credentials.Identity().Name {
+		s.PeerTLSInfo.AllowedCNs = trusted
+	}
 	s.TlsMinVersion = "TLS1.3"
 	s.TickMs, s.ElectionMs = heartbeatMillis, electionMillis
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions

@@ -7,14 +7,17 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // The PEM files in a directory of credentials, or of an authority.
 const (
 	AuthorityFile    = "ca.pem"
-	AuthorityKeyFile = "ca-key.pem" // only in the authority's directory
+	AuthorityKeyFile = "ca-key.pem" // only the operator and signers have it
 	CertFile         = "cert.pem"
 	KeyFile          = "key.pem"
 )
@@ -36,11 +39,13 @@ func LoadAuthority(dir string) (*Authority, error) {
 	return &Authority{cert: cert, key: key}, nil
 }
 
-// Save writes the credentials to dir, which is created if need be.
+// Save writes the credentials to dir, which is created if need be. Over earlier
+// ones with the same key it is atomic, so other processes may be reading them.
 func (c *Credentials) Save(dir string) error {
-	err := savePair(dir, CertFile, KeyFile, c.cert, c.key)
+	own := c.own.Load()
+	err := savePEM(filepath.Join(dir, AuthorityFile), "CERTIFICATE", c.authority.Raw)
 	if err == nil {
-		err = savePEM(filepath.Join(dir, AuthorityFile), "CERTIFICATE", c.authority.Raw)
+		err = savePair(dir, CertFile, KeyFile, own.cert, own.key)
 	}
 	if err != nil {
 		return fmt.Errorf("save credentials: %w", err)
@@ -58,33 +63,72 @@ func Load(dir string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	if err := cert.CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("load credentials: %s in %s was not issued by its %s: %w", CertFile, dir, AuthorityFile, err)
+	loaded, err := NewCredentials(authority, cert, key)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", dir, err)
 	}
-	return &Credentials{authority: authority, cert: cert, key: key}, nil
+	return loaded, nil
+}
+
+// OpenKey returns the key in dir, and first makes one if there is none.
+func OpenKey(dir string) (*ecdsa.PrivateKey, error) {
+	path := filepath.Join(dir, KeyFile)
+	der, err := loadPEM(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err := NewKey()
+		if err != nil {
+			return nil, err
+		}
+		return key, saveKey(path, key)
+	} else if err != nil {
+		return nil, err
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(der) // nil if it is no key at all
+	key, ok := parsed.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("%s is not an ECDSA key", path)
+	}
+	return key, nil
 }
 
 func savePair(dir, certFile, keyFile string, cert *x509.Certificate, key *ecdsa.PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	if err := savePEM(filepath.Join(dir, keyFile), "PRIVATE KEY", der); err != nil {
+	if err := saveKey(filepath.Join(dir, keyFile), key); err != nil {
 		return err
 	}
 	return savePEM(filepath.Join(dir, certFile), "CERTIFICATE", cert.Raw)
 }
 
-// savePEM syncs, because a node cannot start without these files.
-func savePEM(path, kind string, der []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func saveKey(path string, key *ecdsa.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: kind, Bytes: der}), file.Sync(), file.Close())
+	return savePEM(path, "PRIVATE KEY", der)
+}
+
+func savePEM(path, kind string, der []byte) error {
+	return WriteSecret(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+// WriteSecret replaces a file, atomically and durably, with one that only its
+// owner can read.
+func WriteSecret(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, ".secret-")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return disk.OS{}.SyncDir(dir)
 }
 
 func loadPair(dir, certFile, keyFile string) (*x509.Certificate, *ecdsa.PrivateKey, error) {
@@ -100,6 +144,14 @@ func loadPair(dir, certFile, keyFile string) (*x509.Certificate, *ecdsa.PrivateK
 }
 
 func loadCertificate(path string) (*x509.Certificate, error) {
+	der, err := loadPEM(path)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(der)
+}
+
+func loadPEM(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -108,5 +160,5 @@ func loadCertificate(path string) (*x509.Certificate, error) {
 	if block == nil {
 		return nil, fmt.Errorf("%s holds no PEM block", path)
 	}
-	return x509.ParseCertificate(block.Bytes)
+	return block.Bytes, nil
 }

@@ -4,6 +4,10 @@
 // checked against that identity rather than against an address, so a node may
 // move, or be reached through a relay. Only the cluster's own [Authority] is
 // trusted, never the system's roots.
+//
+// A [Revocation] is of a name, and so of all its certificates, past and future.
+// It is signed by the authority and never lapses, so it can be taken from anyone
+// and in any order. The package starts no goroutines.
 package pki
 
 import (
@@ -18,9 +22,11 @@ import (
 )
 
 const (
-	lifetime = 10 * 365 * 24 * time.Hour
+	year              = 365 * 24 * time.Hour
+	authorityLifetime = 30 * year
+	issuedLifetime    = 10 * year
 	// backdate keeps a node whose wall clock is far behind in touch with the rest.
-	backdate = 365 * 24 * time.Hour
+	backdate = year
 )
 
 // Role is what the holder of a certificate may do.
@@ -43,7 +49,8 @@ type Identity struct {
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 
-func identityOf(cert *x509.Certificate) Identity {
+// IdentityOf returns whom a certificate names, whoever issued it.
+func IdentityOf(cert *x509.Certificate) Identity {
 	identity := Identity{Name: cert.Subject.CommonName}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
 		identity.Role = Role(units[0])
@@ -59,24 +66,48 @@ type Authority struct {
 
 // NewAuthority creates the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
-	cert, key, err := sign(nil, &x509.Certificate{
+	key, err := NewKey()
+	if err != nil {
+		return nil, fmt.Errorf("create authority: %w", err)
+	}
+	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Driftwell cluster authority"},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	})
+	}
+	cert, err := (&Authority{cert: template, key: key}).certify(template, &key.PublicKey, authorityLifetime)
 	if err != nil {
 		return nil, fmt.Errorf("create authority: %w", err)
 	}
 	return &Authority{cert: cert, key: key}, nil
 }
 
-// Issue creates credentials that serve for both ends of a connection. hosts are
-// IP addresses and DNS names, for clients such as etcd's that check those.
+// NewKey makes a private key of the one kind that a cluster uses.
+func NewKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// Certificate returns the authority's own certificate, which is public.
+func (a *Authority) Certificate() *x509.Certificate { return a.cert }
+
+// Issue creates a key, and credentials that last long enough to need no renewal.
 func (a *Authority) Issue(role Role, name string, hosts ...string) (*Credentials, error) {
+	key, err := NewKey()
+	if err != nil {
+		return nil, err
+	}
+	cert, err := a.Certify(Identity{role, name}, &key.PublicKey, issuedLifetime, hosts...)
+	if err != nil {
+		return nil, err
+	}
+	return NewCredentials(a.cert, cert, key)
+}
+
+// Certify makes a certificate that serves for both ends of a connection. hosts
+// are IP addresses and DNS names, for clients such as etcd's that check those.
+func (a *Authority) Certify(holder Identity, key *ecdsa.PublicKey, lifetime time.Duration, hosts ...string) (*x509.Certificate, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		Subject:     pkix.Name{CommonName: holder.Name, OrganizationalUnit: []string{string(holder.Role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -87,28 +118,19 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (*Credentials
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	cert, key, err := sign(a, template)
+	cert, err := a.certify(template, key, lifetime)
 	if err != nil {
-		return nil, fmt.Errorf("issue certificate for %s: %w", Identity{role, name}, err)
+		return nil, fmt.Errorf("issue certificate for %s: %w", holder, err)
 	}
-	return &Credentials{authority: a.cert, cert: cert, key: key}, nil
+	return cert, nil
 }
 
-// sign makes a key and its certificate, which is self-signed if issuer is nil.
-func sign(issuer *Authority, template *x509.Certificate) (*x509.Certificate, *ecdsa.PrivateKey, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if issuer == nil {
-		issuer = &Authority{cert: template, key: key}
-	}
+func (a *Authority) certify(template *x509.Certificate, key *ecdsa.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.Add(-backdate), now.Add(lifetime)
-	der, err := x509.CreateCertificate(rand.Reader, template, issuer.cert, key.Public(), issuer.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	cert, err := x509.ParseCertificate(der)
-	return cert, key, err
+	return x509.ParseCertificate(der)
 }

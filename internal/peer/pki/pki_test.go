@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func must[T any](v T, err error) T {
@@ -40,7 +41,14 @@ func TestWhoMayConnect(t *testing.T) {
 	impostor := must(theirs.Issue(Node, "b"))
 	impostor.authority = ours.cert
 	anonymous := a.ClientTLS(Node, "b")
-	anonymous.Certificates = nil
+	anonymous.GetClientCertificate = nil
+	thief := must(ours.Issue(Node, "thief"))
+	if _, err := b.Honour(must(theirs.Revoke("a"))); err == nil {
+		t.Error("another cluster's revocation was honoured")
+	}
+	must(b.Honour(must(ours.Revoke("thief"))))
+	key := must(NewKey())
+	lapsed := must(NewCredentials(ours.cert, must(ours.Certify(Identity{Node, "c"}, &key.PublicKey, -time.Hour)), key))
 
 	for name, test := range map[string]struct {
 		client, server *tls.Config
@@ -53,6 +61,10 @@ func TestWhoMayConnect(t *testing.T) {
 		"wrong client role":   {admin.ClientTLS(Node, "b"), b.ServerTLS(Node), false},
 		"foreign server":      {a.ClientTLS(Node, "b"), impostor.ServerTLS(Node), false},
 		"foreign client":      {impostor.ClientTLS(Node, "a"), a.ServerTLS(Node), false},
+		"revoked client":      {thief.ClientTLS(Node, "b"), b.ServerTLS(Node), false},
+		"revoked server":      {b.ClientTLS(Node, ""), thief.ServerTLS(Node), false},
+		"expired client":      {lapsed.ClientTLS(Node, "b"), b.ServerTLS(Node), false},
+		"expired server":      {b.ClientTLS(Node, "c"), lapsed.ServerTLS(Node), false},
 		"without certificate": {anonymous, b.ServerTLS(Node), false},
 	} {
 		if got := connects(t, test.client, test.server); got != test.want {
@@ -74,7 +86,7 @@ func TestSaveAndLoad(t *testing.T) {
 	if !connects(t, must(first.Issue(Node, "b")).ClientTLS(Node, "a"), a.ServerTLS(Node)) {
 		t.Error("loaded credentials were not accepted")
 	}
-	if a.cert.VerifyHostname("10.0.0.1") != nil || a.cert.VerifyHostname("a.example") != nil {
+	if a.Certificate().VerifyHostname("10.0.0.1") != nil || a.Certificate().VerifyHostname("a.example") != nil {
 		t.Error("the certificate lacks its hosts")
 	}
 	if mode := must(os.Stat(filepath.Join(nodeDir, KeyFile))).Mode(); mode.Perm() != 0o600 {

@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const maxTokenBytes = 4 << 10
+
+// operator is a cluster's configuration together with its authority.
+type operator struct {
+	path      string
+	config    credentials.ClientConfig
+	authority *credentials.Authority
+}
+
+// asOperator makes a command's body out of one that signs something about a node.
+func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) error) {
+	dir := cmd.Flags().String("authority", "", "the `directory` of the cluster's authority (default: the one that --config names)")
+	cmd.Args = exactArgs("NODE")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := spec.CheckName(args[0]); err != nil {
+			return usageError{err}
+		}
+		var o operator
+		if o.path, o.config, err = loadConfig(cmd); err != nil {
+			return err
+		}
+		if o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.config.Authority)); err != nil {
+			return usagef("this needs the directory that `driftwell credentials` made as DIR/authority; pass --authority (%v)", err)
+		}
+		if o.authority.ClientConfig(nil).CA != o.config.CA {
+			return usagef("that authority is not the one of the cluster in %s", o.path)
+		}
+		return run(cmd, o, id.Node(args[0]))
+	}
+}
+
+func checkUnrevoked(config credentials.ClientConfig, node id.Node) error {
+	if slices.Contains(config.Revoked, node) {
+		return usagef("%s has been revoked, and a name is never trusted again: choose another", node)
+	}
+	return nil
+}
+
+func newInviteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "invite NODE --site SITE",
+		Short: "Print the line with which a machine joins the cluster",
+		Long: "Print the line with which one machine joins the cluster under that name.\n" +
+			"Its token is a secret until it is used or expires.",
+		Example: "  driftwell node invite oslo-1 --site oslo",
+	}
+	site := cmd.Flags().String("site", "", "the `name` of the machine's site")
+	ttl := cmd.Flags().Duration("ttl", time.Hour, "for how long the token can be used")
+	via := cmd.Flags().StringSlice("via", nil, "`addresses` at which the machine reaches some nodes' admin API (default: those in --config)")
+	asJSON := addJSONFlag(cmd)
+	requireFlags(cmd, "site")
+	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+		if err := checkUnrevoked(o.config, node); err != nil {
+			return err
+		}
+		var addresses []string
+		for _, address := range *via {
+			addresses = append(addresses, withPort(address, adminPort))
+		}
+		if addresses == nil {
+			for _, i := range rand.Perm(len(o.config.Endpoints)) {
+				addresses = append(addresses, o.config.Endpoints[i].Address)
+			}
+		}
+		expires := time.Now().Add(*ttl).Truncate(time.Second)
+		token, err := enrol.Invite(o.authority.Issuer, node, id.Site(*site), expires, addresses)
+		if err != nil {
+			return usageError{err}
+		}
+		if *asJSON {
+			return printJSON(cmd, map[string]any{"node": node, "site": *site, "expires": expires, "token": token.String()})
+		}
+		note(cmd, "Run this on the machine, as root, within %v:", *ttl)
+		return printLine(cmd, "driftwell join %s", token)
+	})
+	return cmd
+}
+
+func newJoinCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "join TOKEN",
+		Short: "Join this machine to a cluster",
+		Long: "Make this machine's key, have the cluster certify it, and save all that `driftwell node` needs.\n" +
+			"TOKEN is from `driftwell node invite`. If it is -, it is read from stdin.",
+		Args: exactArgs("TOKEN"),
+	}
+	dir := cmd.Flags().String("credentials", defaultCredentialsDir, "the `directory` to keep the credentials in")
+	advertise := cmd.Flags().String("advertise", "", "the `address` at which other nodes reach this one (default: the one from which it reaches them)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		text := args[0]
+		if text == "-" {
+			typed, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), maxTokenBytes))
+			if err != nil {
+				return err
+			}
+			text = string(typed)
+		}
+		token, err := enrol.ParseToken(text)
+		if err != nil {
+			return usageError{err}
+		}
+		if held, err := credentials.LoadNode(*dir); err == nil && !token.IsFor(held.Credentials) {
+			return usagef("%s holds the credentials of %s already; to join anew, remove it and the node's --dir", *dir, held.Identity())
+		}
+		settings, err := enrol.Join(cmd.Context(), token, *dir, credentials.Settings{Advertise: *advertise})
+		if err != nil {
+			return err
+		}
+		note(cmd, "This machine is now %s, at the site %s, and other nodes will look for it at %s.", token.Node, settings.Site, settings.Advertise)
+		note(cmd, "Start it with `systemctl enable --now driftwell-node`, or with `driftwell node`.")
+		return nil
+	}
+	return cmd
+}
+
+func newRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node, and then put it out of the cluster for good",
+		Long:  "Drain a node, and then revoke it. No service loses redundancy on the way. The name cannot be used again.",
+	}
+	confirmed := addFinalityFlag(cmd)
+	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+		client := admin.NewClient(o.config)
+		defer client.Close()
+		members, err := client.CatalogMembers(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if slices.Contains(members, string(node)) {
+			return fmt.Errorf("%s is also a member of the catalog, which would lose it: `node drain` retires the node alone, and `node revoke` both", node)
+		}
+		if err := confirmed(node); err != nil {
+			return err
+		}
+		progress := newDisplay(cmd)
+		err = client.Drain(cmd.Context(), node, progress.show)
+		progress.close()
+		if err != nil {
+			return err
+		}
+		return o.revoke(cmd, node)
+	})
+	return cmd
+}
+
+func newRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke NODE",
+		Short: "Cut a machine off at once and for good",
+		Long: "Close a machine's connections to all nodes and to the catalog, and refuse its name from now on.\n" +
+			"To its services that is a crash, which they repair. It works with the catalog down.",
+	}
+	confirmed := addFinalityFlag(cmd)
+	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+		if err := confirmed(node); err != nil {
+			return err
+		}
+		return o.revoke(cmd, node)
+	})
+	return cmd
+}
+
+// addFinalityFlag adds --yes, and returns what asks in its absence.
+func addFinalityFlag(cmd *cobra.Command) (confirmed func(id.Node) error) {
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
+	return func(node id.Node) error {
+		if *yes || !isTerminal(cmd.InOrStdin()) {
+			return nil
+		}
+		note(cmd, "This cannot be undone: no machine will ever be %s again.", node)
+		return confirm(cmd, string(node))
+	}
+}
+
+func (o operator) revoke(cmd *cobra.Command, node id.Node) error {
+	revocation, err := o.authority.Issuer.Revoke(string(node))
+	if err != nil {
+		return err
+	}
+	// The node must not be shown the admin token again, not even for this.
+	config := o.config.Without(node)
+	if len(config.Endpoints) == 0 {
+		return usagef("%s is the only endpoint in %s: add another node's first", node, o.path)
+	}
+	client := admin.NewClient(config)
+	defer client.Close()
+	reach, err := client.Revoke(cmd.Context(), revocation)
+	if err != nil {
+		return err
+	}
+	note(cmd, "%s is revoked.", node)
+	if len(reach.Untold) > 0 {
+		note(cmd, "These nodes could not be told, and will hear it from the first peer that they meet: %v", reach.Untold)
+	}
+	if !reach.Catalog {
+		note(cmd, "The catalog could not be told, and will hear it from the first node that reaches it.")
+	}
+	if err := config.Save(o.path); err != nil {
+		return errors.Join(fmt.Errorf("%s still trusts %s: list it there under `revoked`", o.path, node), err)
+	}
+	return nil
+}
