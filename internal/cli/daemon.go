@@ -50,6 +50,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			f.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
 			defer tuneCollector()()
+			f.Version = buildInfo().Version
 			return node.Run(cmd.Context(), f.Config)
 		},
 	}

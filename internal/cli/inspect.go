@@ -55,26 +55,6 @@ func newListCommand() *cobra.Command {
 	return cmd
 }
 
-func newNodesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		nodes, err := client.Nodes(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, nodes)
-		}
-		var rows [][]string
-		for _, n := range nodes {
-			rows = append(rows, []string{string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr})
-		}
-		return printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "RTT", "GATEWAY", "PEER"}, rows)
-	})
-	return cmd
-}
-
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status NAME", Short: "Show a service's primary and members", Args: exactArgs("NAME")}
 	asJSON := addJSONFlag(cmd)

@@ -51,6 +51,7 @@ type Machine struct {
 	Paused  bool   `json:"paused"`
 	Gateway string `json:"gateway,omitempty"` // a URL, the same after every start
 	Admin   string `json:"admin,omitempty"`   // host:port
+	Peer    string `json:"peer,omitempty"`    // host:port, past the simulated network
 	Pid     int    `json:"pid"`               // zero while it is down
 	Dir     string `json:"dir"`               // can be read and changed while it is down, too
 	Log     string `json:"log"`

@@ -36,20 +36,20 @@ var errDown = errors.New("it is not running")
 
 // machine is a node or a member of the catalog, across all runs of its process.
 type machine struct {
-	name, site string
-	sourceIP   netip.Addr
-	listen     string // a node's gateway, or where a member of the catalog takes clients
-	admin      string
-	dir        string
-	disk       loopdisk.Disk // nodes only
-	diskBytes  int64
-	binary     string
-	args       []string
-	extra      Extra
-	layout     layout
-	cgroup     cgroup.Group
-	network    *relay.Network
-	logger     *slog.Logger
+	name, site  string
+	sourceIP    netip.Addr
+	listen      string // a node's gateway, or where a member of the catalog takes clients
+	admin, peer string
+	dir         string
+	disk        loopdisk.Disk // nodes only
+	diskBytes   int64
+	binary      string
+	args        []string
+	extra       Extra
+	layout      layout
+	cgroup      cgroup.Group
+	network     *relay.Network
+	logger      *slog.Logger
 
 	mu         sync.Mutex // one request at a time
 	diskFailed bool
@@ -82,7 +82,7 @@ func (m *machine) running() *run {
 }
 
 func (m *machine) status() Machine {
-	status := Machine{Name: m.name, Site: m.site, Admin: m.admin, Dir: m.dir, Log: m.layout.log(m.name), Credentials: m.credentials()}
+	status := Machine{Name: m.name, Site: m.site, Admin: m.admin, Peer: m.peer, Dir: m.dir, Log: m.layout.log(m.name), Credentials: m.credentials()}
 	if m.isNode() {
 		status.Gateway = "http://" + m.listen
 	}

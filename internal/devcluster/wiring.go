@@ -152,7 +152,7 @@ func (s *supervisor) wireNodes(catalog string) error {
 		if err := errors.Join(peerErr, gatewayErr, adminErr); err != nil {
 			return err
 		}
-		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
+		m.listen, m.admin, m.peer, m.extra = gateway, admin, peer, s.plan.Extra
 		site := s.plan.Topology.site(m.site)
 		m.args = []string{
 			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,

@@ -43,6 +43,8 @@ const finishTimeout = 10 * time.Second
 type Config struct {
 	Site     id.Site
 	Location catalog.Location
+	// Version is the program's, for operators to see.
+	Version string
 	// Dir holds all that the node stores. No two nodes can share one.
 	Dir string
 	// Credentials also give the node its name.
@@ -117,6 +119,9 @@ func (n *node) claim() error {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
+	if err := stampFormat(n.Dir); err != nil {
+		return err
+	}
 	if n.gatewayListener, err = net.Listen("tcp", n.Gateway); err != nil {
 		return fmt.Errorf("open the gateway: %w", err)
 	}
@@ -139,7 +144,7 @@ func (n *node) join() (err error) {
 	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
-			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise, Signer: n.Credentials.Signer != nil,
+			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise, Version: n.Version, Signer: n.Credentials.Signer != nil,
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
@@ -253,6 +258,9 @@ func (n *node) serve(stop context.Context) error {
 	defer cancel()
 	if err := front.Shutdown(finishing); err != nil {
 		n.Logger.Warn("some requests did not finish in time", "error", err)
+	}
+	if stop.Err() != nil {
+		n.host.StepDown() // another node may have handed something over meanwhile
 	}
 	closed := errors.Join(front.Close(), back.Close())
 	stopMembers()

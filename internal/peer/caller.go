@@ -79,7 +79,7 @@ type caller struct {
 func startCaller(s *session, conn *tls.Conn) *caller {
 	c := &caller{session: s, ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
 	ctx, end := context.WithCancel(s.ctx)
-	c.writer = frameWriter{conn: conn, hasRoom: conn.NetConn().(countedConn).HasRoom, fail: end}
+	c.writer = frameWriter{conn: conn, hasRoom: conn.NetConn().(*greetedConn).HasRoom, fail: end}
 	// Only the socket is closed: a polite goodbye would wait for a dead peer.
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	go func() {

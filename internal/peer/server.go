@@ -56,7 +56,7 @@ func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *
 	s.handlers = map[string]handler{}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.inbound),
-		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ConnectionTimeout(busyTimeout),
 		grpc.UnknownServiceHandler(s.dispatch),
 		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.MaxRecvMsgSize(maxFrameBytes),
@@ -136,6 +136,9 @@ type inbound struct {
 }
 
 func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if err := spoken.greet(raw); err != nil {
+		return nil, nil, err
+	}
 	in.track(raw, "")
 	conn, auth, err := in.TransportCredentials.ServerHandshake(raw)
 	if err != nil {

@@ -104,6 +104,8 @@ type NodeStatus struct {
 	catalog.Node
 	Up        bool    `json:"up"`
 	RTTMillis float64 `json:"rtt_ms"`
+	// Problem says why it is not up.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Summary is one service, as the catalog has it.

@@ -128,6 +128,9 @@ func isCode(err error, code Code) bool {
 	return ok && described.Code == code
 }
 
+// IsRefusal reports whether err is about the client's token, and so will not pass.
+func IsRefusal(err error) bool { return isCode(err, Unauthorized) || isCode(err, Forbidden) }
+
 func isLost(err error) bool {
 	_, lost := errors.AsType[*lostError](err)
 	return lost

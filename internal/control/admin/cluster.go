@@ -107,10 +107,14 @@ func (s *Server) nodes(*http.Request) ([]NodeStatus, error) {
 	if !s.Catalog.Loaded() {
 		return nil, catalog.ErrNotLoaded
 	}
+	problems := make(map[id.Node]string)
+	for _, peer := range s.Peers.Stats() {
+		problems[peer.Node] = peer.Problem
+	}
 	statuses := []NodeStatus{}
 	for _, node := range s.Catalog.Nodes() {
 		rtt := s.Peers.RTT(node.Name)
-		statuses = append(statuses, NodeStatus{Node: node, Up: s.Peers.Alive(node.Name), RTTMillis: float64(rtt.Microseconds()) / 1000})
+		statuses = append(statuses, NodeStatus{Node: node, Up: s.Peers.Alive(node.Name), RTTMillis: float64(rtt.Microseconds()) / 1000, Problem: problems[node.Name]})
 	}
 	// Callers take this list as proof that the cluster has formed, so the node
 	// must be able to find these peers again even with the catalog gone.

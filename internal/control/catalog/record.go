@@ -99,6 +99,8 @@ type Node struct {
 	// Admin and Gateway are where operators and clients reach it.
 	Admin   string `json:"admin"`
 	Gateway string `json:"gateway"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
 	// Signer marks a node that can certify those that join or renew.
 	Signer bool `json:"signer,omitempty"`
 	// Draining marks a node that is to hold nothing and to fail its health check.

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+const (
+	settlePoll = 250 * time.Millisecond
+	// maxStatusCalls bounds how many services are asked about at once.
+	maxStatusCalls = 32
+)
+
+func newNodesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
+	asJSON := addJSONFlag(cmd)
+	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if *wait {
+			if err := awaitSettled(cmd, client); err != nil {
+				return err
+			}
+		}
+		nodes, err := client.Nodes(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, nodes)
+		}
+		var rows [][]string
+		for _, n := range nodes {
+			rows = append(rows, []string{
+				string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), yesOrNo(n.Signer), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr, n.Version,
+			})
+		}
+		if err := printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}, rows); err != nil {
+			return err
+		}
+		for _, n := range nodes {
+			if n.Problem != "" {
+				note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
+			}
+		}
+		return nil
+	})
+	return cmd
+}
+
+func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
+	for said := ""; ; {
+		err := checkSettled(cmd.Context(), client)
+		if err == nil || admin.IsRefusal(err) {
+			return err
+		}
+		if subject, _, _ := strings.Cut(err.Error(), ":"); subject != said {
+			said = subject
+			note(cmd, "Waiting for %s", printable(err.Error()))
+		}
+		select {
+		case <-cmd.Context().Done():
+			return cmd.Context().Err()
+		case <-time.After(settlePoll):
+		}
+	}
+}
+
+// checkSettled returns a reason why the loss of one more node could be felt.
+func checkSettled(ctx context.Context, client *admin.Client) error {
+	nodes, err := client.Nodes(ctx)
+	if err != nil {
+		return fmt.Errorf("the cluster: %w", err)
+	}
+	for _, n := range nodes {
+		if !n.Up && !n.Draining {
+			return fmt.Errorf("the node %s: %s", n.Name, n.Problem)
+		}
+	}
+	services, err := client.List(ctx)
+	if err != nil {
+		return fmt.Errorf("the cluster: %w", err)
+	}
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxStatusCalls)
+	for _, service := range services {
+		if service.State == catalog.Ready && ctx.Err() == nil {
+			asking.Go(func() error { return checkRedundant(ctx, client, service.Name) })
+		}
+	}
+	return asking.Wait()
+}
+
+func checkRedundant(ctx context.Context, client *admin.Client, name string) error {
+	status, err := client.Status(ctx, name)
+	if err != nil {
+		return fmt.Errorf("the service %s: %w", name, err)
+	}
+	if !status.Redundant || status.Primary == (replica.Place{}) {
+		return fmt.Errorf("the service %s: %s", name, status.Problem)
+	}
+	return nil
+}
