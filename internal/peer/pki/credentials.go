@@ -69,7 +69,7 @@ func (c *Credentials) Adopt(newer *Credentials) error {
 // Check returns an error unless cert is this cluster's, is current and is not revoked.
 func (c *Credentials) Check(cert *x509.Certificate) error {
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots()}); err != nil {
-		return fmt.Errorf("the certificate of %s is not valid in this cluster: %w", IdentityOf(cert), err)
+		return fmt.Errorf("%s is not of this cluster, or its certificate has expired: %w", IdentityOf(cert), err)
 	}
 	return c.Refuses(IdentityOf(cert).Name)
 }
