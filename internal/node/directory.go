@@ -51,6 +51,6 @@ func (d directory) Sites() map[id.Node]id.Site {
 }
 
 func (d directory) Draining() bool {
-	self, listed := d.mirror.Node(d.self)
-	return self.Draining || !listed && d.mirror.Loaded() // which means revoked
+	self, _ := d.mirror.Node(d.self)
+	return self.Draining || d.mirror.Revoked(d.self)
 }

@@ -45,6 +45,7 @@ type Catalog interface {
 	Service(name string) (catalog.Service, bool)
 	Services() []catalog.Service
 	Nodes() []catalog.Node
+	Revoked(id.Node) bool
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error

@@ -69,7 +69,7 @@ func (s *surveyor) nodes() (nodes []mover.Node) {
 		nodes = append(nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
 			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
-			Returning: m.Returning,
+			Returning: m.Returning, Draining: s.host.Catalog.Revoked(m.Node), // it will not be back
 		})
 	}
 	for _, n := range s.host.Catalog.Nodes() {

@@ -25,9 +25,9 @@ type object = map[string]any
 const nonsense = "?????????"
 
 var (
-	keyRow     = regexp.MustCompile("(?m)^\\| `([a-z_.]+)` \\|(?: ([^|]*) \\|)? ([^|]*) \\|$")
+	keyRow = regexp.MustCompile("(?m)^\\| `([a-z_.]+)` \\|(?: ([^|]*) \\|)? ([^|]*) \\|$")
 	// wording may lag behind the reference, so that editing a sentence fails no test.
-	wording = regexp.MustCompile(`"description": .*`)
+	wording    = regexp.MustCompile(`"description": .*`)
 	linkMarkup = regexp.MustCompile(`\[([^]]+)\]\([^)]+\)`)
 )
 

@@ -72,6 +72,14 @@ func (m *Mirror) dropNode(name id.Node) bool {
 	return true
 }
 
+// Revoked reports whether a node has been put out of the cluster.
+func (m *Mirror) Revoked(name id.Node) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	_, dropped := m.dropped[name]
+	return dropped
+}
+
 // nodeRecord is for the cache, which may come to save a node after it is dropped.
 func (m *Mirror) nodeRecord(name id.Node) Node {
 	m.mu.RLock()
