@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +63,7 @@ func newNodeCommand() *cobra.Command {
 		f.Location, err = catalog.ParseLocation(text)
 		return err
 	})
+	flags.Float64Var(&f.Capacity, "capacity", 0, "its `share` of its site's services, against the other nodes there (default: its number of CPUs)")
 	flags.StringVar(&f.Dir, "dir", "/var/lib/driftwell/node", "the `directory` for all that the node stores")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
@@ -94,6 +97,9 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	}
 	if f.Site = cmp.Or(f.Site, joined.Site); f.Site == "" || len(f.Catalog) == 0 {
 		return usagef("a node needs --site and --catalog, unless `driftwell join` has been run on this machine")
+	}
+	if f.Capacity = cmp.Or(f.Capacity, float64(runtime.NumCPU())); !(f.Capacity > 0) || math.IsInf(f.Capacity, 0) {
+		return usagef("--capacity must be a positive number")
 	}
 	if f.SourceIP != "" && net.ParseIP(f.SourceIP) == nil {
 		return usagef("--source-ip: %q is not an IP address", f.SourceIP)

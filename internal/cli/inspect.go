@@ -81,6 +81,9 @@ func printStatus(cmd *cobra.Command, status replica.Status, asJSON bool) error {
 		{"Written:", spec.FormatSize(int64(status.BytesWritten))},
 		{"Shipped:", spec.FormatSize(int64(status.BytesShipped))},
 	}
+	if status.Asleep {
+		summary = append(summary, []string{"App:", "asleep until the next request"})
+	}
 	if status.Problem != "" {
 		summary = append(summary, []string{"Problem:", status.Problem})
 	}

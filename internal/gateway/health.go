@@ -37,7 +37,7 @@ func (g *Gateway) inTouch() bool {
 	others := false
 	for node, site := range sites {
 		if site != sites[g.cfg.Self] {
-			if g.cfg.Peers.Alive(node) {
+			if g.cfg.Peers.Answers(node) {
 				return true
 			}
 			others = true

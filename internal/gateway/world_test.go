@@ -117,6 +117,8 @@ func (w *world) Sites() map[id.Node]id.Site { return w.sites }
 
 func (w *world) Draining() bool { return w.draining }
 
+func (w *world) Answers(node id.Node) bool { return w.Alive(node) }
+
 func (w *world) Alive(node id.Node) (alive bool) {
 	w.locked(func() { alive = !w.down[node] })
 	return alive

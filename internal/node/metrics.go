@@ -16,6 +16,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	memberRole    = describe("member_role", "1 for the role of this node's member.", "service", "role")
+	memberAsleep  = describe("member_asleep", "1 while this node's member sleeps.", "service")
 	memberVersion = describe("member_version", "The committed version at this node.", "service")
 	memberLag     = describe("member_lag_entries", "Committed entries that a member of this primary lacks.", "service", "member")
 	writtenBytes  = describe("written_bytes_total", "The app's changed blocks, summed over this primary's cuts.", "service")
@@ -100,6 +101,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, member := range m.node.host.Stats() {
 		service := member.Service.Name
 		gauge(memberRole, 1, service, cmp.Or(string(member.Role), "none"))
+		gauge(memberAsleep, oneIf(member.Asleep), service)
 		gauge(memberVersion, float64(member.Version), service)
 		gauge(stateBytes, float64(member.StateBytes), service)
 		gauge(diskBytes, float64(member.DiskBytes), service)

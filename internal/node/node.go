@@ -45,6 +45,8 @@ type Config struct {
 	Location catalog.Location
 	// Version is the program's, for operators to see.
 	Version string
+	// Capacity weighs the node against the others at its site.
+	Capacity float64
 	// Dir holds all that the node stores. No two nodes can share one.
 	Dir string
 	// Credentials also give the node its name.
@@ -144,7 +146,8 @@ func (n *node) join() (err error) {
 	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
-			Name: n.name, Site: n.Site, Location: n.Location, Addr: n.Advertise, Version: n.Version, Signer: n.Credentials.Signer != nil,
+			Name: n.name, Site: n.Site, Location: n.Location, Capacity: n.Capacity, Addr: n.Advertise,
+			Version: n.Version, Signer: n.Credentials.Signer != nil,
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
@@ -278,7 +281,7 @@ func untilClosed(err error) error {
 func (n *node) followNodes(ctx context.Context) {
 	var known []catalog.Node
 	for ctx.Err() == nil {
-		changed := n.catalog.Changed()
+		changed := n.catalog.NodesChanged()
 		if nodes := n.catalog.Nodes(); !slices.Equal(nodes, known) {
 			known = nodes
 			addrs := make(map[id.Node]string, len(nodes))

@@ -37,6 +37,9 @@ type pulse struct {
 	// and not time because a ticker drops those that nobody was there for: when
 	// this process is paused or starved, its peers do not get the blame.
 	beatsLeft atomic.Int64
+	// answered is the latest ping to have had its pong, and ponged is raised by each pong.
+	answered atomic.Int64
+	ponged   chan struct{}
 }
 
 // exchangeHeartbeats marks the peer alive at its first pong, and returns once the
@@ -44,10 +47,12 @@ type pulse struct {
 func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	context.AfterFunc(s.ctx, func() { _ = h.conn.NetConn().Close() })
 	interval := s.remote.mesh.downAfter / beatsUntilDown
-	p := &pulse{session: s, conn: h.conn, start: time.Now()}
+	p := &pulse{session: s, conn: h.conn, start: time.Now(), ponged: make(chan struct{}, 1)}
 	// Only the first pong has to wait out a round trip. Later ones come a beat
 	// apart at any distance.
 	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
+
+	s.remote.mesh.Heed(s.remote.node) // to learn its distance
 
 	var wg sync.WaitGroup
 	wg.Go(func() { end(fmt.Errorf("heartbeats: %w", p.hear())) })
@@ -56,25 +61,65 @@ func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 }
 
 func (p *pulse) beat(interval time.Duration) error {
+	for {
+		if err := p.beatQuickly(interval); err != nil {
+			return err
+		}
+		beatsLeft, err := p.rest(interval)
+		if err != nil {
+			return err
+		}
+		p.beatsLeft.Store(beatsLeft)
+	}
+}
+
+// beatQuickly returns nil when the peer has answered all heartbeats that were wanted.
+func (p *pulse) beatQuickly(interval time.Duration) error {
+	r := p.session.remote
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	ping := make([]byte, pingBytes)
-	for {
-		// This cannot block: far fewer pings go unanswered than the socket holds.
-		binary.BigEndian.PutUint64(ping, uint64(time.Since(p.start)))
-		if _, err := p.conn.Write(ping); err != nil {
-			return fmt.Errorf("heartbeats: %w", err)
-		}
+	first, err := p.ping()
+	r.interest.take(0) // which that ping has met
+	for wanted := first; err == nil; {
 		select {
 		case <-p.session.ctx.Done():
 			return context.Cause(p.session.ctx)
 		case <-ticker.C:
 		}
-		if p.beatsLeft.Add(-1) < 0 {
+		switch left := p.beatsLeft.Add(-1); {
+		case left < 0:
 			return errSilent
+		case left <= beatsUntilDown/2:
+			r.doubted.Store(!p.hasAnswered(first))
+			r.mesh.alarm()
+		}
+		select {
+		case <-r.interest.hurry:
+		default:
+		}
+		isWanted := r.interest.take(r.mesh.clock()) || r.mesh.restTime() == 0
+		if !isWanted && p.hasAnswered(wanted) {
+			r.doubted.Store(false)
+			return nil
+		}
+		var sent time.Duration
+		if sent, err = p.ping(); isWanted {
+			wanted = sent
 		}
 	}
+	return err
 }
+
+// ping cannot block: far fewer go unanswered than the socket holds.
+func (p *pulse) ping() (sent time.Duration, err error) {
+	sent = time.Since(p.start)
+	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(make([]byte, 0, pingBytes), uint64(sent))); err != nil {
+		return sent, fmt.Errorf("heartbeats: %w", err)
+	}
+	return sent, nil
+}
+
+func (p *pulse) hasAnswered(sent time.Duration) bool { return time.Duration(p.answered.Load()) >= sent }
 
 func (p *pulse) hear() error {
 	var samples [rttSamples]time.Duration
@@ -85,6 +130,12 @@ func (p *pulse) hear() error {
 		}
 		p.beatsLeft.Store(beatsUntilDown)
 		sent := time.Duration(binary.BigEndian.Uint64(pong))
+		p.answered.Store(int64(sent))
+		p.session.remote.doubted.Store(false)
+		select {
+		case p.ponged <- struct{}{}:
+		default:
+		}
 		samples[n%rttSamples] = max(time.Since(p.start)-sent, time.Microsecond)
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))

@@ -68,10 +68,12 @@ type Mesh struct {
 	log         *slog.Logger
 	server      *server
 
-	sessions atomic.Uint64 // numbers this process's sessions, in order
-	ctx      context.Context
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
+	started   time.Time
+	alarmedAt atomic.Int64  // on the clock that began then
+	sessions  atomic.Uint64 // numbers this process's sessions, in order
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
 
 	mu       sync.RWMutex
 	remotes  map[id.Node]*remote
@@ -88,6 +90,7 @@ func New(cfg Config) (*Mesh, error) {
 		self:        id.Node(cfg.Credentials.Identity().Name),
 		boot:        rand.Uint64() | 1,
 		credentials: cfg.Credentials,
+		started:     time.Now(),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		changed:     make(chan struct{}),

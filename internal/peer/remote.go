@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// redialInterval is the time between attempts to reach a peer that is down.
-	// It never grows: the attempts cost less than heartbeats would.
+	// redialInterval is the time between attempts to reach a peer that is down. It
+	// grows only with the cluster, since a whole site's nodes may be down at once.
 	redialInterval = 200 * time.Millisecond
 	// keepUnsent is how long a message waits for a peer that is down. The two
 	// ends do not come up at the same moment, and the first to do so should get
@@ -36,11 +36,15 @@ type remote struct {
 	latest  atomic.Int64
 	boot    atomic.Uint64
 	downs   atomic.Uint64
+
+	interest interest
+	doubted  atomic.Bool // see [Mesh.Answers]
 }
 
 func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	ctx, stop := context.WithCancel(m.ctx)
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
+	r.interest.hurry = make(chan struct{}, 1)
 	r.dialer.addr = addr
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
 	return ctx, r
@@ -70,7 +74,7 @@ func (m *Mesh) startSelf() *remote {
 // run keeps a session with the peer until ctx ends.
 func (r *remote) run(ctx context.Context) {
 	for {
-		pause := time.NewTimer(redialInterval)
+		pause := time.NewTimer(r.redialTime())
 		err := r.runSession(ctx)
 		wasAlive := r.session.Swap(nil) != nil
 		if ctx.Err() == nil {
@@ -88,11 +92,13 @@ func (r *remote) run(ctx context.Context) {
 	}
 }
 
+func (r *remote) redialTime() time.Duration { return max(redialInterval, r.mesh.restTime()/8) }
+
 // runSession returns why the session ended, or why none could be had.
 func (r *remote) runSession(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	heartbeats := r.dialer.dial(ctx, heartbeatProtocol, redialInterval)
+	heartbeats := r.dialer.dial(ctx, heartbeatProtocol, r.redialTime())
 	if heartbeats.err != nil {
 		return heartbeats.err
 	}

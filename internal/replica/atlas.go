@@ -17,8 +17,10 @@ import (
 
 const (
 	// chartTTL is how long a chart of the cluster is used before the nodes are asked again.
-	chartTTL     = 10 * time.Second
-	chartTimeout = 2 * time.Second
+	chartTTL = 10 * time.Second
+	// chartTTLPerNode keeps what that costs the same in a larger cluster.
+	chartTTLPerNode = 500 * time.Millisecond
+	chartTimeout    = 2 * time.Second
 	// unchartedRTT stands for a round trip that neither end has ever measured.
 	unchartedRTT = time.Second
 )
@@ -50,7 +52,7 @@ func (h *Host) chart(ctx context.Context) chart {
 	a := &h.atlas
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if time.Since(a.drawn) < chartTTL {
+	if time.Since(a.drawn) < max(chartTTL, time.Duration(len(a.chart.free))*chartTTLPerNode) {
 		return a.chart
 	}
 	siteOf := map[id.Node]id.Site{}

@@ -76,10 +76,12 @@ func (h *Host) found(name string, prepare func() (*member, error)) (*member, err
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.founding, name)
+	h.justFounded = append(h.justFounded, name)
 	defer h.founded.Broadcast()
 	if err != nil {
 		return nil, err
 	}
+	m.use(1)
 	if h.start(m, true) == nil {
 		return nil, errShutdown
 	}
@@ -128,6 +130,7 @@ func (m *member) awaitHealthy(ctx context.Context) error {
 		if failure := m.failure.Load(); failure != nil {
 			return *failure
 		}
+		m.use(1)
 		if t, err := m.host.tenure(m.id); err == nil {
 			if p := t.current(); p != nil {
 				if stats := p.Stats(); stats.AppError != nil {
@@ -151,6 +154,7 @@ func (m *member) appError(err error) error {
 func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) error {
 	last, deadline := map[Progress]bool{}, time.Now().Add(stallTimeout)
 	for {
+		m.use(1)
 		c, err := m.host.takeCensus(ctx, m.id.Name)
 		if err != nil {
 			return err

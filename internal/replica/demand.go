@@ -105,6 +105,7 @@ func (h *Host) hearDemand(_ context.Context, report demandReport) (struct{}, err
 			m.demand.history.Add(now, report.Site, report.Span, count)
 			m.demand.mu.Unlock()
 			m.demand.reported.Broadcast()
+			m.use(int64(count.Total()))
 		}
 	}
 	return struct{}{}, nil

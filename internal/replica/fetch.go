@@ -37,6 +37,7 @@ func (m *machine) Fetch(ctx context.Context, from []id.Node) (mark []byte, err e
 	if err := m.drop(false); err != nil {
 		member.logger.Warn("closing a copy that is to be replaced", "error", err)
 	}
+	defer member.host.turns.fetches.enter(ctx, member.wakefulness.busyness)()
 	defer m.progress.Store(nil)
 	err = errors.New("no member with a full copy is reachable")
 	for _, source := range backupsFirst(from, m.stay.group().Status().Leader) {
@@ -116,7 +117,10 @@ func (s watchedStream) Read(p []byte) (int, error) {
 
 // paceFrom keeps a copy from filling either the link or the disk.
 func (h *Host) paceFrom(source id.Node) transfer.Pace {
-	pacer := pace.New(func() time.Duration { return h.Peers.LatestRTT(source) })
+	pacer := pace.New(func() time.Duration {
+		h.Peers.Heed(source)
+		return h.Peers.LatestRTT(source)
+	})
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
 		if h.freeBytes() < copyReserveBytes {
 			if h.sweepSpares(spareReserveBytes); h.freeBytes() < copyReserveBytes {

@@ -5,7 +5,9 @@
 // group; a failure ends the stay, and never the node. A stay's log drives its
 // machine, which holds a store while the member has a full copy, and a tenure
 // for each term in which it leads. A tenure keeps a primary running, and takes
-// it from one release to the next. Each of them owns its goroutines, and has ended them when it stops.
+// it from one release to the next. Each of them owns its goroutines, and has ended
+// them when it stops. While a member sleeps, its store and tenure are closed: see
+// sleep.go and shelf.go.
 //
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
@@ -15,14 +17,12 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/container"
@@ -38,16 +38,16 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
-const reclaimInterval = time.Second
-
 // Catalog is the node's mirror of the catalog. Its reads never block.
 type Catalog interface {
 	Service(name string) (catalog.Service, bool)
-	Services() []catalog.Service
 	Nodes() []catalog.Node
 	Revoked(id.Node) bool
-	// Changed returns a channel that is closed at the next change.
+	// Changed returns a channel that is closed at the next change, and NodesChanged
+	// one for the next change of a node.
 	Changed() <-chan struct{}
+	NodesChanged() <-chan struct{}
+	ChangedSince(seen uint64) (names []string, now uint64)
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error
 	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
@@ -79,13 +79,16 @@ type Host struct {
 	spares spares
 	tally  tally
 	atlas  atlas
+	turns  turns
 
 	mu      sync.RWMutex
 	members map[id.Service]*member
 	// founding holds the names whose files belong to a Create or a Recover.
 	founding map[string]bool
-	founded  notify.Signal
-	stopped  bool
+	// justFounded holds those that have ceased to, until their records are looked at.
+	justFounded []string
+	founded     notify.Signal
+	stopped     bool
 }
 
 // NewHost returns a Host that answers its peers. It must then be run.
@@ -97,6 +100,7 @@ func NewHost(cfg Config) (*Host, error) {
 	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
 		return nil, err
 	}
+	h.turns.init()
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(h.livenessChanged)
 	h.handlePeers()
@@ -107,33 +111,10 @@ func NewHost(cfg Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) error {
 	var chores sync.WaitGroup
 	chores.Go(func() { h.reportDemand(ctx) })
-	chores.Go(func() {
-		for sleep(ctx, reclaimInterval) {
-			h.sweepSpares(spareReserveBytes)
-			for _, m := range h.allMembers() {
-				if s := m.stay.Load(); s != nil {
-					s.tendRoom()
-				}
-			}
-			if err := h.logs.reclaim(); err != nil {
-				h.Logger.Warn("reclaiming the log's space", "error", err)
-			}
-		}
-	})
-	for ctx.Err() == nil {
-		changed, founded := h.Catalog.Changed(), h.founded.Wait()
-		var retry <-chan time.Time
-		if err := h.reconcile(); err != nil {
-			h.Logger.Warn("following the catalog", "error", err)
-			retry = time.After(maxRestartDelay)
-		}
-		select {
-		case <-changed:
-		case <-founded:
-		case <-retry:
-		case <-ctx.Done():
-		}
-	}
+	chores.Go(func() { h.keepTime(ctx) })
+	chores.Go(func() { h.makeRounds(ctx) })
+	chores.Go(func() { h.followNodes(ctx) })
+	h.followServices(ctx)
 
 	h.mu.Lock()
 	h.stopped = true
@@ -159,79 +140,6 @@ func (h *Host) StepDown() {
 		}
 	}
 	leaving.Wait()
-}
-
-// reconcile starts the members that this node may have, and ends those whose
-// incarnation is over.
-func (h *Host) reconcile() error {
-	for _, m := range h.allMembers() {
-		if record, ok := h.Catalog.Service(m.id.Name); ok && isOver(m.id, record) {
-			m.stop(errRemoved)
-			<-m.done
-		}
-	}
-	for _, record := range h.Catalog.Services() {
-		if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) {
-			h.join(record.ID)
-		}
-	}
-	var errs []error
-	for _, service := range h.onDisk() {
-		if record, ok := h.Catalog.Service(service.Name); ok && h.mayErase(service, record) {
-			errs = append(errs, h.erase(service))
-		} else if _, err := os.Stat(h.serviceDir(service)); err == nil {
-			h.join(service)
-		}
-	}
-	return errors.Join(errs...)
-}
-
-func isOver(service id.Service, record catalog.Service) bool {
-	return service.Incarnation < record.ID.Incarnation || service == record.ID && record.State == catalog.Deleted
-}
-
-// mayErase spares what a recovery came from until the new incarnation is safe without it.
-func (h *Host) mayErase(service id.Service, record catalog.Service) bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return isOver(service, record) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
-}
-
-// recovering reports whether record comes from a recovery whose group has yet to
-// be founded, or to reach full redundancy. A deploy is ready only after both.
-func recovering(record catalog.Service) bool {
-	return record.State == catalog.Ready && (record.Revision == 1 || len(record.Members) < record.Spec.Voters())
-}
-
-// onDisk returns the services of which this node has a directory or a log.
-func (h *Host) onDisk() []id.Service {
-	names, err := disk.OS{}.List(h.servicesDir())
-	if err != nil {
-		h.Logger.Warn("listing the node's services", "error", err)
-	}
-	if logs, err := h.logs.get(); err == nil {
-		names = append(names, logs.Names()...)
-	}
-	slices.Sort(names)
-	var services []id.Service
-	for _, name := range slices.Compact(names) {
-		if service, err := id.ParseService(name); err == nil {
-			services = append(services, service)
-		}
-	}
-	return services
-}
-
-func (h *Host) erase(service id.Service) error {
-	err := errors.Join(
-		os.RemoveAll(h.serviceDir(service)),
-		os.RemoveAll(h.mountsDir(service)),
-		h.logs.remove(service.String()),
-	)
-	if err != nil {
-		return fmt.Errorf("erase %s: %w", service, err)
-	}
-	return nil
 }
 
 // join returns the node's member of a service that exists, starting one if need be.
@@ -294,8 +202,7 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 func (h *Host) livenessChanged(node id.Node) {
 	for _, m := range h.allMembers() {
 		if s := m.stay.Load(); s != nil {
-			s.driver.LivenessChanged(node)
-			m.changed.Broadcast()
+			s.livenessChanged(node)
 		}
 	}
 }

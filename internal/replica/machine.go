@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
@@ -29,11 +30,28 @@ type machine struct {
 	tenure  atomic.Pointer[tenure]
 	applied id.Index
 
+	// office is set while the member leads, whether or not its tenure is on the shelf.
+	office atomic.Pointer[office]
+	shelf  shelf
+
 	// replacing is held while the volume's directory is rebuilt or erased.
 	replacing sync.Mutex
 
 	retired  atomic.Bool
 	progress atomic.Pointer[transfer.Progress] // of the copy that is being fetched
+}
+
+// office is one term in which a member leads, and what it keeps from one tenure to the next.
+type office struct {
+	term      id.Term
+	downSince map[id.Node]time.Time // for the surveyor
+}
+
+// newMachine returns a machine whose slow work is given up when ctx ends.
+func newMachine(ctx context.Context, s *stay) *machine {
+	m := &machine{stay: s}
+	m.shelf = shelf{machine: m, ctx: ctx, nudged: make(chan struct{}, 1), tired: make(chan struct{}, 1)}
+	return m
 }
 
 // open loads the volume if there is a sound one, and returns the log's mark for it.
@@ -42,6 +60,7 @@ func (m *machine) open(ctx context.Context) (mark []byte, err error) {
 	if member.distrusted() {
 		return nil, nil
 	}
+	defer member.host.turns.opens.enter(ctx, member.wakefulness.busyness)()
 	v, err := volume.Open(disk.OS{}, member.volumeDir(), member.volumeOptions())
 	if err == nil {
 		mark, err = m.adopt(ctx, v)
@@ -68,7 +87,23 @@ func (m *machine) adopt(ctx context.Context, v *volume.Volume) (mark []byte, err
 }
 
 // drop closes the store, if there is one. A clean drop saves the replay of the log.
-func (m *machine) drop(clean bool) (err error) {
+func (m *machine) drop(clean bool) error {
+	m.shelf.turning.Lock()
+	defer m.shelf.turning.Unlock()
+	m.shelf.forget()
+	defer m.stay.member.edition.Store(nil)
+	return m.closeStore(clean)
+}
+
+// atRest reports whether a checkpoint would hold all that the store knows.
+func (m *machine) atRest(s *store) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, releasing := s.edition.Load().book.Pending()
+	return !releasing && !s.follower.MidCut() && !s.follower.Retired() && s.pins.empty()
+}
+
+func (m *machine) closeStore(clean bool) (err error) {
 	m.mu.Lock()
 	s := m.store.Swap(nil)
 	m.mu.Unlock()
@@ -94,10 +129,15 @@ func (m *machine) erase() error {
 
 // Apply implements [driver.Machine].
 func (m *machine) Apply(committed driver.Entry) error {
+	m.shelf.holdInTurn()
+	defer m.shelf.release()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.store.Load()
 	if s == nil {
+		if err := m.shelf.err(); err != nil {
+			return err
+		}
 		// The driver finishes a batch that it began before the member became a witness.
 		if !m.stay.group().Status().HasCopy {
 			return nil
@@ -112,6 +152,9 @@ func (m *machine) Apply(committed driver.Entry) error {
 
 	switch t := m.tenure.Load(); e.Kind {
 	case entry.Part, entry.Report:
+		if e.Kind == entry.Part {
+			m.stay.member.use(1)
+		}
 		if !s.follower.MidCut() {
 			if err := s.followBook(); err != nil {
 				return err
@@ -167,13 +210,28 @@ func (m *machine) rollBack(s *store) error {
 
 // Lead implements [driver.Machine].
 func (m *machine) Lead(term id.Term) {
-	t := newTenure(m, m.store.Load(), term)
-	m.tenure.Store(t)
-	t.begin()
+	m.shelf.holdInTurn()
+	defer m.shelf.release()
+	m.shelf.turning.Lock()
+	defer m.shelf.turning.Unlock()
+	m.office.Store(&office{term: term, downSince: map[id.Node]time.Time{}})
+	m.beginTenure()
+}
+
+// beginTenure does nothing unless the member leads. The caller holds the shelf's turning.
+func (m *machine) beginTenure() {
+	if o, s := m.office.Load(), m.store.Load(); o != nil && s != nil {
+		t := newTenure(m, s, o)
+		m.tenure.Store(t)
+		t.begin()
+	}
 }
 
 // Follow implements [driver.Machine].
 func (m *machine) Follow() {
+	m.shelf.turning.Lock()
+	defer m.shelf.turning.Unlock()
+	m.office.Store(nil)
 	if t := m.tenure.Load(); t != nil {
 		t.end()
 		m.tenure.Store(nil)

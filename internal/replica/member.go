@@ -38,10 +38,10 @@ const (
 type member struct {
 	host *Host
 	id   id.Service
-	// founding is the spec that the catalog had when the member started.
-	founding spec.Spec
-	logger   *slog.Logger
-	output   app.Output
+	// published is the spec that the catalog last had.
+	published atomic.Pointer[spec.Spec]
+	logger    *slog.Logger
+	output    app.Output
 
 	stay atomic.Pointer[stay] // nil between stays
 	// edition is that of its store, while it has one.
@@ -61,15 +61,22 @@ type member struct {
 	changed notify.Signal
 	demand  demand
 
+	wakefulness wakefulness
+
 	stop context.CancelCauseFunc
 	done chan struct{}
 }
 
 func newMember(h *Host, record catalog.Service) *member {
-	return &member{
-		host: h, id: record.ID, founding: record.Spec,
+	m := &member{
+		host: h, id: record.ID,
 		logger: h.Logger.With("service", record.ID.String()), done: make(chan struct{}),
 	}
+	m.published.Store(new(record.Spec))
+	if record.State == catalog.Creating || record.Spec.Sleep == 0 {
+		m.use(1)
+	}
+	return m
 }
 
 // spec returns the current release's. A member without a copy has only the catalog's word.
@@ -77,10 +84,7 @@ func (m *member) spec() *spec.Spec {
 	if e := m.edition.Load(); e != nil {
 		return &e.current.Spec
 	}
-	if record, _ := m.host.Catalog.Service(m.id.Name); record.ID == m.id && record.State != catalog.Deleted {
-		return &record.Spec
-	}
-	return &m.founding
+	return m.published.Load()
 }
 
 // run keeps the member in its group, and returns why it no longer should be.
@@ -155,6 +159,14 @@ func nodesOf(status driver.Status) []id.Node {
 		nodes[i] = member.Node
 	}
 	return nodes
+}
+
+// alert has the member's steward look at the group, even if the member sleeps.
+func (m *member) alert() {
+	if s := m.stay.Load(); s != nil && s.machine.office.Load() != nil {
+		s.machine.shelf.nudge()
+	}
+	m.changed.Broadcast()
 }
 
 func (m *member) record(kind, message string) { m.host.Events.Record(m.id.Name, kind, message) }

@@ -126,6 +126,7 @@ func (h *Host) sendCopy(ctx context.Context, subject string, stream servedStream
 	if err != nil {
 		return err
 	}
+	defer h.hold(service)()
 	s, err := h.store(service)
 	if err != nil {
 		return err
@@ -138,6 +139,7 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream servedStre
 	if err != nil {
 		return err
 	}
+	defer h.hold(service)()
 	t, err := h.tenure(service)
 	if err != nil {
 		return err
@@ -163,7 +165,19 @@ func (h *Host) stay(service id.Service) (*stay, error) {
 	return nil, errNotMember
 }
 
+// hold keeps a service's store and tenure open, even if its member sleeps.
+func (h *Host) hold(service id.Service) (release func()) {
+	s, err := h.stay(service)
+	if err != nil {
+		return func() {}
+	}
+	s.machine.shelf.hold()
+	return s.machine.shelf.release
+}
+
+// store and tenure return what is good for a few seconds. Longer work needs a hold.
 func (h *Host) store(service id.Service) (*store, error) {
+	defer h.hold(service)()
 	if s, err := h.stay(service); err == nil {
 		if store := s.machine.store.Load(); store != nil {
 			return store, nil
@@ -173,6 +187,7 @@ func (h *Host) store(service id.Service) (*store, error) {
 }
 
 func (h *Host) tenure(service id.Service) (*tenure, error) {
+	defer h.hold(service)()
 	if s, err := h.stay(service); err == nil {
 		if t := s.machine.tenure.Load(); t != nil {
 			return t, nil

@@ -49,7 +49,8 @@ func (p *permits) obtain(ctx context.Context, to mover.Node, urgent bool) error 
 	if urgent && p.trifling() {
 		return nil
 	}
-	permit := p.describe(ctx, to.Name, to.Site, urgent)
+	// The room that is kept for repairs goes to the services that are in use.
+	permit := p.describe(ctx, to.Name, to.Site, urgent && p.tenure.member.wakefulness.awake.Load())
 	err := p.grant(ctx, permit)
 	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
 		return fmt.Errorf("no permit for a copy at %s: %w", to.Name, err)

@@ -90,8 +90,13 @@ func (p *placer) run(ctx context.Context) {
 func (p *placer) idle() bool {
 	p.steward.mu.Lock()
 	defer p.steward.mu.Unlock()
-	g, pin := p.steward.survey(), p.memory().Orders.Pin
-	copies := slices.DeleteFunc(g.Nodes, func(n mover.Node) bool { return !n.Full })
+	return p.idleIn(p.steward.survey())
+}
+
+// idleIn is idle for a caller that holds the steward's mu.
+func (p *placer) idleIn(g mover.Group) bool {
+	pin := p.memory().Orders.Pin
+	copies := slices.DeleteFunc(slices.Clone(g.Nodes), func(n mover.Node) bool { return !n.Full })
 	return len(copies) <= g.F+1 && (pin == "" || pin == p.member.host.Site)
 }
 

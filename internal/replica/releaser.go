@@ -70,6 +70,7 @@ func (r *releaser) book() release.Book { return r.tenure.store.edition.Load().bo
 func (r *releaser) accept(request release.Request, imageAt id.Node) (release.Release, error) {
 	r.accepting.Lock()
 	defer r.accepting.Unlock()
+	defer r.member.engage()()
 	ctx, now := r.tenure.ctx, time.Now()
 	// A deposed primary must not call a request unchanged, or refuse it, by an old book.
 	if err := r.tenure.Confirm(ctx); err != nil {
@@ -182,6 +183,7 @@ func (r *releaser) edit(ctx context.Context, change func(release.Book) (release.
 // awaitPrimary passes over one that has ended.
 func (r *releaser) awaitPrimary(ctx context.Context) (p *primary.Primary, err error) {
 	err = r.tenure.await(ctx, func() bool {
+		r.member.use(1)
 		p = r.tenure.current()
 		return p != nil && p.Err() == nil
 	})
@@ -208,6 +210,7 @@ func (r *releaser) run(ctx context.Context) {
 // it as current or as failed. last is how the attempt before ended, if that is known.
 func (r *releaser) conclude(ctx context.Context, pending release.Release, last error) error {
 	defer r.phase.Store(nil)
+	defer r.member.engage()()
 	var err error
 	if pending.Attempts < maxReleaseAttempts {
 		err = r.attempt(ctx, pending)

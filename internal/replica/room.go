@@ -31,6 +31,12 @@ const (
 	// runningBytes allows for the writes that were running when others were first refused.
 	runningBytes = writeReserveBytes - floorBytes
 
+	// frugalLogBytes is the log kept by a member that fell asleep with nobody away.
+	// Each entry takes memory, and no member has any to catch up on.
+	frugalLogBytes = 256 << 10
+	// The log to keep is changed only by more than one part in retainSteps.
+	retainSteps = 64
+
 	nudgeInterval = 50 * time.Millisecond
 )
 
@@ -58,8 +64,8 @@ func (r *room) logBytes() int64 { return r.log.Bytes(r.log.First()) }
 func (r *room) fullLogBytes() int64 { return r.limitBytes() + max(r.limitBytes(), minLogSlackBytes) }
 
 // retainBytes is how much log is worth keeping for members that are away.
-func (r *room) retainBytes() int64 {
-	return min(r.limitBytes(), max(0, r.freeBytes()+r.logBytes()-2*writeReserveBytes)/4)
+func (r *room) retainBytes(freeBytes int64) int64 {
+	return min(r.limitBytes(), max(0, freeBytes+r.logBytes()-2*writeReserveBytes)/4)
 }
 
 // forWrite returns why a write with such a body should be refused, or nil.
@@ -126,6 +132,9 @@ func (s *stay) roomForWrite(req *exchange.Request) error {
 
 // receive drops entries for which there is no room. The leader sends them again.
 func (s *stay) receive(from id.Node, msg []byte) {
+	if s.witness.Load() {
+		s.member.use(1) // it has no other sign of its group's life
+	}
 	if !driver.Appends(msg) || s.room.forEntry(len(msg)) == nil {
 		s.driver.Receive(from, msg)
 	}
@@ -133,8 +142,12 @@ func (s *stay) receive(from id.Node, msg []byte) {
 
 // tendRoom fits the member to what is now free. One that cannot keep up for want
 // of room leaves, so that the group knows, and can replace it.
-func (s *stay) tendRoom() {
-	if wanted := s.room.retainBytes(); wanted != s.retainedBytes {
+func (s *stay) tendRoom(freeBytes int64) {
+	wanted := s.room.retainBytes(freeBytes)
+	if s.frugal {
+		wanted = min(wanted, frugalLogBytes)
+	}
+	if max(wanted-s.retainedBytes, s.retainedBytes-wanted) > wanted/retainSteps {
 		s.retainedBytes = wanted
 		s.driver.Retain(wanted)
 	}

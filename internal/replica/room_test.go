@@ -33,7 +33,7 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 		} {
 			free = step.freeMiB << 20
 			got := step
-			got.retainMiB, got.entry = r.retainBytes()>>20, r.forEntry(entryBytes) == nil
+			got.retainMiB, got.entry = r.retainBytes(free)>>20, r.forEntry(entryBytes) == nil
 			got.upload, got.write, got.remove = r.forWrite(1<<30) == nil, r.forWrite(0) == nil, r.forDelete() == nil
 			if r.exhausted() {
 				t.Errorf("at %d MiB it leaves without waiting", step.freeMiB)

@@ -51,6 +51,8 @@ type Status struct {
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
 	Problem string `json:"problem,omitempty"`
+	// Asleep is set while the service is idle, and its app is stopped until the next request.
+	Asleep bool `json:"asleep"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
 	Plan mover.Plan `json:"plan,omitzero"`
 
@@ -84,6 +86,8 @@ type MemberStats struct {
 	// Role is empty while the node is not in the group.
 	Role    Role       `json:"role"`
 	Version id.Version `json:"version"`
+	// Asleep is set while the member's app is stopped for want of use.
+	Asleep bool `json:"asleep"`
 
 	StateBytes int64 `json:"state_bytes"`
 	DiskBytes  int64 `json:"disk_bytes"`
@@ -154,7 +158,10 @@ func (m *member) report() (r report) {
 	r.Running, r.Group = true, s.driver.Status()
 	r.Problem, r.LogBytes = r.Group.Problem, r.Group.LogBytes
 	r.Role = roleOf(r.Group.Kind, r.Group.HasCopy)
-	if store := s.machine.store.Load(); store != nil {
+	r.Asleep = !m.wakefulness.awake.Load()
+	if l := s.machine.shelf.label.Load(); l != nil {
+		r.Version, r.StateBytes, r.DiskBytes = l.stats.Version, l.stats.StateBytes, l.stats.DiskBytes
+	} else if store := s.machine.store.Load(); store != nil {
 		stats := store.volume.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
 		codec := store.encoder.Stats()
@@ -164,26 +171,29 @@ func (m *member) report() (r report) {
 	if p := s.machine.progress.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
 	}
-	if t := s.machine.tenure.Load(); t != nil {
-		t.describe(&r)
+	if s.machine.office.Load() != nil {
+		s.describeLead(&r)
 	}
 	return r
 }
 
-func (t *tenure) describe(r *report) {
-	r.Role, r.Plan, r.Lag = RolePrimary, t.machine.plan(), map[id.Node]uint64{}
+func (s *stay) describeLead(r *report) {
+	r.Role, r.Plan, r.Lag = RolePrimary, s.machine.plan(), map[id.Node]uint64{}
 	for _, m := range r.Group.Members {
 		r.Lag[m.Node] = uint64(r.Group.Commit - min(m.Match, r.Group.Commit))
 	}
-	r.Problem = "the app is starting"
-	p := t.current()
-	if p == nil {
+	p := s.machine.tenure.Load().current()
+	if r.Asleep = r.Asleep && p == nil; r.Asleep {
+		r.Serving, r.Problem = true, ""
+		return
+	}
+	if r.Problem = "the app is starting"; p == nil {
 		return
 	}
 	stats := p.Stats()
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Healthy
-	if err := t.stay.room.forWrite(0); err != nil {
+	if err := s.room.forWrite(0); err != nil {
 		r.Problem = "writes are refused: " + err.Error()
 	} else if stats.AppError != nil {
 		r.Problem = stats.AppError.Error()
@@ -292,7 +302,7 @@ func (c *census) status() Status {
 	best, f := c.reports[c.best], c.record.Spec.F
 	status := Status{
 		Name: c.record.ID.Name, Incarnation: c.record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.record.Release,
-		Problem: best.Problem, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
+		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 	}
 	for _, r := range c.reports {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,13 +44,18 @@ type stay struct {
 	admitted atomic.Bool
 	// leader is the last that the member knew of.
 	leader atomic.Pointer[Place]
+	// nodes are those of the roster, and witness is this member's kind in it.
+	nodes   atomic.Pointer[[]id.Node]
+	witness atomic.Bool
 	// heir is from the last handover that this member tried, if any.
 	heir      atomic.Pointer[offer]
 	freshness freshness
 
-	room          *room
-	retainedBytes int64 // only the host's reclaiming changes it
-	nudgedAt      atomic.Pointer[time.Time]
+	room     *room
+	nudgedAt atomic.Pointer[time.Time]
+	// Only the host's tick uses these.
+	retainedBytes int64
+	frugal        bool
 }
 
 // startStay joins the group, or with found begins it from the volume on disk.
@@ -69,8 +75,9 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 		member: m, logs: logs, started: make(chan struct{}), failed: make(chan error, 1),
 	}
 	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: func() int64 { return m.spec().Limits.LogBytes }}
-	s.retainedBytes = s.room.retainBytes()
-	s.machine = &machine{stay: s}
+	s.retainedBytes = s.room.retainBytes(h.freeBytes())
+	s.machine = newMachine(ctx, s)
+	s.nodes.Store(new([]id.Node))
 	s.leader.Store(&Place{})
 	mark, err := s.machine.open(ctx)
 	if err != nil {
@@ -94,12 +101,12 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 
 // run returns why the stay ended, once it has let go of everything.
 func (s *stay) run(ctx context.Context) error {
-	var scrubbing sync.WaitGroup
-	scrub, stopScrub := context.WithCancel(ctx)
-	scrubbing.Go(func() { s.scrubLog(scrub) })
+	var shelving sync.WaitGroup
+	watched, stopShelving := context.WithCancel(ctx)
+	shelving.Go(func() { s.machine.shelf.run(watched) })
 	err := s.watch(ctx)
-	stopScrub()
-	scrubbing.Wait()
+	stopShelving()
+	shelving.Wait()
 
 	clean := errors.Is(err, errShutdown)
 	if clean {
@@ -124,7 +131,9 @@ func (s *stay) watch(ctx context.Context) error {
 			}
 		}
 		s.admitted.Store(status.Admitted && status.HasCopy)
-		s.member.changed.Broadcast()
+		s.nodes.Store(new(nodesOf(status)))
+		s.witness.Store(status.Kind == driver.Witness)
+		s.member.alert()
 		if !status.Removed {
 			removed = nil
 		} else if removed == nil {
@@ -151,10 +160,22 @@ func (s *stay) watch(ctx context.Context) error {
 	}
 }
 
-// leave hands over, if the member leads.
+func (s *stay) includes(node id.Node) bool { return slices.Contains(*s.nodes.Load(), node) }
+
+// livenessChanged opens a sleeping primary's store only for news of its own group.
+func (s *stay) livenessChanged(node id.Node) {
+	s.driver.LivenessChanged(node)
+	if s.includes(node) {
+		s.member.alert()
+	} else {
+		s.member.changed.Broadcast()
+	}
+}
+
+// leave hands over, if the member leads and is in use. Otherwise nobody waits for the election.
 func (s *stay) leave() {
 	t := s.machine.tenure.Load()
-	if t == nil {
+	if t == nil || !s.member.wakefulness.awake.Load() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// stewardPoll is how often a group that is not at rest is looked at.
+	// stewardPoll is how often a group that is not at rest is looked at, and
+	// sleepyPoll how often if no request would gain by haste.
 	stewardPoll = 100 * time.Millisecond
+	sleepyPoll  = 500 * time.Millisecond
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after stepRetry, and so is the catalog.
 	stepRetry = time.Second
@@ -38,6 +41,8 @@ type steward struct {
 	// undrained counts the handovers in a row that running writes have foiled.
 	undrained   int
 	undrainedAt time.Time
+	// published is set while the catalog's hints are known to be right.
+	published atomic.Bool
 }
 
 func newSteward(t *tenure) *steward {
@@ -46,7 +51,7 @@ func newSteward(t *tenure) *steward {
 
 func (s *steward) run(ctx context.Context) {
 	for ctx.Err() == nil && !s.tenure.machine.retired.Load() {
-		groupChanged, catalogChanged := s.member.changed.Wait(), s.host.Catalog.Changed()
+		groupChanged, catalogChanged := s.member.changed.Wait(), s.host.Catalog.NodesChanged()
 		var poll <-chan time.Time
 		switch action, err := s.step(ctx); {
 		case ctx.Err() != nil:
@@ -55,8 +60,10 @@ func (s *steward) run(ctx context.Context) {
 			s.member.logger.Info("a change to the group did not succeed", "error", err)
 			sleep(ctx, stepRetry)
 			continue
-		case action == mover.Wait:
+		case action == mover.Wait && s.member.wakefulness.awake.Load():
 			poll = time.After(stewardPoll)
+		case action == mover.Wait:
+			poll = time.After(sleepyPoll)
 		case action != mover.Rest:
 			continue
 		}
@@ -89,6 +96,12 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 			return step.Action, s.take(ctx, step)
 		}
 	}
+}
+
+// canRest reports whether the group may be left alone until it changes. The caller holds mu.
+func (s *steward) canRest() bool {
+	g := s.survey()
+	return s.published.Load() && mover.CanRest(g) && (!s.tenure.placer.automatic() || s.tenure.placer.idleIn(g))
 }
 
 // survey describes the group to the mover. The caller holds mu.
@@ -177,15 +190,14 @@ func (s *steward) commitPlan(ctx context.Context, plan mover.Plan) error {
 // publish keeps the catalog's hints up to date. Nothing waits for it.
 func (s *steward) publish(ctx context.Context) {
 	for ctx.Err() == nil {
-		groupChanged, catalogChanged := s.tenure.stay.group().Changed(), s.host.Catalog.Changed()
-		released := s.tenure.store.released.Wait()
-		if err := errors.Join(s.publishOnce(ctx), s.tenure.releaser.publish(ctx)); err != nil {
+		changed, released := s.member.changed.Wait(), s.tenure.store.released.Wait()
+		err := errors.Join(s.publishOnce(ctx), s.tenure.releaser.publish(ctx))
+		if s.published.Store(err == nil); err != nil {
 			sleep(ctx, stepRetry)
 			continue
 		}
 		select {
-		case <-groupChanged:
-		case <-catalogChanged:
+		case <-changed:
 		case <-released:
 		case <-ctx.Done():
 		}
@@ -201,6 +213,7 @@ func (s *steward) publishOnce(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	s.published.Store(false)
 	// A deposed primary that has yet to hear of it must not argue with its successor.
 	if err := s.tenure.Confirm(ctx); err != nil {
 		return err

@@ -83,8 +83,13 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 	s.closing = ctx.Done()
 	for _, work := range []func() error{
 		func() error { return s.checkpointLoop(ctx, owner.checkpointed) },
-		func() error { return s.scrubLoop(ctx) },
-		func() error { return s.encoder.BuildIndex(ctx) },
+		func() error { return s.scrubLoop(ctx, &m.wakefulness) },
+		func() error {
+			if !m.wakefulness.await(ctx) {
+				return nil
+			}
+			return s.encoder.BuildIndex(ctx)
+		},
 		func() error { return s.watch(ctx) },
 		func() error { return s.equipLoop(ctx, equipped, &owner.machine.mu) },
 	} {
@@ -161,19 +166,38 @@ func (s *store) bloated() bool {
 	return stats.DiskBytes > (stats.StateBytes+stats.SystemBytes)*9/8+trifleBytes
 }
 
-// scrubLoop looks for damage in the blocks that nobody reads (I5).
-func (s *store) scrubLoop(ctx context.Context) error {
-	for began, pause := time.Now(), scrubStepInterval; sleep(ctx, pause); {
+// scrubLoop leaves a sleeping member to the host's rounds.
+func (s *store) scrubLoop(ctx context.Context, w *wakefulness) error {
+	for rest := scrubStepInterval; w.await(ctx) && sleep(ctx, rest); {
+		began := time.Now()
+		if err := s.scrub(ctx); err != nil {
+			return err
+		}
+		rest = max(scrubRest, time.Since(began))
+	}
+	return nil
+}
+
+// scrub makes one pass, looking for damage in the blocks that nobody reads (I5).
+func (s *store) scrub(ctx context.Context) error {
+	for {
 		wrapped, err := s.volume.Scrub(scrubStepBytes)
 		if err != nil {
 			return fmt.Errorf("scrub: %w", err)
 		}
-		if pause = scrubStepInterval; wrapped {
-			pause = max(scrubRest, time.Since(began))
-			began = time.Now().Add(pause)
+		if wrapped || !sleep(ctx, scrubStepInterval) {
+			return nil
 		}
 	}
-	return nil
+}
+
+func (s *store) isClosing() bool {
+	select {
+	case <-s.closing:
+		return true
+	default:
+		return false
+	}
 }
 
 // close drops whatever is not in a checkpoint.

@@ -39,7 +39,7 @@ type datedReport struct {
 func newSurveyor(t *tenure) surveyor {
 	return surveyor{
 		tenure: t, host: t.member.host,
-		downSince: map[id.Node]time.Time{}, shunnedAt: map[id.Node]time.Time{}, reports: map[id.Node]datedReport{},
+		downSince: t.office.downSince, shunnedAt: map[id.Node]time.Time{}, reports: map[id.Node]datedReport{},
 	}
 }
 
@@ -60,6 +60,7 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 		}
 	}
 	s.describeHeir(&g)
+	g.LevelSites()
 	return g
 }
 
@@ -78,7 +79,10 @@ func (s *surveyor) nodes() (nodes []mover.Node) {
 			nodes[i].Draining = n.Draining || !s.tenure.member.spec().AllowsSite(n.Site)
 		} else if s.tenure.member.spec().AllowsSite(n.Site) {
 			up := s.host.Peers.Alive(n.Name) && time.Since(s.shunnedAt[n.Name]) >= shunFor
-			nodes = append(nodes, mover.Node{Name: n.Name, Site: n.Site, Down: s.downFor(n.Name, up), Draining: n.Draining})
+			nodes = append(nodes, mover.Node{
+				Name: n.Name, Site: n.Site, Down: s.downFor(n.Name, up), Draining: n.Draining,
+				Rank: mover.Rank(s.tenure.member.id.Name, n.Name, n.Weight()),
+			})
 		}
 	}
 	return nodes

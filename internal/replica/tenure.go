@@ -27,17 +27,25 @@ const (
 	// another copy gets its turn.
 	maxPrimaryRestarts = 5
 	primarySteadyAfter = 5 * time.Second
+
+	// A primary that is falling asleep waits this long for its last cut to commit.
+	lastCutTimeout = 3 * time.Second
+	lastCutPoll    = 5 * time.Millisecond
 )
 
-// tenure is one term in which a full copy leads its group. It keeps a primary
-// running, and the group whole. It implements [primary.Group].
+var errAsleep = errors.New("the service is idle")
+
+// tenure is a time in which a full copy leads its group with its store open. It keeps
+// a primary running while the member is awake, and the group whole. It implements [primary.Group].
 type tenure struct {
 	machine *machine
 	stay    *stay
 	member  *member
 	store   *store
-	term    id.Term
+	*office
 
+	// serving is held from a primary's start until all that it proposed is applied.
+	serving sync.Mutex
 	primary atomic.Pointer[primary.Primary]
 	// barrier is broadcast when one is applied.
 	barrier  notify.Signal
@@ -56,8 +64,8 @@ type tenure struct {
 	goroutines sync.WaitGroup
 }
 
-func newTenure(m *machine, s *store, term id.Term) *tenure {
-	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, term: term, appFailed: make(chan struct{}, 1)}
+func newTenure(m *machine, s *store, o *office) *tenure {
+	t := &tenure{machine: m, stay: m.stay, member: m.stay.member, store: s, office: o, appFailed: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.steward = newSteward(t)
 	t.placer = newPlacer(t)
@@ -82,6 +90,31 @@ func (t *tenure) end() {
 	t.goroutines.Wait()
 }
 
+// endIfIdle ends the tenure only if the next could begin in the same term (I6), and
+// would have nothing to do.
+func (t *tenure) endIfIdle() bool {
+	if !t.serving.TryLock() {
+		return false
+	}
+	idle := t.steward.mu.TryLock()
+	if idle {
+		if idle = t.steward.canRest() && t.appliedAll(); idle {
+			t.cancel()
+		}
+		t.steward.mu.Unlock()
+	}
+	t.serving.Unlock()
+	if idle {
+		t.end()
+	}
+	return idle
+}
+
+func (t *tenure) appliedAll() bool {
+	status := t.stay.group().Status()
+	return status.Applied == status.Last
+}
+
 // current returns the running primary. It is nil between two, and for a nil tenure.
 func (t *tenure) current() *primary.Primary {
 	if t == nil {
@@ -96,30 +129,47 @@ func (t *tenure) Propose(data []byte) error { return t.stay.group().Propose(t.te
 // Confirm implements [primary.Group].
 func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Confirm(ctx, t.term) }
 
+// keepPrimary runs a primary whenever the member is awake.
 func (t *tenure) keepPrimary(ctx context.Context) {
+	for t.member.wakefulness.await(ctx) && t.serveUntilIdle(ctx) {
+		t.member.record("asleep", fmt.Sprintf("stopped the app at version %d, until the next request", t.store.version()))
+	}
+}
+
+// serveUntilIdle reports whether the primary stopped for want of use, and not for good.
+func (t *tenure) serveUntilIdle(ctx context.Context) bool {
+	t.serving.Lock()
+	defer t.serving.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
 	t.member.record("primary-started", fmt.Sprintf("starting the app at version %d", t.store.version()))
 	for failures := 0; !t.machine.retired.Load(); failures++ {
 		began := time.Now()
 		err := t.runPrimaries(ctx)
+		if errors.Is(err, errAsleep) {
+			return true
+		}
 		if time.Since(began) >= primarySteadyAfter {
 			failures = 0
 		}
 		// A handover also ends the primary, a moment before it ends the tenure.
 		if !sleep(ctx, primaryRestartDelay) {
-			return
+			return false
 		}
 		t.member.record("primary-restarted", fmt.Sprintf("going back to the last committed version: %v", err))
 		// The cause may be this node's alone, such as a mount that cannot be made.
 		if failures >= maxPrimaryRestarts {
 			failures = 0
 			if t.stepDown(ctx, fmt.Errorf("the primary keeps failing here: %w", err), func(id.Node) bool { return true }) == nil {
-				return
+				return false
 			}
 		}
 		if !t.passBarrier(ctx) {
-			return
+			return false
 		}
 	}
+	return false
 }
 
 // passBarrier waits out the last primary's proposals. The next one's cuts must
@@ -172,13 +222,8 @@ func (t *tenure) runPrimary(ctx context.Context, trial *probation) (next *probat
 
 	if err == nil {
 		t.member.changed.Broadcast()
-		select {
-		case <-p.Done():
-		case next = <-t.probations:
-		case <-ctx.Done():
-		}
-		p.Stop()
-		err = errors.Join(p.Err(), mount.Close())
+		next, err = t.watchPrimary(ctx, p)
+		err = errors.Join(err, mount.Close())
 	}
 
 	t.machine.mu.Lock()
@@ -189,6 +234,54 @@ func (t *tenure) runPrimary(ctx context.Context, trial *probation) (next *probat
 		t.stay.fail(err)
 	}
 	return next, err
+}
+
+// watchPrimary stops p when it fails, ctx ends, the member sleeps or the next
+// release is to be tried, and returns why.
+func (t *tenure) watchPrimary(ctx context.Context, p *primary.Primary) (next *probation, err error) {
+	for ctx.Err() == nil && p.Err() == nil && next == nil {
+		var retry <-chan time.Time
+		changed := t.member.wakefulness.changed.Wait()
+		if !t.member.wakefulness.awake.Load() {
+			if t.putToSleep(ctx, p) {
+				return nil, errAsleep
+			}
+			retry = time.After(stepRetry)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case next = <-t.probations:
+		case <-p.Done():
+		case <-ctx.Done():
+		}
+	}
+	p.Stop()
+	return next, p.Err()
+}
+
+// putToSleep stops p once its last cut is committed, unless the member wakes. From
+// that cut on the gate is shut, so a write that comes too late has not run (I3) and
+// a read gets no answer (I2). Both are refused, and then wake the next primary.
+func (t *tenure) putToSleep(ctx context.Context, p *primary.Primary) bool {
+	if !t.handingOver.TryLock() {
+		return false
+	}
+	defer t.handingOver.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, lastCutTimeout)
+	defer cancel()
+	resume, err := p.Drain(ctx)
+	defer resume()
+	for err == nil && !t.member.wakefulness.awake.Load() {
+		if t.appliedAll() {
+			p.Stop()
+			return true
+		}
+		if !sleep(ctx, lastCutPoll) {
+			break
+		}
+	}
+	return false
 }
 
 // startPrimary runs with the machine locked, so that none of the primary's
@@ -216,7 +309,10 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	p, err := primary.Start(primary.Config{
 		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Group: t, Proven: proven,
 		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
-		Launch:       func() (primary.App, error) { return launcher.Start(mount.Dir()) },
+		Launch: func() (primary.App, error) {
+			defer t.member.host.turns.starts.enter(t.ctx, t.member.wakefulness.busyness)()
+			return launcher.Start(mount.Dir())
+		},
 		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.report,
 	})
 	if err != nil {

@@ -90,6 +90,7 @@ func (h *Host) pinCopies(_ context.Context, request pinRequest) (struct{}, error
 }
 
 func (h *Host) digest(ctx context.Context, request pinRequest) (digestReply, error) {
+	defer h.hold(request.Service)()
 	s, err := h.store(request.Service)
 	if err != nil {
 		return digestReply{}, err
@@ -147,6 +148,12 @@ func (p *pins) add(name string, v *volume.Volume) {
 			view.Close()
 		}
 	})
+}
+
+func (p *pins) empty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.views) == 0
 }
 
 // take gives the caller the view of that name, or nil.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/net/http/httpguts"
@@ -92,6 +93,7 @@ func (s *Spec) read(root value) {
 		"hosts":       set(&s.Hosts, parseHost),
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
+		"sleep":       scalar(&s.Sleep, parseSleep),
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
@@ -237,6 +239,17 @@ func parseReaders(text string) (Readers, error) {
 
 func parsePlacement(text string) (Placement, error) {
 	return oneOf(text, "a kind of placement", PlacementAuto, PlacementManual)
+}
+
+func parseSleep(text string) (time.Duration, error) {
+	if text == "never" {
+		return 0, nil
+	}
+	after, err := parseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("%w, nor the word never", err)
+	}
+	return after, nil
 }
 
 func parseHealth(text string) (string, error) {

@@ -49,11 +49,14 @@ type Spec struct {
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
 	// Sites confines data and log. If it is empty, any site will do.
-	Sites       []id.Site   `json:"sites,omitempty"`
-	Placement   Placement   `json:"placement"`
-	Resources   Resources   `json:"resources"`
-	Limits      Limits      `json:"limits"`
-	Idempotency Idempotency `json:"idempotency"`
+	Sites     []id.Site `json:"sites,omitempty"`
+	Placement Placement `json:"placement"`
+	// Sleep is how long the app goes on running with no request and no change to its
+	// files. Zero means for ever.
+	Sleep       time.Duration `json:"sleep_ns"`
+	Resources   Resources     `json:"resources"`
+	Limits      Limits        `json:"limits"`
+	Idempotency Idempotency   `json:"idempotency"`
 }
 
 // Read is a pattern of requests that change nothing, and their level.
@@ -120,6 +123,7 @@ func Default() Spec {
 		Copies:      5,
 		Readers:     ReadersSnapshot,
 		Placement:   PlacementAuto,
+		Sleep:       5 * time.Minute,
 		Staleness:   2 * time.Second,
 		Limits: Limits{
 			BodyBytes:        64 << 20,

@@ -25,6 +25,8 @@ type Standing struct {
 	Removed bool
 	// Roster is the newest known to be committed, or nil. It must not be modified.
 	Roster *Roster
+	// Absent counts the members whose nodes have said that they are not running.
+	Absent int
 	// Problem says why this node is not part of a working group.
 	Problem string
 	// Stuck says that the problem has lasted, and looks like the loss of more than
@@ -57,7 +59,7 @@ type MemberStatus struct {
 func (g *Group) Standing() Standing {
 	s := Standing{
 		Leader: g.leader.node, Term: g.term, Self: g.self, Kind: g.kind(), Admitted: g.catchUp.admitted,
-		HasCopy: g.copy.present, Removed: g.removed, Roster: g.roster,
+		HasCopy: g.copy.present, Removed: g.removed, Roster: g.roster, Absent: len(g.absent),
 	}
 	if g.err != nil {
 		s.Leader, s.Admitted = "", false

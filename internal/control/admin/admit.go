@@ -84,7 +84,7 @@ func (s *Server) checkCount(owner id.Tenant, name string) error {
 
 // holdings counts a tenant's services, and the names that it has ever used.
 func (s *Server) holdings(owner id.Tenant, except string) (live, names int) {
-	for _, service := range s.Catalog.Services() {
+	for service := range s.Catalog.All() {
 		if service.Tenant == owner && service.ID.Name != except {
 			names++
 			if service.State != catalog.Deleted {

@@ -82,8 +82,8 @@ func (d Deployment) parseSpec() (spec.Spec, error) {
 
 var errTooFewUp = errorf(Unavailable, "too few nodes are up")
 
-// chooseFounder returns the live node with the fewest primaries at the wanted
-// site. Without one, it prefers the spec's sites in their order, or this node's.
+// chooseFounder returns the live node with the fewest primaries for its capacity at
+// the wanted site. Without one, it prefers the spec's sites in their order, or this node's.
 func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node, error) {
 	nodes := s.Catalog.Nodes()
 	if wanted != "" {
@@ -109,11 +109,8 @@ func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node
 	if len(nodes) == 0 {
 		return catalog.Node{}, fmt.Errorf("%w: all at %s are down or draining", errTooFewUp, wanted)
 	}
-	primaries := make(map[id.Node]int)
-	for _, service := range s.Catalog.Services() {
-		primaries[service.Primary]++
-	}
-	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(primaries[a.Name], primaries[b.Name]) }), nil
+	load := func(n catalog.Node) float64 { return float64(s.Catalog.PrimariesOn(n.Name)+1) / n.Weight() }
+	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(load(a), load(b)) }), nil
 }
 
 func checkEnoughSites(declared spec.Spec, usable []catalog.Node) error {

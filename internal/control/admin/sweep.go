@@ -12,6 +12,8 @@ import (
 
 const (
 	sweepInterval = 2 * time.Second
+	// quietSweepInterval is for a catalog that has not changed.
+	quietSweepInterval = time.Minute
 	// founderPatience is how long a founder may be silent before its deploy is
 	// undone, if nobody wants the name sooner.
 	founderPatience = 15 * time.Second
@@ -21,15 +23,23 @@ const (
 // that nobody is running, and removes the images that no service uses.
 func (s *Server) Run(ctx context.Context) {
 	var heard map[id.Service]time.Time
+	var changed <-chan struct{}
+	var swept time.Time
 	for tick := time.Tick(sweepInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		if !s.Catalog.Loaded() {
+		select {
+		case <-changed:
+			swept = time.Time{}
+		default:
+		}
+		if !s.Catalog.Loaded() || len(heard) == 0 && time.Since(swept) < quietSweepInterval {
 			continue
 		}
+		changed, swept = s.Catalog.Changed(), time.Now()
 		heard = s.sweepDeploys(ctx, heard)
 		if err := s.pruneImages(); err != nil {
 			s.Logger.Warn("unused images cannot be removed", "error", err)
@@ -41,10 +51,13 @@ func (s *Server) Run(ctx context.Context) {
 // heard from.
 func (s *Server) sweepDeploys(ctx context.Context, before map[id.Service]time.Time) map[id.Service]time.Time {
 	heard := make(map[id.Service]time.Time)
-	for _, service := range s.Catalog.Services() {
-		if service.State != catalog.Creating {
-			continue
+	var creating []catalog.Service
+	for service := range s.Catalog.All() {
+		if service.State == catalog.Creating {
+			creating = append(creating, service)
 		}
+	}
+	for _, service := range creating {
 		last, known := before[service.ID]
 		if !known || s.Peers.Alive(service.Founder) || !s.inTouch() {
 			last = time.Now()
@@ -71,7 +84,7 @@ func (s *Server) usedImages() map[string]bool {
 	digests := slices.Clone(s.heldImages)
 	s.mu.Unlock()
 	digests = append(digests, s.Host.ImagesInUse()...)
-	for _, service := range s.Catalog.Services() {
+	for service := range s.Catalog.All() {
 		digests = append(digests, imagesOf(service)...)
 	}
 	used := make(map[string]bool)

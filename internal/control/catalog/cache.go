@@ -2,31 +2,43 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 const (
 	// wholeKey is saved once the cache has held all that etcd did.
-	wholeKey = "whole"
-	// partialFile is where a record is written before it takes its name.
+	wholeKey    = "whole"
+	recordsFile = "records"
+	// partialFile is where that is written anew before it takes its name.
 	partialFile = "partial"
+	// minStaleLines is the fewest that are worth writing the file anew for.
+	minStaleLines = 256
 )
 
-// cache keeps the mirror's records on disk. Each has a file of its own, with a
-// checksum, so a change costs one small write and damage costs one record.
+// cache keeps the mirror's records on disk, as lines that are added to one file.
+// Each has a checksum, so any number of changes cost one sync and damage costs one record.
 type cache struct {
 	dir string
-	// read returns the mirror's current record under a key.
+	// read returns the mirror's current record under a key, which holds no newline.
 	read func(key string) ([]byte, error)
 	wake chan struct{}
 
 	flushing sync.Mutex
+	keys     map[string]bool // all that the file is to hold
+	// lines is how many the file has, or zero if its end cannot be trusted.
+	lines int
 
 	mu     sync.Mutex
 	dirty  []string // keys, in the order in which they are to be saved
@@ -35,47 +47,49 @@ type cache struct {
 
 // load hands each sound record to put, and reports whether the cache is whole.
 func (c *cache) load(put func(key string, value []byte) error) (whole bool, err error) {
-	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+	c.keys = map[string]bool{}
+	data, err := os.ReadFile(filepath.Join(c.dir, recordsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
-	files, err := os.ReadDir(c.dir)
-	if err != nil {
-		return false, err
-	}
-	var damage []error
-	for _, file := range files {
-		if file.Name() == partialFile {
-			continue
-		}
-		key, value, err := c.loadFile(file.Name())
-		if err == nil && key == wholeKey {
-			whole = true
-		} else if err == nil {
+	// What follows the last newline was cut short by a crash, and so was never saved.
+	lines := slices.Collect(bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]))
+	var damage error
+	superseded := map[string]bool{}
+	for _, line := range slices.Backward(lines) {
+		key, value, err := unseal(line)
+		if err == nil && !superseded[key] && key != wholeKey {
 			err = put(key, value)
 		}
 		if err != nil {
-			damage = append(damage, fmt.Errorf("%s: %w", file.Name(), err))
+			damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
+		} else if !superseded[key] {
+			c.keys[key] = true
 		}
+		superseded[key] = true
 	}
-	return whole && len(damage) == 0, errors.Join(damage...)
+	if damage != nil {
+		delete(c.keys, wholeKey)
+	}
+	return c.keys[wholeKey], damage
 }
 
-func (c *cache) loadFile(name string) (key string, value []byte, err error) {
-	if key, err = url.PathUnescape(name); err != nil {
-		return "", nil, err
-	}
-	data, err := os.ReadFile(filepath.Join(c.dir, name))
-	if err != nil {
-		return "", nil, err
-	}
-	_, value, _ = bytes.Cut(data, []byte("\n"))
-	if !bytes.Equal(data, seal(value)) {
-		return "", nil, errors.New("wrong checksum")
-	}
-	return key, value, nil
+func seal(key string, value []byte) []byte {
+	record := fmt.Appendf(nil, "%s %s", url.PathEscape(key), value)
+	return fmt.Appendf(nil, "%.8x %s\n", sha256.Sum256(record), record)
 }
 
-func seal(value []byte) []byte { return fmt.Appendf(nil, "%x\n%s", sha256.Sum256(value), value) }
+// unseal returns the key of a damaged line too, for what it is worth.
+func unseal(line []byte) (key string, value []byte, err error) {
+	_, record, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+	name, value, _ := bytes.Cut(record, []byte(" "))
+	if key, err = url.PathUnescape(string(name)); err == nil && !bytes.Equal(line, seal(key, value)) {
+		err = errors.New("wrong checksum")
+	}
+	return key, value, err
+}
 
 // touch notes that the record under key must be saved.
 func (c *cache) touch(key string) {
@@ -92,7 +106,7 @@ func (c *cache) touch(key string) {
 }
 
 // flush saves all that was touched. If it fails, the next flush writes it all
-// again, to new files, so that nothing rests on a sync that failed.
+// again, to a new file, so that nothing rests on a sync that failed.
 func (c *cache) flush() error {
 	c.flushing.Lock()
 	defer c.flushing.Unlock()
@@ -120,35 +134,49 @@ func (c *cache) flush() error {
 	return err
 }
 
-func (c *cache) saveAll(keys []string) error {
+func (c *cache) saveAll(keys []string) (err error) {
+	for _, key := range keys {
+		c.keys[key] = true
+	}
+	if c.lines == 0 || c.lines > 2*len(c.keys)+minStaleLines {
+		c.lines, err = len(c.keys), c.rewrite()
+	} else {
+		c.lines, err = c.lines+len(keys), c.write(recordsFile, os.O_APPEND, keys)
+	}
+	if err != nil {
+		c.lines = 0
+	}
+	return err
+}
+
+func (c *cache) rewrite() error {
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return err
 	}
-	for _, key := range keys {
-		if err := c.save(key); err != nil {
-			return err
-		}
-	}
-	dir, err := os.Open(c.dir)
-	if err != nil {
+	partial := filepath.Join(c.dir, partialFile)
+	if err := c.write(partialFile, os.O_CREATE|os.O_TRUNC, slices.Sorted(maps.Keys(c.keys))); err != nil {
+		_ = os.Truncate(partial, 0) // only to give its space back
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	if err := os.Rename(partial, filepath.Join(c.dir, recordsFile)); err != nil {
+		return err
+	}
+	return disk.OS{}.SyncDir(c.dir)
 }
 
-func (c *cache) save(key string) error {
-	value, err := c.read(key)
+func (c *cache) write(name string, flag int, keys []string) error {
+	var lines []byte
+	for _, key := range keys {
+		value, err := c.read(key)
+		if err != nil {
+			return err
+		}
+		lines = append(lines, seal(key, value)...)
+	}
+	file, err := os.OpenFile(filepath.Join(c.dir, name), os.O_WRONLY|flag, 0o600)
 	if err != nil {
 		return err
 	}
-	partial := filepath.Join(c.dir, partialFile)
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(seal(value))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(partial))
-	}
-	return os.Rename(partial, filepath.Join(c.dir, url.PathEscape(key)))
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Sync(), file.Close())
 }

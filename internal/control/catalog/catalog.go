@@ -25,8 +25,11 @@ const (
 	nodeKind      = "node."
 )
 
-// cacheRetry is the pause before a cache that could not be written is tried again.
-const cacheRetry = 2 * time.Second
+// The pause after the cache has been written, and after it could not be.
+const (
+	cachePause = 200 * time.Millisecond
+	cacheRetry = 2 * time.Second
+)
 
 // Config says where the catalog is, and who is asking.
 type Config struct {
@@ -90,6 +93,10 @@ func (c *Catalog) Run(ctx context.Context) {
 		}
 		if err := c.cache.flush(); err == nil {
 			retry = nil
+			select { // lets the changes of a busy catalog share a sync
+			case <-time.After(cachePause):
+			case <-ctx.Done():
+			}
 		} else {
 			if retry == nil {
 				c.config.Logger.Warn("the catalog's cache cannot be written", "error", err)
@@ -98,6 +105,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		}
 	}
 	running.Wait()
+	_ = c.cache.flush() // the next run reads whatever it lacks from etcd
 }
 
 // Learn takes a record that a peer has already written to etcd, ahead of the

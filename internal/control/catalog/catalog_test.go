@@ -148,10 +148,11 @@ func TestANodeStartsWithTheCatalogGone(t *testing.T) {
 	await(t, "the cache is trusted", lookupFails(c, "other", catalog.ErrUnknownService))
 	stop()
 
-	path := filepath.Join(config.CacheDir, "service.till")
+	path := filepath.Join(config.CacheDir, "records")
 	data, err := os.ReadFile(path)
 	check(t, err)
-	check(t, os.WriteFile(path, bytes.Replace(data, []byte(`"f":1`), []byte(`"f":0`), 1), 0o600))
+	till := bytes.LastIndex(data, []byte("service.till"))
+	check(t, os.WriteFile(path, append(data[:till], bytes.Replace(data[till:], []byte(`"f":1`), []byte(`"f":0`), 1)...), 0o600))
 	damaged, _ := follow(t, config)
 	empty, _ := follow(t, cluster.Config(node("b")))
 	if _, err := empty.Fetch(t.Context(), "shop"); !errors.Is(err, catalog.ErrUnavailable) {
@@ -173,7 +174,7 @@ func TestACacheThatCannotBeWrittenCatchesUp(t *testing.T) {
 	t.Parallel()
 	config := controltest.NewCluster(t, 1).Config(node("a"))
 	obstacle := filepath.Join(config.CacheDir, "partial")
-	check(t, os.Mkdir(obstacle, 0o700))
+	check(t, os.MkdirAll(obstacle, 0o700))
 	c, _ := follow(t, config)
 	check(t, c.Learn(deploy(t, c, declare("shop"))))
 	check(t, os.Remove(obstacle))

@@ -30,10 +30,12 @@ const (
 	loadTimeout = 30 * time.Second
 	// changeTimeout bounds all tries at a change. It allows for an election.
 	changeTimeout = 12 * time.Second
-	// probeInterval is how often a session is tested, since a watch on a member
+	// minProbeInterval is how often a session is tested, since a watch on a member
 	// that is paused or cut off only falls silent.
-	probeInterval  = 2 * time.Second
-	reconnectPause = 200 * time.Millisecond
+	minProbeInterval = 2 * time.Second
+	// maxProbesPerSecond is for all of a cluster's nodes together.
+	maxProbesPerSecond = 100
+	reconnectPause     = 200 * time.Millisecond
 )
 
 // session is a connection to one etcd member that was in a quorum.
@@ -160,7 +162,7 @@ func (s *session) probe(ctx context.Context) (pki.Identity, error) {
 // mirror reads the whole catalog and then follows it, until the session fails.
 func (c *Catalog) mirror(s *session) error {
 	var probing sync.WaitGroup
-	probing.Go(s.keepProbing)
+	probing.Go(func() { s.keepProbing(c.probeInterval) })
 	probing.Go(func() { c.enforceRevocations(s) })
 	defer probing.Wait()
 	defer c.endSession(s, nil)
@@ -183,13 +185,19 @@ func (c *Catalog) mirror(s *session) error {
 	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
 }
 
+func (c *Catalog) probeInterval() time.Duration {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return max(minProbeInterval, time.Duration(len(c.nodes))*time.Second/maxProbesPerSecond)
+}
+
 // keepProbing ends the session when its member stops answering.
-func (s *session) keepProbing() {
+func (s *session) keepProbing(interval func() time.Duration) {
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-time.After(probeInterval):
+		case <-time.After(interval()):
 		}
 		if _, err := s.probe(s.ctx); err != nil {
 			s.end(err)

@@ -15,13 +15,11 @@ func FuzzCachedRecord(f *testing.F) {
 	f.Add([]byte(`{"name":"a","site":"london"}`), false)
 	f.Fuzz(func(t *testing.T, data []byte, sealed bool) {
 		if sealed {
-			data = seal(data)
+			data = append(seal(serviceKind+"shop", data), seal(nodeKind+"a", data)...)
 		}
 		dir := t.TempDir()
-		for _, key := range []string{serviceKind + "shop", nodeKind + "a"} {
-			if err := os.WriteFile(filepath.Join(dir, key), data, 0o600); err != nil {
-				t.Fatal(err)
-			}
+		if err := os.WriteFile(filepath.Join(dir, recordsFile), data, 0o600); err != nil {
+			t.Fatal(err)
 		}
 		if s, err := Open(Config{CacheDir: dir, Logger: slog.New(slog.DiscardHandler)}).Lookup("shop"); err == nil {
 			s.Router.Route(httptest.NewRequest("GET", "/", nil))

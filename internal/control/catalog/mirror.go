@@ -4,15 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 )
+
+// maxRecent is how far [Mirror.ChangedSince] can look back, at least.
+const maxRecent = 1024
 
 // Mirror is a node's own copy of the catalog. It may be behind, but never goes
 // back, and its methods never wait for the network or the disk.
@@ -29,6 +35,13 @@ type Mirror struct {
 	claimants map[string][]string
 	loaded    bool
 	changed   chan struct{}
+
+	// The rest saves a look at every record. recent names the last of all changes to services.
+	changes      uint64
+	recent       []string
+	primaries    map[id.Node]int
+	nodesChanged notify.Signal
+	sortedNodes  atomic.Pointer[[]Node]
 }
 
 func newMirror(domain string) *Mirror {
@@ -40,6 +53,7 @@ func newMirror(domain string) *Mirror {
 		tenants:      make(map[id.Tenant]tenant.Tenant),
 		claimants:    make(map[string][]string),
 		changed:      make(chan struct{}),
+		primaries:    make(map[id.Node]int),
 	}
 }
 
@@ -81,6 +95,34 @@ func (m *Mirror) Services() []Service {
 	return services
 }
 
+// All yields every record in no order, and more cheaply than [Mirror.Services]. The
+// loop's body must be brief, and must not use the Mirror.
+func (m *Mirror) All() iter.Seq[Service] {
+	return func(yield func(Service) bool) {
+		m.mu.RLock()
+		defer m.mu.RUnlock()
+		maps.Values(m.services)(yield)
+	}
+}
+
+// ChangedSince names the services that may have changed since it returned seen,
+// or all if seen is zero. A name can be repeated.
+func (m *Mirror) ChangedSince(seen uint64) (names []string, now uint64) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if missed := m.changes - seen; missed <= uint64(len(m.recent)) {
+		return slices.Clone(m.recent[len(m.recent)-int(missed):]), m.changes
+	}
+	return slices.Collect(maps.Keys(m.services)), m.changes
+}
+
+// PrimariesOn counts the services whose hints put their primary on a node.
+func (m *Mirror) PrimariesOn(node id.Node) int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.primaries[node]
+}
+
 // Node returns the record of a node.
 func (m *Mirror) Node(name id.Node) (Node, bool) {
 	m.mu.RLock()
@@ -93,7 +135,10 @@ func (m *Mirror) Node(name id.Node) (Node, bool) {
 func (m *Mirror) Nodes() []Node {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.SortedFunc(maps.Values(m.nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	if m.sortedNodes.Load() == nil {
+		m.sortedNodes.Store(new(slices.SortedFunc(maps.Values(m.nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })))
+	}
+	return slices.Clone(*m.sortedNodes.Load())
 }
 
 // Loaded reports whether the mirror holds a whole catalog: etcd's, or else an
@@ -111,6 +156,9 @@ func (m *Mirror) Changed() <-chan struct{} {
 	defer m.mu.RUnlock()
 	return m.changed
 }
+
+// NodesChanged is like [Mirror.Changed], but no change to a service closes it.
+func (m *Mirror) NodesChanged() <-chan struct{} { return m.nodesChanged.Wait() }
 
 // claim returns the key under which a canonical host is claimed. NAME and
 // NAME.domain share one, so that no spec's hosts can take either from NAME.
@@ -160,7 +208,13 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		m.claimants[claim] = append(m.claimants[claim], name)
 	}
 	m.services[name] = s
-	m.notify()
+	m.primaries[known.Primary]--
+	m.primaries[s.Primary]++
+	if m.changes++; len(m.recent) == 2*maxRecent {
+		m.recent = slices.Delete(m.recent, 0, maxRecent)
+	}
+	m.recent = append(m.recent, name)
+	m.wake()
 	return true, nil
 }
 
@@ -188,7 +242,14 @@ func (m *Mirror) setLoaded() {
 	}
 }
 
+// notify follows any change but that of a service. The caller holds mu.
 func (m *Mirror) notify() {
+	m.sortedNodes.Store(nil)
+	m.nodesChanged.Broadcast()
+	m.wake()
+}
+
+func (m *Mirror) wake() {
 	close(m.changed)
 	m.changed = make(chan struct{})
 }

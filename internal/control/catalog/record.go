@@ -20,6 +20,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -103,10 +104,15 @@ type Node struct {
 	Version string `json:"version,omitempty"`
 	// Signer marks a node that can certify those that join or renew.
 	Signer bool `json:"signer,omitempty"`
+	// Capacity is its share of its site's services, against its neighbours'.
+	Capacity float64 `json:"capacity,omitempty"`
 	// Draining marks a node that is to hold nothing and to fail its health check.
 	// Only an operator changes it.
 	Draining bool `json:"draining"`
 }
+
+// Weight is the node's capacity, or one if it has declared none.
+func (n Node) Weight() float64 { return cmp.Or(max(n.Capacity, 0), 1) }
 
 var (
 	// ErrUnknownService means that no service has the name or host.

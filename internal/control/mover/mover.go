@@ -58,6 +58,8 @@ type Node struct {
 	Site id.Site
 	// RTT is measured from the primary, and HeirRTT from [Group.Heir] if there is one.
 	RTT, HeirRTT time.Duration
+	// Rank orders nodes that are equally near, the least first. See [Rank].
+	Rank float64
 	// Down is how long the node has been unreachable, or zero.
 	Down time.Duration
 	// Draining marks a node that is to hold nothing, and NoRoom one whose disk cannot take a copy.
@@ -125,6 +127,14 @@ func Next(g Group) Step {
 	return Step{Action: Rest}
 }
 
+// CanRest reports whether nothing is left to do that cannot wait for hours: the
+// group is as it should be, or only has yet to forget a copy that it has replaced.
+func CanRest(g Group) bool {
+	awaited := func(n Node) bool { return n.unsettled() && (n.Voter || n.Down < ReplaceCopyAfter) }
+	action := Next(g).Action
+	return action == Rest || action == Wait && g.Plan == Plan{} && g.Redundant() && g.count(awaited) == 0
+}
+
 // Redundant reports whether the group could lose f members now. A witness
 // that is being given a copy still keeps the log, and still counts as a voter.
 func (g Group) Redundant() bool {
@@ -164,8 +174,16 @@ func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {
 		return rtt(n)
 	}
 	return slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
-		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.choice(), b.choice()), cmp.Compare(a.Name, b.Name))
 	})
+}
+
+// choice keeps to a member, rather than begin again on its neighbour.
+func (n Node) choice() float64 {
+	if n.Member {
+		return -1
+	}
+	return n.Rank
 }
 
 func (n Node) isVoter() bool   { return n.Voter }

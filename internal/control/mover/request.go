@@ -1,7 +1,9 @@
 package mover
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -67,11 +69,7 @@ func (g Group) placeCopy(site id.Site) (Node, error) {
 	case !g.roomForCopy():
 		return Node{}, fmt.Errorf("the service has all the full copies that its spec allows (copies: %d); remove one first", g.MaxCopies)
 	}
-	if n, ok := g.first(func(n Node) bool { return fits(n) && n.Member }); ok {
-		return n, nil
-	}
-	n, _ := g.first(fits)
-	return n, nil
+	return slices.MinFunc(slices.DeleteFunc(slices.Clone(g.Nodes), not(fits)), func(a, b Node) int { return cmp.Compare(a.choice(), b.choice()) }), nil
 }
 
 func (g Group) resolveDrop(site id.Site) (Plan, error) {

@@ -55,6 +55,18 @@ func (w sourceWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// Shrink keeps only the last lines, that take about so much memory.
+func (o *Output) Shrink(bytes int) {
+	const lineOverheadBytes = 64
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	first := len(o.lines)
+	for ; first > 0 && bytes > 0; first-- {
+		bytes -= len(o.lines[first-1].Text) + lineOverheadBytes
+	}
+	o.lines = slices.Clone(o.lines[first:])
+}
+
 // Lines returns what is kept, oldest first.
 func (o *Output) Lines() []Line { return o.After(0) }
 
