@@ -26,6 +26,7 @@ f: 1
 copies: 4
 readers: live
 placement: manual
+sleep: 90s
 staleness: 500ms
 scratch: [logs, cache/]
 command: [/shop, serve, 1]
@@ -67,7 +68,7 @@ func TestEveryField(t *testing.T) {
 		Name: "shop", Image: "./shop.tar", Port: 8080, State: "/data", Consistency: session,
 		Reads:  []spec.Read{{Match: "GET /", Consistency: session}, {Match: "GET /search", Consistency: eventual}},
 		Writes: []string{"GET /oauth/callback"},
-		F:      1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual, Staleness: 500 * time.Millisecond,
+		F:      1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual, Sleep: 90 * time.Second, Staleness: 500 * time.Millisecond,
 		Scratch:   []string{"logs", "cache"},
 		Command:   []string{"/shop", "serve", "1"},
 		Env:       map[string]string{"TZ": "UTC", "WORKERS": "4", "EMPTY": ""},
