@@ -41,6 +41,9 @@ type Options struct {
 	Topology Topology
 	// Extra applies to every start of every node.
 	Extra Extra
+	// Direct lets nodes reach each other without the relay, which takes six descriptors
+	// for each ordered pair. They are then no distance apart, and no link can be cut.
+	Direct bool
 	// EndWithCaller takes the cluster down when this process ends, however it does.
 	EndWithCaller bool
 }

@@ -152,6 +152,9 @@ func (s *supervisor) wireNodes(catalog string) error {
 		if err := errors.Join(peerErr, gatewayErr, adminErr); err != nil {
 			return err
 		}
+		if s.plan.Direct {
+			advertised = peer
+		}
 		m.listen, m.admin, m.peer, m.extra = gateway, admin, peer, s.plan.Extra
 		site := s.plan.Topology.site(m.site)
 		m.args = []string{

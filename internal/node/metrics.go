@@ -43,8 +43,9 @@ var (
 	peerReceived = describe("peer_received_bytes_total", "Bytes received on connections dialled to a peer.", "peer")
 	peerDropped  = describe("peer_dropped_messages_total", "Messages for a peer that never left this node.", "peer")
 
-	spoolBytes = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
-	catalogUp  = describe("catalog_up", "1 if the catalog answers.")
+	spoolBytes  = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
+	memoryBytes = describe("memory_bytes", "The memory of the node's process, without what the kernel can take back.")
+	catalogUp   = describe("catalog_up", "1 if the catalog answers.")
 )
 
 // metrics counts requests as they finish, and reads all else when it is scraped.
@@ -106,6 +107,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(stateBytes, float64(member.StateBytes), service)
 		gauge(diskBytes, float64(member.DiskBytes), service)
 		gauge(logBytes, float64(member.LogBytes), service)
+		if member.Asleep {
+			continue // the rest describes work, and would swamp a scrape of thousands of members
+		}
 		gauge(indexBytes, float64(member.IndexBytes), service)
 		gauge(indexReady, oneIf(member.IndexReady), service)
 		counter(fallbacks, float64(member.DeltaFallbacks), service)
@@ -134,6 +138,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	spool := m.node.spool.Stats()
 	gauge(spoolBytes, float64(spool.MemoryBytes), "memory")
 	gauge(spoolBytes, float64(spool.DiskBytes), "disk")
+	gauge(memoryBytes, float64(ownMemoryBytes()))
 	gauge(catalogUp, oneIf(m.node.catalog.Connected()))
 }
 

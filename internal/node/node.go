@@ -241,6 +241,7 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
 	parts.Go(func() error { n.desk.Run(cluster); return nil })
+	parts.Go(func() error { giveBackMemory(cluster); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	parts.Go(func() error { return untilClosed(front.Serve(clients)) })

@@ -108,14 +108,14 @@ func (m *member) engage() (done func()) {
 
 // tick is all that the passing of time does to a member.
 func (m *member) tick(now time.Time, freeBytes int64) {
-	if m.spec().Sleep == 0 {
-		m.use(0)
+	s := m.stay.Load()
+	if m.spec().Sleep == 0 || m.wakefulness.awake.Load() && s != nil && s.interrupted() {
+		m.use(1)
 	}
 	fell := m.wakefulness.doze(now, m.spec().Sleep)
 	if fell {
 		m.output.Shrink(sleepingOutputBytes)
 	}
-	s := m.stay.Load()
 	if s == nil {
 		return
 	}
@@ -127,6 +127,17 @@ func (m *member) tick(now time.Time, freeBytes int64) {
 		s.machine.shelf.tick()
 	}
 	s.tendRoom(freeBytes)
+}
+
+// interrupted reports whether the app cannot be used just now, for an election or
+// its own start. That is no sign of its being idle.
+func (s *stay) interrupted() bool {
+	t := s.machine.tenure.Load()
+	if p := t.current(); p != nil {
+		stats := p.Stats()
+		return !stats.Healthy && stats.AppFailures == 0
+	}
+	return t != nil || s.driver.Status().Leader == ""
 }
 
 // heedMembers has the loss of another member's node noticed quickly.

@@ -4,20 +4,30 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
 )
 
+// ClientConfig is how the operator reaches the cluster.
+func (c *Cluster) ClientConfig() credentials.ClientConfig {
+	c.T.Helper()
+	config, err := credentials.LoadClientConfig(c.config)
+	c.Must(err)
+	return config
+}
+
 // Admin gets a path, such as /metrics or a profile, from one node's admin API.
 func (c *Cluster) Admin(node, path string) []byte {
 	c.T.Helper()
-	config, err := credentials.LoadClientConfig(c.ConfigPath())
-	c.Must(err)
-	status, err := c.Status(c.T.Context())
-	c.Must(err)
-	req, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, "https://"+status.Node(node).Admin+path, nil)
+	config := c.ClientConfig()
+	i := slices.IndexFunc(config.Endpoints, func(e credentials.Endpoint) bool { return string(e.Node) == node })
+	if i < 0 {
+		c.T.Fatalf("%s is not in %s", node, c.config)
+	}
+	req, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, "https://"+config.Endpoints[i].Address+path, nil)
 	c.Must(err)
 	req.Header.Set("Authorization", "Bearer "+config.Token)
 	client := http.Client{Timeout: Patience, Transport: &http.Transport{TLSClientConfig: config.TLS(), DisableKeepAlives: true}}

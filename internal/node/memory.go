@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+)
+
+const (
+	// A node is quiet if it allocates less than quietBytes in quietInterval.
+	quietInterval = 10 * time.Second
+	quietBytes    = 8 << 20
+	// worthFreeingBytes of allocations must have gone by since memory was last given back.
+	worthFreeingBytes = 2 << 20
+)
+
+// giveBackMemory collects garbage whenever the node is quiet. Go would otherwise keep
+// what it needed when the node was busy, and room for as much again, for minutes.
+func giveBackMemory(ctx context.Context) {
+	sample := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var last, freedAt uint64
+	for tick := time.Tick(quietInterval); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		runtimemetrics.Read(sample)
+		allocated := sample[0].Value.Uint64()
+		if allocated-last < quietBytes && allocated-freedAt > worthFreeingBytes {
+			debug.FreeOSMemory()
+			freedAt = allocated
+		}
+		last = allocated
+	}
+}
+
+// ownMemoryBytes is what the process has resident that no file backs, or zero if that is unknown.
+func ownMemoryBytes() int64 {
+	var all, resident, shared int64
+	pages, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(pages), &all, &resident, &shared)
+	return (resident - shared) * int64(os.Getpagesize())
+}
