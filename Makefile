@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
+.PHONY: bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -70,6 +70,10 @@ bench-short: bench
 ## bench-crowds: a flash crowd, and demand that swings every 2 minutes (45 minutes, 60 GB of disk)
 bench-crowds: can-run
 	$(MAIN_JOB) -bench 'FlashCrowd|Swing'
+
+## bench-fleet: 5,000 tenants on 10 and on 70 nodes (40 minutes on 32 cores; for less, see docs/fleet.md)
+bench-fleet: can-run
+	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Fleet$$' -benchtime 1x -state-mib 256 $(BENCHFLAGS)
 
 ## placesim: the planner on 70 simulated sites with 5,000 services
 placesim: setup

@@ -82,12 +82,8 @@ func runBareDay(b *testing.B) {
 func runDay(b *testing.B, level string) {
 	length := Length(fullDay)
 	d := newDay(b, level)
-	c := d.Cluster
 	if *settled {
-		for _, site := range append(slices.Clone(Continents[1]), Continents[2][0]) {
-			c.Run("copy", "add", d.Name, "--site", site)
-		}
-		c.Run("placement", "resume", d.Name)
+		d.settle()
 	}
 	d.begin(ReferenceDay(length))
 	// A node that dies takes its events with it.
@@ -108,6 +104,14 @@ func runDay(b *testing.B, level string) {
 	d.printSlowSpells()
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
 	save(b, level, outcome{Figures: figures, Picture: d.picture()})
+}
+
+// settle makes the copies that a short day leaves no time for.
+func (d *day) settle() {
+	for _, site := range append(slices.Clone(Continents[1]), Continents[2][0]) {
+		d.Cluster.Run("copy", "add", d.Name, "--site", site)
+	}
+	d.Cluster.Run("placement", "resume", d.Name)
 }
 
 func excessName(continent int, kind load.Kind) string {

@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+const (
+	// popularitySkew gives the first tenant two fifths of all requests, and the thousandth one a minute or so.
+	popularitySkew = 1.5
+	// roamers is the share of requests that arrive at any gateway, and not at the service's home.
+	roamers, writers = 0.25, 0.2
+	tenantPatience   = 30 * time.Second
+	retryPause       = 100 * time.Millisecond
+)
+
+// tenantClient follows the rule that only its caller may send a write again.
+var tenantClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}}
+
+// fleetTenant is a tenant and its one service, which have the same name.
+type fleetTenant struct {
+	name string
+	// home is the node on which it was deployed.
+	home admin.NodeStatus
+}
+
+// ask returns how long it took to get the app's answer at a node's gateway, retries included.
+func (t fleetTenant) ask(ctx context.Context, at admin.NodeStatus, write bool) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, tenantPatience)
+	defer cancel()
+	began, key, request, body := time.Now(), rand.Text(), "GET /stalls/1", ""
+	if write {
+		request, body = "POST /stalls/1/bookings", `{"customer": "Ada"}`
+	}
+	for ; ctx.Err() == nil; time.Sleep(retryPause) {
+		if t.send(ctx, at, request, key, strings.NewReader(body)) {
+			return time.Since(began)
+		}
+	}
+	return check.Forever
+}
+
+// send reports whether a request, such as "GET /path", succeeded.
+func (t fleetTenant) send(ctx context.Context, at admin.NodeStatus, request, key string, body io.Reader) bool {
+	method, path, _ := strings.Cut(request, " ")
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+at.Gateway+path, body)
+	if err != nil {
+		return false
+	}
+	req.Host = t.name
+	req.Header.Set("Idempotency-Key", key)
+	answer, err := tenantClient.Do(req)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = answer.Body.Close() }()
+	_, err = io.Copy(io.Discard, answer.Body)
+	return err == nil && answer.StatusCode < http.StatusMultipleChoices
+}
+
+// deployer deploys one image for many tenants, and reads it only once.
+func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStatus) (fleetTenant, error) {
+	ctx := f.b.Context()
+	archive, err := app.Archive(ctx)
+	must(f.b, err)
+	var packed bytes.Buffer
+	digest, err := image.Pack(ctx, archive, &packed)
+	must(f.b, err)
+	return func(spec rig.Spec, home admin.NodeStatus) (fleetTenant, error) {
+		name := spec["name"].(string)
+		text, err := yaml.Marshal(map[string]any(spec.With(rig.Spec{"image": archive, "sleep": tenantSleep.String()})))
+		if err == nil {
+			_, err = f.client.CreateTenant(ctx, id.Tenant(name), tenant.DefaultTerms())
+		}
+		if err != nil {
+			return fleetTenant{}, err
+		}
+		request := admin.Deployment{Spec: string(text), ImageDigest: digest, ImageBytes: int64(packed.Len()), Primary: home.Site, Tenant: id.Tenant(name)}
+		deployed, err := f.client.Deploy(ctx, name, request, bytes.NewReader(packed.Bytes()), func(replica.Progress) {})
+		if err != nil {
+			return fleetTenant{}, fmt.Errorf("deploy %s: %w", name, err)
+		}
+		return fleetTenant{name, f.node(deployed.Primary.Node)}, nil
+	}
+}
+
+func (f *fleet) node(name id.Node) admin.NodeStatus {
+	return f.nodes[slices.IndexFunc(f.nodes, func(n admin.NodeStatus) bool { return n.Name == name })]
+}
+
+// deployUpTo gives each new tenant Quaystall as its spec comes, at a site drawn at random, and one booking.
+func (f *fleet) deployUpTo(services int) {
+	deploy, first, began := f.deployer(images.Quaystall), len(f.tenants), time.Now()
+	random := mathrand.New(mathrand.NewPCG(1, uint64(first)))
+	f.tenants = append(f.tenants, make([]fleetTenant, services-first)...)
+	deploys, ctx := errgroup.WithContext(f.b.Context())
+	deploys.SetLimit(2 * len(f.nodes))
+	for i := first; i < services && ctx.Err() == nil; i++ {
+		spec, home := rig.Quaystall().With(rig.Spec{"name": fmt.Sprint("tenant-", i), "placement": "auto"}), f.nodes[random.IntN(len(f.nodes))]
+		deploys.Go(func() (err error) {
+			if f.tenants[i], err = deploy(spec, home); err == nil && f.tenants[i].ask(ctx, home, true) == check.Forever {
+				err = fmt.Errorf("%s takes no write", f.tenants[i].name)
+			}
+			return err
+		})
+		if (i+1)%500 == 0 {
+			Progressf("deploying service %d", i+1)
+		}
+	}
+	must(f.b, deploys.Wait())
+	took := time.Since(began)
+	f.table.Notef(fmt.Sprintf("deploying services %d to %d", first+1, services), "%v, %.1f a second", took.Round(time.Second), float64(services-first)/took.Seconds())
+}
+
+// crowd sends the tenants' requests, open loop, to the nodes that there are now. stop returns their waits.
+func (f *fleet) crowd() (stop func() []time.Duration) {
+	var (
+		running sync.WaitGroup
+		mu      sync.Mutex
+		waits   []time.Duration
+	)
+	arriving, cancel := context.WithCancel(f.b.Context())
+	nodes := slices.Clone(f.nodes)
+	running.Go(func() {
+		random := mathrand.New(mathrand.NewPCG(2, 0))
+		popularity := mathrand.NewZipf(random, popularitySkew, 1, uint64(len(f.tenants)-1))
+		for due := time.Now(); arriving.Err() == nil; time.Sleep(time.Until(due)) {
+			due = due.Add(time.Duration(random.ExpFloat64() / *fleetRate * float64(time.Second)))
+			tenant, write := f.tenants[popularity.Uint64()], random.Float64() < writers
+			at := tenant.home
+			if random.Float64() < roamers || !slices.Contains(nodes, at) {
+				at = nodes[random.IntN(len(nodes))]
+			}
+			running.Go(func() {
+				wait := tenant.ask(f.b.Context(), at, write)
+				mu.Lock()
+				defer mu.Unlock()
+				waits = append(waits, wait)
+			})
+		}
+	})
+	return func() []time.Duration {
+		cancel()
+		running.Wait()
+		return waits
+	}
+}
+
+func (f *fleet) noteCrowd(name string, waits []time.Duration) {
+	spread := check.NewSpread(waits)
+	f.table.Notef(name, "%d requests, median %.0f ms, p99 %.0f ms, worst %.0f ms", spread.Count, finiteMillis(spread.P50), finiteMillis(spread.P99), finiteMillis(spread.Max))
+	f.table.AtMost(name+": unanswered", "%.0f", float64(spread.Unanswered), 0)
+}
+
+// harass deploys a hostile tenant at the main job's busiest site, and has it take all that it can.
+func (f *fleet) harass() (stop func()) {
+	const floodClients, uploadClients = 32, 2
+	home := f.nodes[slices.IndexFunc(f.nodes, func(n admin.NodeStatus) bool { return string(n.Site) == Continents[0][0] })]
+	hostile, err := f.deployer(images.Hostile)(rig.Hostile("blobs").With(rig.Spec{"name": "hostile"}), home)
+	must(f.b, err)
+	upload := make([]byte, 8*MiB)
+	_, _ = rand.Read(upload) // it cannot fail
+	ctx, cancel := context.WithCancel(f.b.Context())
+	var clients sync.WaitGroup
+	repeat := func(count int, request string, body []byte) {
+		for range count {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					if !hostile.send(ctx, hostile.home, request, rand.Text(), bytes.NewReader(body)) {
+						time.Sleep(retryPause / 10)
+					}
+				}
+			})
+		}
+	}
+	repeat(floodClients, "POST /stalls/1/bookings", []byte(`{"customer": "Mallory"}`))
+	repeat(floodClients, "GET /audit", nil)
+	repeat(uploadClients, "POST /echo", upload)
+	return func() {
+		cancel()
+		clients.Wait()
+		f.Run("delete", hostile.name, "--yes")
+	}
+}
