@@ -55,20 +55,23 @@ func (c *cache) load(put func(key string, value []byte) error) (whole bool, err 
 		return false, err
 	}
 	// What follows the last newline was cut short by a crash, and so was never saved.
-	lines := slices.Collect(bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]))
+	latest := map[string][]byte{}
 	var damage error
-	superseded := map[string]bool{}
-	for _, line := range slices.Backward(lines) {
+	for line := range bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]) {
 		key, value, err := unseal(line)
-		if err == nil && !superseded[key] && key != wholeKey {
-			err = put(key, value)
-		}
-		if err != nil {
+		if latest[key] = value; err != nil {
+			delete(latest, key) // a mirror must not go back to an earlier line
 			damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
-		} else if !superseded[key] {
-			c.keys[key] = true
 		}
-		superseded[key] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(latest)) {
+		if key != wholeKey {
+			if err := put(key, latest[key]); err != nil {
+				damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
+				continue
+			}
+		}
+		c.keys[key] = true
 	}
 	if damage != nil {
 		delete(c.keys, wholeKey)
