@@ -17,6 +17,7 @@ import (
 
 var (
 	journalMode = flag.String("journal", "wal", "SQLite's journal_mode in BenchmarkCapacity and BenchmarkPeak")
+	peakReads   = flag.Float64("peak-reads", requestsPerSecond-bookingsPerSecond, "reads a second in BenchmarkPeak: fewer suit a machine too small for all nodes and clients")
 	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity and BenchmarkPeak, and compare")
 )
 
@@ -48,7 +49,8 @@ func BenchmarkCapacity(b *testing.B) {
 // BenchmarkPeak is the main job's peak with no moves or faults, and with all
 // clients at the primary's site, against the bare app with its syncs off.
 func BenchmarkPeak(b *testing.B) {
-	table, peak := NewTable(b), load.Config{Rate: requestsPerSecond, MaxInFlight: maxInFlightWriters}
+	table, peak := NewTable(b), load.Config{Rate: bookingsPerSecond + *peakReads, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters}
+	peak.Mix.Writes = bookingsPerSecond / peak.Rate
 	var bare stretch
 	if *withBare {
 		bare = runBare(b, peak, "off")
