@@ -91,6 +91,14 @@ func (b *batches) upcoming() *batch {
 	return b.next
 }
 
+// takeResults returns those that have joined the next batch so far, and leaves it open.
+func (b *batches) takeResults() (results []result) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	results, b.next.results = b.next.results, nil
+	return results
+}
+
 // take closes the next batch to newcomers, as its cut begins.
 func (b *batches) take() *batch {
 	b.mu.Lock()

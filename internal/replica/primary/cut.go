@@ -14,8 +14,10 @@ import (
 const (
 	// cutInterval is the least time from one cut to the next. Each costs a flush,
 	// an entry and a sync at every voter, so under load answers share one.
-	cutInterval    = 2 * time.Millisecond
-	maxEncoderWait = 20 * time.Millisecond
+	cutInterval = 2 * time.Millisecond
+	// The app stands still for a flush, so a backlog clears sooner with fewer cuts.
+	backlogInterval = 20 * time.Millisecond
+	maxEncoderWait  = 20 * time.Millisecond
 	// backgroundDelay is how long writes that no answer waits for may stay uncut.
 	backgroundDelay = 50 * time.Millisecond
 	// An entry waits for room in the log for up to roomPatience. After that the
@@ -46,6 +48,9 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
+		for p.gate.backlogged() && time.Since(last) < backlogInterval {
+			time.Sleep(cutInterval)
+		}
 		p.waitForEncoder(sealed)
 		last = time.Now()
 		if err := p.cut(sealed); err != nil {
@@ -79,7 +84,7 @@ func (p *Primary) waitForEncoder(sealed chan<- sealedCut) {
 
 // waitForWork returns when an answer waits for a cut, or a background write has waited long enough.
 func (p *Primary) waitForWork() (*halt, error) {
-	activity := p.cfg.Mount.Activity()
+	activity, busy := p.cfg.Mount.Activity(), p.gate.busy
 	var due <-chan time.Time
 	for {
 		select {
@@ -87,6 +92,9 @@ func (p *Primary) waitForWork() (*halt, error) {
 			return h, nil
 		case <-p.batches.wanted:
 			return nil, nil
+		case <-busy:
+			busy = nil
+			p.cfg.Mount.Trickle()
 		case <-due:
 			return nil, nil
 		case <-activity:
@@ -100,7 +108,10 @@ func (p *Primary) waitForWork() (*halt, error) {
 func (p *Primary) cut(sealed chan<- sealedCut) error {
 	open := p.gate.shut()
 	defer open()
-	p.gate.settle()
+	// These writes have finished, so the cut is sure to hold their effects.
+	if err := p.gate.settle(func() error { return p.record(nil, p.batches.takeResults()) }); err != nil {
+		return err
+	}
 
 	// A write hands in its result before it leaves the gate. Asking in the
 	// opposite order means that none slips between the two lists.

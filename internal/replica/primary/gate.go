@@ -27,8 +27,11 @@ const (
 var errQueueFull = errors.New("too many writes are waiting")
 
 // gate admits writes to the app in the order of their arrival, and holds them
-// back while anyone has it shut. The zero value is open.
+// back while anyone has it shut.
 type gate struct {
+	// busy receives when a write is admitted.
+	busy chan struct{}
+
 	mu      sync.Mutex
 	shuts   int
 	waiting []*write
@@ -92,6 +95,10 @@ func (g *gate) admit() {
 		w.admittedAt = now
 		g.running = append(g.running, w)
 		close(w.admitted)
+		select {
+		case g.busy <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -140,18 +147,29 @@ func (g *gate) waitAnswered(ctx context.Context) error {
 	})
 }
 
-// settle returns when every running write is slow. The gate must be shut.
-func (g *gate) settle() {
+// backlogged reports whether writes are waiting although the gate is open.
+func (g *gate) backlogged() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.shuts == 0 && len(g.waiting) > 0
+}
+
+// settle returns when every running write is slow, and calls meanwhile whenever
+// it is about to wait. The gate must be shut.
+func (g *gate) settle(meanwhile func() error) error {
 	for {
 		g.mu.Lock()
-		wait, left := time.Until(g.slowAt()), g.left.Wait()
+		slowAt, left := g.slowAt(), g.left.Wait()
 		g.mu.Unlock()
-		if wait <= 0 {
-			return
+		if time.Until(slowAt) <= 0 {
+			return nil
+		}
+		if err := meanwhile(); err != nil {
+			return err
 		}
 		select {
 		case <-left:
-		case <-time.After(wait):
+		case <-time.After(time.Until(slowAt)):
 		}
 	}
 }
@@ -176,6 +194,10 @@ func (g *gate) slowAt() time.Time {
 func (g *gate) list(cut *batch) (unlisted []*write, quiet bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	select {
+	case <-g.busy: // the cut covers those writes
+	default:
+	}
 	for _, w := range g.running {
 		if w.listedIn == nil {
 			w.listedIn = cut

@@ -50,6 +50,7 @@ type Group interface {
 // Mount is the app's state directory. See [capture.Mount].
 type Mount interface {
 	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
+	Trickle()
 	Hold() (release func())
 	Activity() <-chan struct{}
 	Locks() []byte
@@ -138,6 +139,7 @@ func Start(cfg Config) (*Primary, error) {
 	p := &Primary{
 		cfg: cfg, ledger: book, started: time.Now(),
 		runner:    newRunner(cfg.Launch, cfg.Report),
+		gate:      gate{busy: make(chan struct{}, 1)},
 		batches:   newBatches(cfg.Head.Version()),
 		halts:     make(chan *halt),
 		dequeued:  make(chan struct{}, 1),

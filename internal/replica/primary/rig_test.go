@@ -80,6 +80,7 @@ func (r *rig) failOver() {
 	}
 }
 
+func (r *rig) Trickle()               {}
 func (r *rig) Hold() (release func()) { return func() {} }
 
 func (r *rig) holdCommits() {

@@ -88,7 +88,7 @@ func (m *Mount) trySeal(ctx context.Context, passes int, maxBytes uint64, seal f
 }
 
 func (m *Mount) sealIfUnchanged(changes uint64, seal func() error) (sealed bool, err error) {
-	if !m.connected() {
+	if !m.server.Connected() {
 		m.fs.fail(errAborted)
 	}
 	m.fs.gate.Lock()
@@ -125,6 +125,16 @@ func (m *Mount) flush() error {
 		m.fs.fail(err)
 	}
 	return m.fs.err() // the first failure, which knows more than the flusher does
+}
+
+// Trickle says that the app is writing and that a cut will follow soon. Until then
+// its pages come to the view as it goes, so that the cut has few left to wait for.
+func (m *Mount) Trickle() {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	if len(m.tracked) > 0 {
+		_ = m.link.Trickle() // the next pass meets whatever is wrong
+	}
 }
 
 // Activity receives when the view has changes that no cut has covered, or when

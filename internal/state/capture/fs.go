@@ -10,6 +10,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -34,12 +35,13 @@ type fileSystem struct {
 	opts  Options
 	nodes *nodeTable
 
-	gate     sync.RWMutex  // shared by each change to the view; a seal excludes them
-	changes  atomic.Uint64 // counts them, each before the kernel hears that it is done
-	cutting  atomic.Bool   // a cut will cover them, so they are no news
-	activity signal
-	valve    valve
-	failure  atomic.Pointer[error]
+	gate      sync.RWMutex  // shared by each change to the view; a seal excludes them
+	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done
+	cutting   atomic.Bool   // a cut will cover them, so they are no news
+	activity  signal
+	valve     valve
+	failure   atomic.Pointer[error]
+	unmounted chan struct{}
 
 	flusherThread atomic.Uint32
 	flocks        locks.Table
@@ -56,10 +58,37 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		opts:          opts,
 		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
+		unmounted:     make(chan struct{}),
 	}
 }
 
 func (fs *fileSystem) String() string { return "driftwell" }
+
+// MayWait implements [fusedev.FileSystem]. A write can wait for the disk too, but
+// then for a lock that every other change needs.
+func (fs *fileSystem) MayWait(op fusedev.Op) bool {
+	switch op {
+	case fusedev.OpRead, fusedev.OpReadDir, fusedev.OpSetLk, fusedev.OpSetLkw:
+		return true
+	case fusedev.OpOpen:
+		return fs.opts.Follow // for Advance
+	case fusedev.OpWrite:
+		return fs.valve.isShut()
+	}
+	return false
+}
+
+// AwaitTurn implements [fusedev.FileSystem].
+func (fs *fileSystem) AwaitTurn(op fusedev.Op) {
+	if op == fusedev.OpWrite {
+		fs.valve.pass()
+	}
+}
+
+func (fs *fileSystem) OnUnmount() {
+	fs.fail(errAborted)
+	close(fs.unmounted)
+}
 
 func (fs *fileSystem) fromFlusher(in *fuse.InHeader) bool {
 	return in.Pid != 0 && in.Pid == fs.flusherThread.Load()

@@ -46,7 +46,6 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 
 func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	inode, writeback := volume.Inode(in.NodeId), in.WriteFlags&fuse.WRITE_CACHE != 0
-	fs.valve.pass()
 	var n int
 	status := fs.change(func(now int64) (err error) {
 		if !writeback {

@@ -50,6 +50,8 @@ func (v *valve) open() {
 	}
 }
 
+func (v *valve) isShut() bool { return v.opened.Load() != nil }
+
 func (v *valve) pass() {
 	if opened := v.opened.Load(); opened != nil {
 		<-*opened
@@ -59,7 +61,7 @@ func (v *valve) pass() {
 func (v *valve) shutFor() time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.opened.Load() != nil {
+	if v.isShut() {
 		return v.total + time.Since(v.shutAt)
 	}
 	return v.total

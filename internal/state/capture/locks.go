@@ -72,6 +72,8 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 		case <-conflict.Retry:
 		case <-cancel:
 			return fuse.EINTR
+		case <-fs.unmounted:
+			return fuse.EIO
 		}
 	}
 	return fuse.OK

@@ -12,15 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const (
-	// maxRequestBytes is also the buffer that each idle server goroutine holds.
-	maxRequestBytes = 128 << 10
-	// maxBackgroundRequests bounds the writeback and readahead in flight.
-	maxBackgroundRequests = 64
-)
+// maxBackgroundRequests bounds the writeback and readahead in flight.
+const maxBackgroundRequests = 64
 
 var (
 	// ErrClosed reports the use of a mount after Close.
@@ -64,8 +61,7 @@ type Stats struct {
 type Mount struct {
 	dir    string
 	fs     *fileSystem
-	server *fuse.Server
-	device *os.File // a duplicate of the server's, by which to see an abort
+	server *fusedev.Device
 	link   *flusher.Link
 
 	served, probed, closing chan struct{}
@@ -98,7 +94,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 	}
 	var err error
 	if m.link, err = flusher.Attach(dir, opts.flusherMode()); err != nil {
-		return nil, errors.Join(err, abort(dir), m.device.Close())
+		return nil, errors.Join(err, abort(dir), m.server.Close())
 	}
 	m.fs.flusherThread.Store(m.link.Thread())
 	if opts.Locks && !opts.Follow {
@@ -113,50 +109,32 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 	return m, nil
 }
 
-// serve mounts by hand, because go-fuse would let /dev/fuse leak into any child
-// forked meanwhile, and would then touch the mount from this process.
-func (m *Mount) serve() error {
+func (m *Mount) serve() (err error) {
 	if err := abort(m.dir); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(m.dir, 0o755); err != nil {
 		return err
 	}
-	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("open /dev/fuse (Driftwell needs root, and a kernel with FUSE): %w", err)
-	}
-	m.device = os.NewFile(uintptr(fd), "/dev/fuse")
-	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other,default_permissions",
-		fd, unix.S_IFDIR, os.Geteuid(), os.Getegid(), maxRequestBytes)
-	if err := unix.Mount("driftwell", m.dir, "fuse.driftwell", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, data); err != nil {
-		return errors.Join(err, m.device.Close())
-	}
-	if fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 3); err == nil {
-		m.server, err = fuse.NewServer(m.fs, fmt.Sprintf("/dev/fd/%d", fd), m.fs.mountOptions())
-	}
-	if err != nil {
-		return errors.Join(err, abort(m.dir), m.device.Close())
+	if m.server, err = fusedev.Mount(m.dir, "allow_other,default_permissions", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME); err != nil {
+		return err
 	}
 	go func() {
 		defer close(m.served)
-		m.server.Serve()
-		m.fs.fail(errAborted)
+		m.server.Serve(m.fs, m.fs.mountOptions())
 		m.fs.releaseNodes()
 	}()
 	return nil
 }
 
-func (fs *fileSystem) mountOptions() *fuse.MountOptions {
-	opts := &fuse.MountOptions{
-		MaxWrite:                 maxRequestBytes,
+func (fs *fileSystem) mountOptions() fuse.MountOptions {
+	opts := fuse.MountOptions{
 		MaxBackground:            maxBackgroundRequests,
 		EnableLocks:              fs.opts.Locks,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		DisableXAttrs:            true,
 		DisableReadDirPlus:       true,
-		DisableSplice:            true,
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,
 		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
@@ -208,7 +186,7 @@ func (m *Mount) shutDown() error {
 	err := abort(m.dir)
 	// If someone detached the mount first, it is out of reach and lasts until its
 	// last user goes. Having failed, it changes the view no more.
-	if !m.connected() {
+	if !m.server.Connected() {
 		<-m.served
 	}
 	<-m.probed
@@ -218,16 +196,5 @@ func (m *Mount) shutDown() error {
 		m.locks.watch = nil
 		go func() { _ = watch.Close() }() // the kernel takes 100 ms over it, which a handover cannot spare
 	}
-	return errors.Join(err, m.link.Close(), m.device.Close())
-}
-
-// connected reports whether the kernel still talks to the server. After an
-// abort, cached writes succeed and so can a flush, though it delivers nothing.
-func (m *Mount) connected() bool {
-	fds := []unix.PollFd{{Fd: int32(m.device.Fd())}}
-	for {
-		if _, err := unix.Poll(fds, 0); !errors.Is(err, unix.EINTR) {
-			return err == nil && fds[0].Revents == 0
-		}
-	}
+	return errors.Join(err, m.link.Close(), m.server.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -122,12 +123,7 @@ func (m *mount) open(node uint64, flags int) (int, error) {
 // flush uses fsync because nothing else does the whole job: syncfs does not wait
 // on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
 func (m *mount) flush() error {
-	// Starting all the writes first lets their round trips overlap.
-	for _, f := range m.opened {
-		if f.writable {
-			_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
-		}
-	}
+	m.startWriteback() // so that the round trips overlap
 	for _, f := range m.opened {
 		if !f.writable {
 			continue
@@ -137,6 +133,27 @@ func (m *mount) flush() error {
 		}
 	}
 	return nil
+}
+
+func (m *mount) startWriteback() {
+	for _, f := range m.opened {
+		if f.writable {
+			_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
+		}
+	}
+}
+
+// A shorter trickleGap would send the pages that every write touches more often,
+// and a longer one would leave more for the pass.
+const trickleGap, maxTrickles = 700 * time.Microsecond, 64
+
+func (m *mount) trickle(c conn) {
+	for range maxTrickles {
+		if c.readable(trickleGap) {
+			return
+		}
+		m.startWriteback()
+	}
 }
 
 // prefetch works on a goroutine of its own, because the kernel takes only so many

@@ -8,6 +8,9 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -21,6 +24,7 @@ const (
 	opHold
 	opStat
 	opPrefetch
+	opTrickle
 )
 
 type request struct {
@@ -60,6 +64,16 @@ func (c conn) read() (*wire.Reader, error) {
 	message := make([]byte, length)
 	_, err = io.ReadFull(c.in, message)
 	return wire.NewReader(message), err
+}
+
+// readable waits for at most so long for a message, or for the end of the connection.
+func (c conn) readable(wait time.Duration) bool {
+	if c.in.Buffered() > 0 {
+		return true
+	}
+	timeout := unix.NsecToTimespec(int64(wait))
+	ready, _ := unix.Ppoll([]unix.PollFd{{Fd: int32(c.file.Fd()), Events: unix.POLLIN}}, &timeout, nil) // a signal only cuts the wait short
+	return ready > 0
 }
 
 func (c conn) writeRequest(r request) error {
