@@ -37,6 +37,7 @@ func BenchmarkCapacity(b *testing.B) {
 		bare = runBare(b, flood, "full")
 		table.Notef("bare, with fsync: writes", "%.0f/s", bare.writeRate())
 		table.Notef("bare, with fsync: CPU for each", "%s", bare.each(bare.appCPU))
+		table.Notef("bare, with its syncs off: writes", "%.0f/s", runBare(b, flood, "off").writeRate())
 	}
 	replicated := runReplicated(b, flood)
 	table.Notef("replicated: writes", "%.0f/s", replicated.writeRate())

@@ -48,7 +48,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
-		for p.gate.backlogged() && time.Since(last) < backlogInterval {
+		for opened := time.Now(); p.gate.backlogged() && time.Since(opened) < backlogInterval; {
 			time.Sleep(cutInterval)
 		}
 		p.waitForEncoder(sealed)

@@ -36,20 +36,6 @@ func (c *coder) shiftIn() {
 
 func (c *coder) finish() []byte { return append(c.bytes, byte(c.low>>24)+1) }
 
-// code codes a bit that is set with a chance of so many in 65,536.
-func (c *coder) code(bit bool, chance uint32) bool {
-	middle := c.low + uint32(uint64(c.high-c.low)*uint64(chance)>>16)
-	if c.reading {
-		bit = c.value <= middle
-	}
-	keepLow := -uint32(one(bit)) // a branch here would be mispredicted half the time
-	c.low, c.high = c.low&keepLow|(middle+1)&^keepLow, middle&keepLow|c.high&^keepLow
-	if (c.low^c.high)>>24 == 0 {
-		c.shift()
-	}
-	return bit
-}
-
 // shift moves past the leading bytes on which low and high agree.
 func (c *coder) shift() {
 	for (c.low^c.high)>>24 == 0 {
@@ -100,10 +86,19 @@ var halfShare = func() (table [256]uint32) {
 }()
 
 func (f *flag) code(c *coder, bit bool) bool {
-	bit = c.code(bit, (2*uint32(f.set)+1)*halfShare[f.seen])
+	chance := (2*uint32(f.set) + 1) * halfShare[f.seen] // of its being set, in 65,536
+	middle := c.low + uint32(uint64(c.high-c.low)*uint64(chance)>>16)
+	if c.reading {
+		bit = c.value <= middle
+	}
+	keepLow := -uint32(one(bit)) // a branch here would be mispredicted half the time
+	c.low, c.high = c.low&keepLow|(middle+1)&^keepLow, middle&keepLow|c.high&^keepLow
 	f.set += uint8(one(bit))
 	if f.seen++; f.seen > 100 { // forget, so as to follow a window that changes in kind
 		f.set, f.seen = f.set/2, f.seen/2
+	}
+	if (c.low^c.high)>>24 == 0 {
+		c.shift()
 	}
 	return bit
 }

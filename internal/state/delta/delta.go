@@ -14,7 +14,7 @@
 // hostile input. Literal bytes are left for a general compressor.
 //
 // The format is in syntax.go, and all else that Decode needs in coder.go and
-// series.go. The search (leads, parse, fragments, arrays, recent) can change freely.
+// series.go. The search (leads, parse, fragments, arrays, contents) can change freely.
 //
 // The package starts no goroutines and does no I/O but through a Base.
 package delta
@@ -47,8 +47,9 @@ func (b Block) hash() uint64 { return (b.File<<32 + uint64(b.Number)) * goldenRa
 // maxBlockNumber is the last block that a 64-bit offset reaches.
 const maxBlockNumber = math.MaxInt64 / BlockSize
 
-// A Base reads a block of the older state into p, as zeros if there is none.
-type Base func(b Block, p []byte) error
+// A Base returns a block of the older state, or zeros if there is none. It may read
+// it into p, or return memory of its own that stays as it is while the Base is in use.
+type Base func(b Block, p []byte) ([]byte, error)
 
 // Window is the new blocks that one delta describes.
 type Window struct {

@@ -35,12 +35,12 @@ func newState() *state {
 	return s
 }
 
-func (s *state) read(b delta.Block, p []byte) error {
+func (s *state) read(b delta.Block, p []byte) ([]byte, error) {
 	clear(p)
 	if file, n := s.files[b.File], b.Number-s.origin; n >= 0 && n < int64(len(file)/blockSize) {
 		copy(p, file[n*blockSize:])
 	}
-	return nil
+	return p, nil
 }
 
 // edit is some bytes to be written, at any alignment.
@@ -60,7 +60,7 @@ func (s *state) window(edits ...edit) *delta.Window {
 			b := delta.Block{File: e.file, Number: s.origin + int64(at/blockSize)}
 			if blocks[b] == nil {
 				blocks[b], w.Blocks = make([]byte, blockSize), append(w.Blocks, b)
-				_ = s.read(b, blocks[b]) // never fails
+				_, _ = s.read(b, blocks[b]) // never fails
 			}
 			done += copy(blocks[b][at%blockSize:], e.data[done:])
 		}
@@ -253,7 +253,7 @@ func TestARecycledLogIsForgottenWithoutBeingRead(t *testing.T) {
 		t.Errorf("the index grew from %d bytes to %d", before, after)
 	}
 
-	s.source.Reset(func(b delta.Block, p []byte) error {
+	s.source.Reset(func(b delta.Block, p []byte) ([]byte, error) {
 		if b.File == 2 {
 			t.Errorf("block %d of the log was read", b.Number)
 		}
@@ -285,7 +285,7 @@ func TestErrors(t *testing.T) {
 	s, broken := newState(), errors.New("broken disk")
 	encoded := s.write(t, edit{1, 10, []byte("x")})
 	w := s.window(edit{1, 10, []byte("y")}, edit{2, 0, []byte("z")})
-	s.source.Reset(func(delta.Block, []byte) error { return broken })
+	s.source.Reset(func(delta.Block, []byte) ([]byte, error) { return nil, broken })
 	if _, _, err := delta.Encode(nil, w, &s.source, nil); !errors.Is(err, broken) {
 		t.Errorf("encoding against a broken base: %v", err)
 	}

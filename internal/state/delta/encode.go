@@ -27,21 +27,13 @@ func Encode(dst []byte, w *Window, source *Source, index *Index) ([]byte, []Chan
 	for i, at := 0, 0; i < len(w.Blocks) && e.source.err == nil; i++ {
 		at = e.parseBlock(i, at)
 		if index != nil {
-			changes = append(changes, e.changeTo(i))
+			changes = append(changes, Change{w.Blocks[i], indexed(e.sketches[i][:])})
 		}
 	}
 	if e.source.err != nil {
 		return nil, nil, e.source.err
 	}
 	return e.finish(dst), changes, nil
-}
-
-func (e *encoder) changeTo(i int) Change {
-	c := Change{e.window.Blocks[i], e.overwritten[i].anchors, indexed(e.sketches[i][:])}
-	if !e.overwritten[i].known {
-		c.before = indexedOf(e.source.block(c.Block))
-	}
-	return c
 }
 
 // Literal appends to dst a delta that spells the whole window out, and so decodes
@@ -63,12 +55,12 @@ type encoder struct {
 	literals []byte
 	done     int // the window before this position has been written out
 
-	sketches    [MaxBlocks]sketch
-	leads       [MaxBlocks][]lead
-	overwritten [MaxBlocks]overwritten
-	seen        seenAnchors
-	fragments   fragments
-	search      search
+	sketches  [MaxBlocks]sketch
+	leads     [MaxBlocks][]lead
+	unrelated [MaxBlocks]bool // to the bytes that it overwrites
+	seen      seenAnchors
+	fragments fragments
+	search    search
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
@@ -76,7 +68,7 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 func (e *encoder) start(w *Window) error {
 	e.window, e.done, e.literals = w, 0, e.literals[:0]
 	for i := range min(len(w.Blocks), MaxBlocks) {
-		e.leads[i], e.overwritten[i] = e.leads[i][:0], overwritten{}
+		e.leads[i], e.unrelated[i] = e.leads[i][:0], false
 	}
 	e.syntax.start(newWriter(e.syntax.bytes[:0]), w)
 	if len(w.Data) != len(w.Blocks)*BlockSize || !e.syntax.blockNames() {

@@ -3,6 +3,7 @@ package delta
 import (
 	"iter"
 	"runtime"
+	"slices"
 	"sync"
 	"unsafe"
 )
@@ -16,19 +17,21 @@ const (
 	// Blocks past the first 256 GiB of a file, and files past the first 2^38,
 	// are not indexed. They can still be encoded.
 	numberBits = 26
+
+	prefetchedChanges = 32
 )
 
 // Index remembers, for each anchor in a state, the last few places where it was
-// written. It takes 60 to 85 bytes for each block, and is safe for concurrent
+// written. It takes 80 to 100 bytes for each block, and is safe for concurrent
 // use. It is split into many small tables that grow one by one, so that no caller
 // waits long.
 type Index struct {
 	fileBlocks func(file uint64) int64
 
-	mu     sync.RWMutex
-	slots  int
-	recent recentBlocks
-	shards [1 << shardBits]shard
+	mu       sync.RWMutex
+	slots    int
+	contents contents
+	shards   [1 << shardBits]shard
 }
 
 // NewIndex returns an empty index. Nobody has to tell it of files that shrink or
@@ -39,28 +42,23 @@ func NewIndex(fileBlocks func(file uint64) int64) *Index { return &Index{fileBlo
 func (x *Index) Bytes() int64 {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return int64(unsafe.Sizeof(*x)) + int64(x.slots)*int64(unsafe.Sizeof(entry{})) +
-		int64(len(x.recent))*int64(unsafe.Sizeof(recentBlock{}))
+	return int64(unsafe.Sizeof(*x)) + int64(x.slots)*int64(unsafe.Sizeof(entry{})) + x.contents.bytes()
 }
 
 // A Change is what the index has to learn when a block is overwritten.
 type Change struct {
-	Block         Block
-	before, after indexed
+	Block   Block
+	anchors indexed
 }
 
 // Changes returns what [Encode] would, for a window that was encoded elsewhere.
-func Changes(w *Window, source *Source) ([]Change, error) {
+func Changes(w *Window) []Change {
 	changes := make([]Change, len(w.Blocks))
 	for i, b := range w.Blocks {
-		changes[i] = Change{b, indexedOf(source.block(b)), indexedOf(w.block(i))}
+		s := sketchOf(w.block(i))
+		changes[i] = Change{b, indexed(s[:])}
 	}
-	return changes, source.err
-}
-
-func indexedOf(block []byte) indexed {
-	s := sketchOf(block)
-	return indexed(s[:])
+	return changes
 }
 
 // Apply moves the index on to a newer state. Call it only when all of that state
@@ -68,18 +66,26 @@ func indexedOf(block []byte) indexed {
 func (x *Index) Apply(changes []Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for i := range changes {
-		x.prefetch(changes[i].before[:])
-		x.prefetch(changes[i].after[:])
-	}
-	x.recent.fit(x.slots)
-	for _, c := range changes {
-		*x.recent.slot(c.Block) = recentBlock{c.Block, c.after}
-		for _, a := range c.before {
-			x.edit(c.Block, a, (*shard).remove)
+	for some := range slices.Chunk(changes, prefetchedChanges) {
+		var old [prefetchedChanges]indexed
+		for i, c := range some {
+			record := x.contents.edit(c.Block, x.fileBlocks)
+			for j, key := range record {
+				old[i][j].key = key
+			}
+			*record = c.anchors.keys()
 		}
-		for _, a := range c.after {
-			x.edit(c.Block, a, (*shard).addNewest)
+		for i := range some {
+			x.prefetch(old[i][:])
+			x.prefetch(some[i].anchors[:])
+		}
+		for i, c := range some {
+			for _, a := range old[i] {
+				x.edit(c.Block, a, (*shard).remove)
+			}
+			for _, a := range c.anchors {
+				x.edit(c.Block, a, (*shard).addNewest)
+			}
 		}
 	}
 }
@@ -88,10 +94,16 @@ func (x *Index) Apply(changes []Change) {
 // [Index.Apply] has said, which is newer.
 func (x *Index) Add(b Block, data []byte) {
 	s := sketchOf(data)
+	anchors := indexed(s[:])
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.prefetch(s[:indexedAnchors])
-	for _, a := range s[:indexedAnchors] {
+	record := x.contents.edit(b, x.fileBlocks)
+	if *record != (keys{}) {
+		return
+	}
+	*record = anchors.keys()
+	x.prefetch(anchors[:])
+	for _, a := range anchors {
 		x.edit(b, a, (*shard).addOldest)
 	}
 }
@@ -242,26 +254,13 @@ func (s *shard) vacate(hole int) {
 // roomPercent returns how many slots an anchor's shard gets for 100 entries when it
 // is resized. Shards fill at one pace, so with one figure for all they would all
 // grow at the same moment, and the index by a third.
-func roomPercent(a anchor) int { return 150 + int(a.key>>tagBits%32) }
+func roomPercent(a anchor) int { return 142 + int(a.key>>tagBits%32) }
 
-// resize drops the entries of blocks that are gone, and leaves the table about three fifths full.
+// resize drops the entries of blocks that are gone, and leaves the table about two thirds full.
 func (s *shard) resize(fileBlocks func(file uint64) int64, roomPercent int) {
-	live, lengths := s.entries[:0], map[uint64]int64{}
-	for _, e := range s.entries {
-		if e.empty() {
-			continue
-		}
-		b := e.block()
-		length, known := lengths[b.File]
-		if !known {
-			length = fileBlocks(b.File)
-			lengths[b.File] = length
-		}
-		if b.Number < length {
-			live = append(live, e)
-		}
-	}
-	s.entries, s.count = make([]entry, len(live)*roomPercent/100+4), 0
+	gone := goneBlocks(fileBlocks)
+	live := slices.DeleteFunc(s.entries, func(e entry) bool { return e.empty() || gone(e.block()) })
+	s.entries, s.count = make([]entry, len(live)*roomPercent/100+3), 0
 	for _, e := range live {
 		s.put(e)
 	}

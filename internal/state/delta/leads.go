@@ -21,12 +21,6 @@ func (l lead) near(at int) bool { return (l.shift+int64(at))/BlockSize == l.sour
 // newestVotes is the weight of the newest place of an anchor. Others have one.
 const newestVotes = 4
 
-// overwritten is what the index recalls of a block's old bytes.
-type overwritten struct {
-	anchors          indexed
-	known, unrelated bool
-}
-
 // seenAnchors is a lossy table of the latest position of each anchor in a window.
 type seenAnchors [1 << 12]struct {
 	key uint32
@@ -45,9 +39,7 @@ func (e *encoder) findLeads(index *Index) {
 	defer index.mu.RUnlock()
 	for i := range blocks {
 		index.prefetch(e.sketches[i][:])
-		old := &e.overwritten[i]
-		old.anchors, old.known = index.recent.find(e.window.Blocks[i])
-		old.unrelated = old.known && !old.anchors.resembles(&e.sketches[i])
+		e.unrelated[i] = index.contents.of(e.window.Blocks[i]).unrelated(&e.sketches[i])
 	}
 	for i := range blocks {
 		for _, a := range e.sketches[i] {
@@ -83,8 +75,11 @@ func (e *encoder) vote(at int, d diagonal, votes int) {
 // chooseLeads lists the diagonals to try in block i, the likeliest first.
 func (e *encoder) chooseLeads(i int) {
 	e.search.leads = e.search.leads[:0]
+	if e.copiedWhole(i) {
+		e.addLead(e.leads[i][0])
+	}
 	// Dense edits can leave no anchor standing, so old bytes give way only to another source.
-	if !e.overwritten[i].unrelated || len(e.leads[i]) == 0 {
+	if !e.unrelated[i] || len(e.leads[i]) == 0 {
 		e.addLead(lead{diagonal: e.window.inPlace(i * BlockSize), at: i * BlockSize})
 	}
 	for _, l := range first(e.leads[i], leadsTried) {
@@ -106,6 +101,13 @@ func (e *encoder) chooseLeads(i int) {
 		}
 	}
 	e.addLead(lead{diagonal: diagonal{output, -1}}) // a run of one byte
+}
+
+// copiedWhole reports whether block i seems to come straight from another file, as
+// when a log is applied. Its old bytes resemble it too, but need not then be read.
+func (e *encoder) copiedWhole(i int) bool {
+	const votes = newestVotes * indexedAnchors / 2
+	return len(e.leads[i]) > 0 && e.leads[i][0].votes >= votes && e.leads[i][0].file != e.window.Blocks[i].File
 }
 
 func first[T any](s []T, n int) []T { return s[:min(len(s), n)] }

@@ -3,7 +3,6 @@ package delta
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -22,6 +21,9 @@ type Source struct {
 	// The search asks for a block for nearly every byte, and a map is too slow.
 	table  [1 << cacheBits]uint16 // one more than an index in cached
 	cached []cachedBlock
+	// The base has filled the first few buffers. The others cost no cache misses until it needs them.
+	buffers []*[BlockSize]byte
+	filled  int
 }
 
 type cachedBlock struct {
@@ -37,7 +39,8 @@ func (s *Source) Reset(base Base) {
 
 func (s *Source) forget() {
 	clear(s.table[:])
-	s.cached = s.cached[:0]
+	clear(s.cached)
+	s.cached, s.filled = s.cached[:0], 0
 }
 
 // slot returns where a block is in the table, or else where it belongs.
@@ -57,16 +60,28 @@ func (s *Source) block(b Block) []byte {
 	if len(s.cached) == cachedBlocks {
 		s.forget()
 	}
-	s.cached = slices.Grow(s.cached, 1)[:len(s.cached)+1]
-	c := &s.cached[len(s.cached)-1]
-	if c.name = b; c.data == nil {
-		c.data = make([]byte, BlockSize)
-	}
+	data := s.read(b)
+	s.cached = append(s.cached, cachedBlock{b, data})
 	*s.slot(b) = uint16(len(s.cached))
-	if s.err == nil {
-		s.err = s.base(b, c.data)
+	return data
+}
+
+func (s *Source) read(b Block) []byte {
+	if s.filled == len(s.buffers) {
+		s.buffers = append(s.buffers, new([BlockSize]byte))
 	}
-	return c.data
+	buffer := s.buffers[s.filled][:]
+	if s.err != nil {
+		return buffer
+	}
+	var data []byte
+	if data, s.err = s.base(b, buffer); s.err != nil {
+		return buffer
+	}
+	if &data[0] == &buffer[0] {
+		s.filled++
+	}
+	return data
 }
 
 // facing returns some of the bytes from the one that faces a position, or none

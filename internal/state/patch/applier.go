@@ -102,7 +102,9 @@ func (a *Applier) begin(parent id.Version) error {
 func (u *unfinished) add(part []byte) error {
 	ws := borrowWorkspace()
 	defer ws.giveBack()
-	ws.source.Reset(baseOf(u.builder.Base()))
+	base := u.builder.Base()
+	defer base.Close()
+	ws.source.Reset(baseOf(base))
 	defer ws.source.Reset(nil)
 	w := &ws.decoded
 	meta, err := unpack(w, part, &ws.source)
@@ -118,9 +120,7 @@ func (u *unfinished) add(part []byte) error {
 		}
 	}
 	if u.index != nil {
-		changes, err := delta.Changes(w, &ws.source)
-		u.changes = append(u.changes, changes)
-		return err
+		u.changes = append(u.changes, delta.Changes(w))
 	}
 	return nil
 }

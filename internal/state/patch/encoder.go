@@ -103,7 +103,7 @@ type job struct {
 
 // minSharedBlocks is the fewest blocks worth a part of their own. Below it,
 // parts lose more in sources that they cannot share than they gain in time.
-const minSharedBlocks = 64
+const minSharedBlocks = 24
 
 func plan(cut *volume.Cut, workers int) []job {
 	blocks, meta := cut.Len(), cut.Meta()
@@ -204,7 +204,9 @@ func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, e
 	if err := ws.load(cut, j); err != nil {
 		return encoded{}, err
 	}
-	return e.encodeWindow(ws, j, baseOf(cut.Base()), index)
+	base := cut.Base()
+	defer base.Close()
+	return e.encodeWindow(ws, j, baseOf(base), index)
 }
 
 func (ws *workspace) load(cut *volume.Cut, j job) error {

@@ -120,6 +120,6 @@ func unpack(w *delta.Window, part []byte, source *delta.Source) (meta []byte, er
 	return meta, err
 }
 
-func baseOf(r volume.BlockReader) delta.Base {
-	return func(b delta.Block, p []byte) error { return r.ReadBlock(volume.Inode(b.File), b.Number, p) }
+func baseOf(loan volume.Loan) delta.Base {
+	return func(b delta.Block, p []byte) ([]byte, error) { return loan.Block(volume.Inode(b.File), b.Number, p) }
 }

@@ -258,12 +258,12 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 		"panic":        func([]byte) { panic("out of range") },
 	} {
 		reads := 0
-		base := func(_ delta.Block, p []byte) error {
+		base := func(_ delta.Block, p []byte) ([]byte, error) {
 			clear(p)
 			if reads++; reads == 1 {
 				firstRead(p)
 			}
-			return nil
+			return p, nil
 		}
 		e, ws := NewEncoder(nil, Options{}), &workspace{window: delta.Window{Blocks: []delta.Block{{File: 3}}, Data: data}}
 		result, err := e.encodeWindow(ws, job{}, base, nil)

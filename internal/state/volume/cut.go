@@ -99,7 +99,7 @@ func (c *Cut) Block(i int, p []byte) error {
 }
 
 // Base returns the blocks of the parent version.
-func (c *Cut) Base() BlockReader { return c.parent }
+func (c *Cut) Base() Loan { return c.parent.lend() }
 
 // ReadBlock reads any block of the cut's own version.
 func (c *Cut) ReadBlock(ino Inode, n int64, p []byte) error { return c.own.ReadBlock(ino, n, p) }
@@ -133,7 +133,7 @@ func (v *Volume) Begin(parent id.Version) (*Builder, error) {
 }
 
 // Base returns the blocks of the parent version.
-func (b *Builder) Base() BlockReader { return b.base }
+func (b *Builder) Base() Loan { return b.base.lend() }
 
 // ReadBlock reads a block that has been put, or else the parent's.
 func (b *Builder) ReadBlock(ino Inode, n int64, p []byte) error { return b.view.ReadBlock(ino, n, p) }

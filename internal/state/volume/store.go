@@ -44,6 +44,8 @@ type store struct {
 	used   int
 	spare  slotSet // free, and perhaps taking disk space
 	hollow slotSet // free, and taking none
+	loans  int
+	limbo  []*[BlockSize]byte // out of the cache, but perhaps on loan
 }
 
 // newStore returns a store in which, of the slots up to last, those in used are taken.
@@ -172,7 +174,7 @@ func (s *store) freeOnlyIn(gone, older, newer *state) {
 func (s *store) evict(x slot) {
 	if block := s.cache[x]; block != nil {
 		delete(s.cache, x)
-		blockPool.Put(block)
+		s.recycle(block)
 	}
 }
 
@@ -203,9 +205,16 @@ func (s *store) read(refs []ref, p []byte) error {
 		i += n
 	}
 	for i, r := range refs {
-		if !r.isHole() && checksumOf(blockAt(p, i)) != r.checksum {
-			return fmt.Errorf("slot %d has the wrong checksum: %w", r.slot, ErrDamaged)
+		if err := r.verify(blockAt(p, i)); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (r ref) verify(block []byte) error {
+	if !r.isHole() && checksumOf(block) != r.checksum {
+		return fmt.Errorf("slot %d has the wrong checksum: %w", r.slot, ErrDamaged)
 	}
 	return nil
 }

@@ -218,7 +218,11 @@ func (f frozen) read(ino Inode, first int64, p []byte) error {
 	var space [batchBlocks]ref
 	refs := space[:len(p)/BlockSize]
 	f.snapshot.locate(ino, first, refs)
-	err := f.volume.store.read(refs, p)
+	return f.judge(ino, first, f.volume.store.read(refs, p))
+}
+
+// judge turns the outcome of a read into its caller's.
+func (f frozen) judge(ino Inode, first int64, err error) error {
 	switch {
 	case f.snapshot.dropped.Load() || f.volume.closed.Load():
 		return ErrClosed

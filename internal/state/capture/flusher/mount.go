@@ -123,7 +123,12 @@ func (m *mount) open(node uint64, flags int) (int, error) {
 // flush uses fsync because nothing else does the whole job: syncfs does not wait
 // on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
 func (m *mount) flush() error {
-	m.startWriteback() // so that the round trips overlap
+	// Starting all the writes first lets their round trips overlap.
+	for _, f := range m.opened {
+		if f.writable {
+			f.startWriteback()
+		}
+	}
 	for _, f := range m.opened {
 		if !f.writable {
 			continue
@@ -135,25 +140,37 @@ func (m *mount) flush() error {
 	return nil
 }
 
-func (m *mount) startWriteback() {
-	for _, f := range m.opened {
-		if f.writable {
-			_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
-		}
-	}
+func (f *file) startWriteback() {
+	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
 }
 
-// A shorter trickleGap would send the pages that every write touches more often,
-// and a longer one would leave more for the pass.
-const trickleGap, maxTrickles = 700 * time.Microsecond, 64
+const (
+	// A shorter trickleGap would send the pages that every write touches more often,
+	// and a longer one would leave more for the pass.
+	trickleGap, maxTrickles = 700 * time.Microsecond, 64
+	// A small file cannot hold a pass up. It is often one that is mapped and always
+	// changing, and a store to a mapped page waits while the page is on its way.
+	minTrickledBytes = 1 << 20
+)
 
 func (m *mount) trickle(c conn) {
 	for range maxTrickles {
 		if c.readable(trickleGap) {
 			return
 		}
-		m.startWriteback()
+		for _, f := range m.opened {
+			if f.writable && sizeOf(f.fd) >= minTrickledBytes {
+				f.startWriteback()
+			}
+		}
 	}
+}
+
+// sizeOf asks the server nothing, and returns zero on failure.
+func sizeOf(fd int) uint64 {
+	var stat unix.Statx_t
+	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	return stat.Size
 }
 
 // prefetch works on a goroutine of its own, because the kernel takes only so many
