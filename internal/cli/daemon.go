@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"math"
 	"net"
 	"path/filepath"
@@ -30,7 +29,8 @@ const (
 type nodeFlags struct {
 	node.Config
 	name, credentialsDir, catalogCredentialsDir string
-	logLevel                                    slog.Level
+	front                                       frontFlags
+	log                                         logFlags
 }
 
 func newNodeCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func newNodeCommand() *cobra.Command {
 			if err := container.Isolate(); err != nil {
 				return err
 			}
-			f.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
+			f.Logger = f.log.logger(cmd)
 			defer tuneCollector()()
 			f.Version = buildInfo().Version
 			return node.Run(cmd.Context(), f.Config)
@@ -59,7 +59,7 @@ func newNodeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the node's `name`, as a check that the credentials are its own")
 	flags.StringVar((*string)(&f.Site), "site", "", "the `name` of the place whose nodes may all fail together")
-	flags.Func("location", "where the dashboard draws the site, as `LAT,LON` in degrees", func(text string) (err error) {
+	flags.Func("location", "where the site is, for the dashboard and for DNS, as `LAT,LON` in degrees", func(text string) (err error) {
 		f.Location, err = catalog.ParseLocation(text)
 		return err
 	})
@@ -77,8 +77,9 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; all of it adds to a failover")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", 20*time.Second, "how long the gateway tries to get a request answered")
 	flags.DurationVar(&f.Drain, "drain", time.Second, "how long a stopping node fails its health check and still takes requests")
-	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
+	f.front.register(cmd, &f.Config)
+	f.log.register(cmd)
 	cmd.AddCommand(newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand())
 	return cmd
 }
@@ -118,6 +119,9 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
 		return err
 	}
+	if err := f.front.complete(&f.Config); err != nil {
+		return err
+	}
 	return f.loadCredentials()
 }
 
@@ -146,6 +150,7 @@ func loadNodeCredentials(dir string) (*credentials.Node, error) {
 func newCatalogCommand() *cobra.Command {
 	var config etcd.Config
 	var credentialsDir string
+	var log logFlags
 	cmd := &cobra.Command{
 		Use:   "catalog",
 		Short: "Run one member of the catalog, the etcd that lists services and nodes",
@@ -158,12 +163,12 @@ func newCatalogCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Credentials, config.Logger = issued, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			config.Credentials, config.Logger = issued, log.logger(cmd)
 			config.Name = cmp.Or(config.Name, issued.Identity().Name)
 			for name, addr := range config.Cluster {
 				config.Cluster[name] = withPort(addr, catalogPeerPort)
 			}
-			note(cmd, "The catalog's member %s is starting on %s.", config.Name, config.Listen)
+			config.Logger.Info("a member of the catalog is starting", "name", config.Name, "listen", config.Listen)
 			return etcd.Run(cmd.Context(), config)
 		},
 	}
@@ -174,6 +179,7 @@ func newCatalogCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
 	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
 	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")
+	log.register(cmd)
 	requireFlags(cmd, "cluster")
 	return cmd
 }

@@ -161,6 +161,7 @@ func (g *Gateway) Server() *http.Server {
 		Handler:           g,
 		ReadHeaderTimeout: clientStallTimeout,
 		IdleTimeout:       5 * time.Minute,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: clientStallTimeout},
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelWarn),
 	}

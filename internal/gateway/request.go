@@ -67,8 +67,7 @@ func addForwarded(h http.Header, r *http.Request) {
 		h.Set("X-Forwarded-For", strings.Join(append(h["X-Forwarded-For"], client), ", "))
 	}
 	h.Set("X-Forwarded-Host", r.Host)
-	// A load balancer in front may have ended TLS, and only it can say so.
-	if r.TLS != nil || h.Get("X-Forwarded-Proto") == "https" {
+	if isSecure(r) {
 		h.Set("X-Forwarded-Proto", "https")
 	} else {
 		h.Set("X-Forwarded-Proto", "http")

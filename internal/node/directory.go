@@ -2,10 +2,12 @@ package node
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/gateway/geodns"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -18,6 +20,8 @@ type directory struct {
 	self   id.Node
 	alive  func(id.Node) bool
 }
+
+func (n *node) directory() directory { return directory{n.catalog.Mirror, n.name, n.peers.Alive} }
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.Lookup(host)
@@ -53,4 +57,27 @@ func (d directory) Sites() map[id.Node]id.Site {
 func (d directory) Draining() bool {
 	self, _ := d.mirror.Node(d.self)
 	return self.Draining || d.mirror.Revoked(d.self)
+}
+
+// resolve is [directory.Lookup] for DNS. A service that is being deployed exists,
+// or resolvers would deny it for a while after the deploy returned.
+func (d directory) resolve(host string) error {
+	switch _, err := d.Lookup(host); {
+	case errors.Is(err, gateway.ErrUnknownService):
+		return geodns.ErrUnknownService
+	case errors.Is(err, catalog.ErrCreating):
+		return nil
+	default:
+		return err
+	}
+}
+
+func (d directory) gateways() (nodes []geodns.Node) {
+	for _, n := range d.mirror.Nodes() {
+		nodes = append(nodes, geodns.Node{
+			Name: n.Name, Site: n.Site, Point: geodns.Point(n.Location), NameServer: n.NameServer, HealthURL: "http://" + n.Gateway + gateway.HealthPath,
+			IPs: slices.DeleteFunc([]netip.Addr{n.PublicIPv4, n.PublicIPv6}, func(ip netip.Addr) bool { return !ip.IsValid() }),
+		})
+	}
+	return nodes
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -54,7 +55,8 @@ type metrics struct {
 	registry *prometheus.Registry
 	requests *prometheus.CounterVec
 	// waits has no label for the service: a fleet's worth would swamp a scrape.
-	waits *prometheus.HistogramVec
+	waits      *prometheus.HistogramVec
+	dnsAnswers *prometheus.CounterVec
 }
 
 func newMetrics(n *node) *metrics {
@@ -69,9 +71,13 @@ func newMetrics(n *node) *metrics {
 			Help:    "How long requests took at this gateway, retries included.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
 		}, []string{"kind"}),
+		dnsAnswers: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "driftwell_dns_answers_total",
+			Help: "Queries that this name server answered, and the site that it sent the client to, if any.",
+		}, []string{"code", "site"}),
 	}
 	m.registry = prometheus.NewRegistry()
-	m.registry.MustRegister(m.requests, m.waits, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.requests, m.waits, m.dnsAnswers, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -82,6 +88,10 @@ func (m *metrics) observe(o gateway.Observation) {
 	}
 	m.requests.WithLabelValues(o.Service, kind, strconv.Itoa(o.Status), string(o.Code)).Inc()
 	m.waits.WithLabelValues(kind).Observe(o.Duration.Seconds())
+}
+
+func (m *metrics) observeDNS(code string, site id.Site) {
+	m.dnsAnswers.WithLabelValues(code, string(site)).Inc()
 }
 
 // Describe lists nothing, which tells Prometheus that the set changes.

@@ -2,8 +2,8 @@
 // its own beyond the order in which they start and stop.
 //
 // A node needs nothing but its credentials to start: not the catalog, not its
-// peers, and not what it left on its disk. Every goroutine has ended when [Run]
-// returns.
+// peers, and not what it left on its disk, though it refuses a disk of a format
+// that it does not know. Every goroutine has ended when [Run] returns.
 package node
 
 import (
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -53,6 +54,10 @@ type Config struct {
 	Credentials *credentials.Node
 	// Gateway, Peer and Admin are the addresses to listen on.
 	Gateway, Peer, Admin string
+	HTTPS                HTTPS
+	DNS                  DNS
+	// PublicIPs are where clients reach the gateway, if not at its own address.
+	PublicIPs []netip.Addr
 	// Advertise is where other nodes reach Peer.
 	Advertise string
 	// SourceIP is the address to dial peers and the catalog from, or empty for any.
@@ -80,7 +85,8 @@ type node struct {
 	// closers are in the order of opening.
 	closers []func() error
 
-	gatewayListener, adminListener net.Listener
+	front         front
+	adminListener net.Listener
 
 	events  *event.Log
 	catalog *catalog.Catalog
@@ -91,6 +97,7 @@ type node struct {
 	host    *replica.Host
 	gateway *gateway.Gateway
 	admin   *admin.Server
+	metrics *metrics
 }
 
 // Run is a node, until ctx ends and it has stopped cleanly, or until it fails.
@@ -105,7 +112,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 		}
 	}()
-	for _, step := range []func() error{n.claim, n.join, n.openHost} {
+	for _, step := range []func() error{n.claim, n.join, n.openHost, n.openCertificates} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -124,31 +131,22 @@ func (n *node) claim() error {
 	if err := stampFormat(n.Dir); err != nil {
 		return err
 	}
-	if n.gatewayListener, err = net.Listen("tcp", n.Gateway); err != nil {
-		return fmt.Errorf("open the gateway: %w", err)
+	if n.adminListener, err = n.listen("the admin API", n.Admin); err != nil {
+		return err
 	}
-	n.closers = append(n.closers, n.gatewayListener.Close)
-	clients, err := maxClients()
-	if err != nil {
-		return fmt.Errorf("read the limit on open files: %w", err)
-	}
-	n.gatewayListener = limitClients(n.gatewayListener, clients)
-	if n.adminListener, err = net.Listen("tcp", n.Admin); err != nil {
-		return fmt.Errorf("open the admin API: %w", err)
-	}
-	n.closers = append(n.closers, n.adminListener.Close)
-	return nil
+	return n.claimFront()
 }
 
 // join opens the node's ways to the rest of the cluster.
 func (n *node) join() (err error) {
 	n.events = event.Open(n.Dir, n.name, n.Logger)
 	n.closers = append(n.closers, func() error { n.events.Close(); return nil })
+	ipv4, ipv6 := n.publicIPs()
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
 			Name: n.name, Site: n.Site, Location: n.Location, Capacity: n.Capacity, Addr: n.Advertise,
 			Version: n.Version, Signer: n.Credentials.Signer != nil,
-			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.gatewayListener),
+			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.front.plain), PublicIPv4: ipv4, PublicIPv6: ipv6, NameServer: n.DNS.Listen != "",
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
 		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger,
@@ -206,15 +204,16 @@ func (n *node) openHost() error {
 }
 
 func (n *node) openFrontDoors() {
-	metrics, meter := newMetrics(n), new(traffic.Meter)
+	n.metrics = newMetrics(n)
+	meter := new(traffic.Meter)
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.name, Directory: directory{n.catalog.Mirror, n.name, n.peers.Alive}, Peers: n.peers, Local: n.host, Spool: n.spool,
+		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},
 		Deadline: n.RequestDeadline, Logger: n.Logger,
 		Observe: func(o gateway.Observation) {
-			metrics.observe(o)
+			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
 			if o.Attempts > 0 {
 				n.host.CountRequest(o.Service, o.Write, o.AnyCopy)
@@ -223,7 +222,7 @@ func (n *node) openFrontDoors() {
 	})
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Desk: n.desk, Peers: n.peers, Host: n.host, Images: n.images, Vault: n.host.Vault,
-		Events: n.events, Traffic: meter, Metrics: metrics.registry, Domain: n.Domain, Logger: n.Logger,
+		Events: n.events, Traffic: meter, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
 
@@ -235,8 +234,7 @@ func (n *node) serve(stop context.Context) error {
 	defer leave()
 	members, stopMembers := context.WithCancel(cluster)
 	defer stopMembers()
-	front, back := n.gateway.Server(), n.admin.HTTPServer()
-	clients := explainRefusals(front, n.gatewayListener)
+	back := n.admin.HTTPServer()
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
@@ -244,9 +242,9 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
-	parts.Go(func() error { return untilClosed(front.Serve(clients)) })
+	n.serveFront(members, parts)
 	parts.Go(func() error { return untilClosed(back.ServeTLS(n.adminListener, "", "")) })
-	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.gatewayListener.Addr()))
+	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.front.plain.Addr()))
 
 	select {
 	case <-stop.Done():
@@ -260,13 +258,13 @@ func (n *node) serve(stop context.Context) error {
 	}
 	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
-	if err := front.Shutdown(finishing); err != nil {
+	if err := n.front.stop(finishing); err != nil {
 		n.Logger.Warn("some requests did not finish in time", "error", err)
 	}
 	if stop.Err() != nil {
 		n.host.StepDown() // another node may have handed something over meanwhile
 	}
-	closed := errors.Join(front.Close(), back.Close())
+	closed := back.Close()
 	stopMembers()
 	return errors.Join(parts.Wait(), closed)
 }

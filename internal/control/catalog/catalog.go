@@ -55,6 +55,7 @@ type Catalog struct {
 	cache      *cache
 	cacheWhole bool
 
+	files          files
 	revocationCame notify.Signal
 
 	sessionMu sync.Mutex
@@ -160,6 +161,10 @@ func (c *Catalog) decode(key string, value []byte) (bool, error) {
 			return false, err
 		}
 		return c.putTenant(t)
+	case strings.HasPrefix(key, fileKind):
+		var f file
+		err := json.Unmarshal(value, &f)
+		return err == nil && c.files.put(f), err
 	case strings.HasPrefix(key, revocationKind):
 		var r pki.Revocation
 		if err := json.Unmarshal(value, &r); err != nil {
@@ -182,6 +187,9 @@ func (c *Catalog) encode(key string) ([]byte, error) {
 	}
 	if name, ok := strings.CutPrefix(key, tenantKind); ok {
 		return json.Marshal(c.tenantRecord(id.Tenant(name)))
+	}
+	if strings.HasPrefix(key, fileKind) {
+		return json.Marshal(c.files.get(key))
 	}
 	if name, ok := strings.CutPrefix(key, revocationKind); ok {
 		r, _ := c.config.Credentials.Revocation(name)

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Location is where a node is drawn on a map, in degrees. The zero Location is
+// Location is where a node is, in degrees, for maps and DNS. The zero Location is
 // unknown. Placement goes by measured round trips, and never by this.
 type Location struct {
 	Lat float64 `json:"lat"`

@@ -22,6 +22,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"net/netip"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -100,6 +101,11 @@ type Node struct {
 	// Admin and Gateway are where operators and clients reach it.
 	Admin   string `json:"admin"`
 	Gateway string `json:"gateway"`
+	// PublicIPv4 and PublicIPv6 are what DNS gives out for it. Either may be zero.
+	PublicIPv4 netip.Addr `json:"public_ipv4,omitzero"`
+	PublicIPv6 netip.Addr `json:"public_ipv6,omitzero"`
+	// NameServer marks a node that answers DNS for the cluster's domain.
+	NameServer bool `json:"name_server,omitempty"`
 	// Version is that of its program.
 	Version string `json:"version,omitempty"`
 	// Signer marks a node that can certify those that join or renew.

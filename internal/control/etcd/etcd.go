@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/zaplog"
 )
 
 // etcd's defaults suit a LAN. These suit round trips of up to some 300 ms; a
@@ -178,6 +179,6 @@ func (c Config) settings(trusted []string) (*embed.Config, error) {
 	s.TickMs, s.ElectionMs = heartbeatMillis, electionMillis
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
 	s.EnableGRPCGateway = false
-	s.LogLevel = "error"
+	s.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), slog.LevelError))
 	return s, nil
 }

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/gateway/geodns"
+	"github.com/driftwell/driftwell/internal/node"
+)
+
+// frontFlags are those for HTTPS and DNS that are not simply a node's configuration.
+type frontFlags struct {
+	useACME                            bool
+	acme                               certs.ACME
+	acmeRoots, networksPath, geoIPPath string
+	publicIPs                          []string
+}
+
+func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&config.HTTPS.Listen, "https", "", "an `address` on which to listen for clients with HTTPS, such as :443")
+	flags.BoolVar(&config.HTTPS.Only, "https-only", false, "redirect plain HTTP to HTTPS")
+	flags.StringVar(&config.HTTPS.CertificatesDir, "https-certificates", "", "a `directory` of your own certificates, as NAME.crt and NAME.key")
+	flags.BoolVar(&f.useACME, "acme", false, "order certificates for services' hosts, and agree to the authority's terms")
+	flags.StringVar(&f.acme.Email, "acme-email", "", "the `address` to which the ACME authority may write")
+	flags.StringVar(&f.acme.Directory, "acme-directory", certs.LetsEncrypt, "the ACME authority's `URL`")
+	flags.StringVar(&f.acmeRoots, "acme-roots", "", "for a private ACME authority, a PEM `file` that verifies its server")
+	flags.StringVar(&config.DNS.Listen, "dns", "", "an `address` on which to be a name server for --domain, such as 192.0.2.5:53")
+	flags.DurationVar(&config.DNS.TTL, "dns-ttl", 10*time.Second, "how long resolvers keep an answer, and so keep using a lost site")
+	flags.StringVar(&f.networksPath, "dns-networks", "", "a `file` with a network and its sites on each line")
+	flags.StringVar(&f.geoIPPath, "dns-geoip", "", "a GeoIP city database, a `file` in MaxMind's format; nodes then need --location")
+	flags.StringSliceVar(&f.publicIPs, "public-ip", nil, "the IPv4 and IPv6 `addresses` that DNS gives out for this node (default: its gateway's)")
+}
+
+func (f *frontFlags) complete(config *node.Config) (err error) {
+	https := &config.HTTPS
+	switch hasSource := https.CertificatesDir != "" || f.useACME; {
+	case https.Listen == "" && (hasSource || https.Only):
+		return usagef("--acme, --https-certificates and --https-only need --https")
+	case https.Listen != "" && !hasSource:
+		return usagef("--https needs --acme, --https-certificates or both")
+	case config.DNS.Listen == "" && (f.networksPath != "" || f.geoIPPath != ""):
+		return usagef("--dns-networks and --dns-geoip need --dns")
+	case config.DNS.TTL < 0:
+		return usagef("--dns-ttl cannot be negative")
+	}
+	for i, text := range f.publicIPs {
+		ip, err := netip.ParseAddr(text)
+		if ip = ip.Unmap(); err != nil || i > 1 || i == 1 && ip.Is4() == config.PublicIPs[0].Is4() {
+			return usagef("--public-ip takes an IPv4 address, an IPv6 address, or one of each")
+		}
+		config.PublicIPs = append(config.PublicIPs, ip)
+	}
+	if f.useACME {
+		https.ACME = &f.acme
+	}
+	if f.acmeRoots != "" {
+		text, err := os.ReadFile(f.acmeRoots)
+		if f.acme.Roots = x509.NewCertPool(); err == nil && !f.acme.Roots.AppendCertsFromPEM(text) {
+			err = fmt.Errorf("%s holds no PEM certificate", f.acmeRoots)
+		}
+		if err != nil {
+			return usagef("--acme-roots: %v", err)
+		}
+	}
+	if config.DNS.Atlas, err = geodns.LoadAtlas(f.networksPath, f.geoIPPath); err != nil {
+		return usageError{err}
+	}
+	return nil
+}

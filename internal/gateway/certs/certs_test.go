@@ -1,0 +1,136 @@
+package certs_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/test/acmeca"
+)
+
+var (
+	check, await = controltest.Check, controltest.Await
+	quiet        = slog.New(slog.DiscardHandler)
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func listen(t *testing.T) *net.TCPListener {
+	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// serve returns what gets the certificate that the source shows for a host, or nil.
+func serve(t *testing.T, source *certs.Source, listener net.Listener) func(host string) *x509.Certificate {
+	controltest.Run(t, source.Run)
+	server := &http.Server{TLSConfig: source.TLS(), ErrorLog: slog.NewLogLogger(quiet.Handler(), slog.LevelDebug)}
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	return func(host string) *x509.Certificate {
+		conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{ServerName: host, InsecureSkipVerify: true})
+		if err != nil {
+			return nil
+		}
+		defer conn.Close()
+		return conn.ConnectionState().PeerCertificates[0]
+	}
+}
+
+func writePair(t *testing.T, base string, lifetime time.Duration, hosts ...string) *x509.Certificate {
+	key := must(pki.NewKey())
+	cert := must(must(pki.NewAuthority()).Certify(pki.Identity{}, &key.PublicKey, lifetime, hosts...))
+	check(t, os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))}), 0o600))
+	check(t, os.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o600))
+	return cert
+}
+
+func TestOwnCertificatesAreChosenByHostAndReloaded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if _, err := certs.Open(certs.Config{Dir: dir}); err == nil {
+		t.Error("an empty directory was taken")
+	}
+	wildcard := writePair(t, filepath.Join(dir, "all"), time.Hour, "*.apps.example")
+	shop := writePair(t, filepath.Join(dir, "shop"), 2*time.Hour, "Shop.apps.example", "shop.example")
+	writePair(t, filepath.Join(dir, "shop-old"), time.Minute, "shop.example")
+	shown := serve(t, must(certs.Open(certs.Config{Dir: dir, Logger: quiet})), listen(t))
+	for host, want := range map[string]*x509.Certificate{
+		"blog.apps.example": wildcard, "shop.APPS.example": shop, "shop.example": shop, "": shop, "a.b.apps.example": nil, "apps.example": nil,
+	} {
+		if !shown(host).Equal(want) {
+			t.Errorf("%q got the wrong certificate", host)
+		}
+	}
+
+	check(t, os.WriteFile(filepath.Join(dir, "all.key"), []byte("half written"), 0o600))
+	renewed := writePair(t, filepath.Join(dir, "shop"), 3*time.Hour, "shop.example")
+	await(t, "the new certificate is shown", func() bool { return shown("shop.example").Equal(renewed) })
+	if !shown("blog.apps.example").Equal(wildcard) {
+		t.Error("a broken file displaced a sound certificate")
+	}
+	if _, err := certs.Open(certs.Config{Dir: dir}); err == nil {
+		t.Error("a broken file was taken at the start")
+	}
+}
+
+func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.NewCluster(t, 1)
+	store := catalog.Open(etcd.Config(catalog.Node{Name: "a", Site: "a"}))
+	controltest.Run(t, store.Run)
+	await(t, "the catalog answers", store.Connected)
+	plain, secure := listen(t), listen(t)
+	acme := &certs.ACME{Store: store, HTTP: plain.Addr().(*net.TCPAddr), HTTPS: secure.Addr().(*net.TCPAddr)}
+	loopback := netip.MustParseAddr("127.0.0.1")
+	authority := acmeca.Start(t, acmeca.Config{
+		Hosts: map[string]netip.Addr{"shop.example": loopback, "stranger.example": loopback}, HTTPPort: uint16(acme.HTTP.Port), HTTPSPort: uint16(acme.HTTPS.Port),
+		Lifetime: 10 * time.Minute, // which certmagic takes to be always due
+	})
+	acme.Directory, acme.Roots = authority.Directory, authority.ServerRoots
+	source := must(certs.Open(certs.Config{ACME: acme, Logger: quiet, Hosts: func(host string) error {
+		if host != "shop.example" {
+			return errors.New("no service has it")
+		}
+		return nil
+	}}))
+	go func() { _ = http.Serve(plain, source.Challenges(http.NotFoundHandler())) }()
+	shown := serve(t, source, secure)
+
+	if shown("stranger.example") != nil || authority.Issued.Load() != 0 {
+		t.Error("a certificate was ordered for a stranger")
+	}
+	first := shown("shop.example")
+	if first == nil {
+		t.Fatal("no certificate was ordered")
+	}
+	await(t, "it is renewed", func() bool {
+		now := shown("shop.example")
+		if now == nil {
+			t.Fatal("a handshake failed during the renewal")
+		}
+		return !now.Equal(first)
+	})
+	etcd.Stop(0)
+	await(t, "the catalog is missed", func() bool { return !store.Connected() })
+	if shown("shop.example") == nil {
+		t.Error("a certificate that cannot be renewed is no longer served")
+	}
+}

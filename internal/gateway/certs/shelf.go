@@ -1,0 +1,111 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// shelf is the operator's certificates. Only one goroutine at a time reloads it.
+type shelf struct {
+	dir   string
+	stock atomic.Pointer[stock]
+}
+
+// stock is never changed once it is on the shelf.
+type stock struct {
+	byFile map[string]pair
+	// byHost has the one that lasts longest for each name or wildcard, and for ""
+	// any one: a load balancer's health check often names no host.
+	byHost map[string]*tls.Certificate
+}
+
+// pair is the last that was read from two files, and the last that was sound.
+type pair struct {
+	certPEM, keyPEM []byte
+	cert            *tls.Certificate
+}
+
+// reload reports each broken pair once.
+func (s *shelf) reload() error {
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return err
+	}
+	next := &stock{byFile: map[string]pair{}, byHost: map[string]*tls.Certificate{}}
+	var failures []error
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), ".crt"); ok {
+			p := s.current().byFile[entry.Name()]
+			if err := p.read(filepath.Join(s.dir, name)); err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", entry.Name(), err))
+			}
+			next.add(entry.Name(), p)
+		}
+	}
+	s.stock.Store(next)
+	return errors.Join(failures...)
+}
+
+func (p *pair) read(base string) error {
+	certPEM, certErr := os.ReadFile(base + ".crt")
+	keyPEM, keyErr := os.ReadFile(base + ".key")
+	if p.certPEM != nil && bytes.Equal(certPEM, p.certPEM) && bytes.Equal(keyPEM, p.keyPEM) {
+		return nil
+	}
+	p.certPEM, p.keyPEM = certPEM, keyPEM
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return err
+	}
+	cert, err := tls.X509KeyPair(certPEM, keyPEM)
+	if err == nil {
+		p.cert = &cert
+	}
+	return err
+}
+
+func (s *stock) add(file string, p pair) {
+	if s.byFile[file] = p; p.cert == nil {
+		return
+	}
+	for _, host := range append(slices.Clone(p.cert.Leaf.DNSNames), "") {
+		host = strings.ToLower(host)
+		if rival := s.byHost[host]; rival == nil || rival.Leaf.NotAfter.Before(p.cert.Leaf.NotAfter) {
+			s.byHost[host] = p.cert
+		}
+	}
+}
+
+func (s *shelf) current() *stock {
+	if current := s.stock.Load(); current != nil {
+		return current
+	}
+	return new(stock)
+}
+
+// find returns nil if no certificate covers host.
+func (s *shelf) find(host string) *tls.Certificate {
+	byHost := s.current().byHost
+	if exact := byHost[host]; exact != nil {
+		return exact
+	}
+	_, parent, _ := strings.Cut(host, ".")
+	return byHost["*."+parent]
+}
+
+func (s *shelf) expiries() map[string]time.Time {
+	expiries := map[string]time.Time{}
+	for file, p := range s.current().byFile {
+		if p.cert != nil {
+			expiries[file] = p.cert.Leaf.NotAfter
+		}
+	}
+	return expiries
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/gateway/geodns"
+)
+
+// HTTPS configures the gateway's second port.
+type HTTPS struct {
+	// Listen is empty for none.
+	Listen string
+	// CertificatesDir and ACME are as in [certs.Config]. The node fills in what
+	// ACME needs of it.
+	CertificatesDir string
+	ACME            *certs.ACME
+	// Only redirects the plain port's requests here.
+	Only bool
+}
+
+// DNS configures the node's name server.
+type DNS struct {
+	// Listen is empty for none.
+	Listen string
+	TTL    time.Duration
+	Atlas  *geodns.Atlas
+}
+
+// front is all that faces clients. The sockets that were not asked for are nil.
+type front struct {
+	plain, secure, dnsTCP net.Listener
+	dnsUDP                net.PacketConn
+
+	certificates *certs.Source
+	servers      []*http.Server
+}
+
+// listen opens a TCP port until the node ends.
+func (n *node) listen(what, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", what, err)
+	}
+	n.closers = append(n.closers, listener.Close)
+	return listener, nil
+}
+
+func (n *node) claimFront() error {
+	clients, err := maxClients()
+	if err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	f := &n.front
+	if n.HTTPS.Listen != "" {
+		if f.secure, err = n.listen("the gateway for HTTPS", n.HTTPS.Listen); err != nil {
+			return err
+		}
+		clients /= 2
+		f.secure = limitClients(f.secure, clients)
+	}
+	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
+		return err
+	}
+	f.plain = limitClients(f.plain, clients)
+	if n.DNS.Listen == "" {
+		return nil
+	}
+	if f.dnsTCP, err = n.listen("the name server", n.DNS.Listen); err != nil {
+		return err
+	}
+	if f.dnsUDP, err = net.ListenPacket("udp", f.dnsTCP.Addr().String()); err != nil {
+		return fmt.Errorf("open the name server: %w", err)
+	}
+	n.closers = append(n.closers, f.dnsUDP.Close)
+	return nil
+}
+
+// publicIPs returns the addresses that DNS gives out for this node, one of each kind at most.
+func (n *node) publicIPs() (v4, v6 netip.Addr) {
+	ips := n.PublicIPs
+	if gateway, err := netip.ParseAddrPort(n.reachable(n.front.plain)); err == nil && len(ips) == 0 {
+		ips = []netip.Addr{gateway.Addr()}
+	}
+	for _, ip := range ips {
+		if ip.Is4() {
+			v4 = ip
+		} else {
+			v6 = ip
+		}
+	}
+	return v4, v6
+}
+
+func (n *node) openCertificates() (err error) {
+	if n.front.secure == nil {
+		return nil
+	}
+	if acme := n.HTTPS.ACME; acme != nil {
+		acme.Store, acme.HTTP, acme.HTTPS = n.catalog, n.front.plain.Addr().(*net.TCPAddr), n.front.secure.Addr().(*net.TCPAddr)
+	}
+	n.front.certificates, err = certs.Open(certs.Config{
+		Dir: n.HTTPS.CertificatesDir, ACME: n.HTTPS.ACME, Logger: n.Logger,
+		Hosts: func(host string) error { _, err := n.catalog.Lookup(host); return err },
+	})
+	return err
+}
+
+// serveFront runs the servers until [front.stop], and the rest until ctx ends.
+func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
+	f, plain := &n.front, n.gateway.Server()
+	f.servers = append(f.servers, plain)
+	if f.secure != nil {
+		if n.HTTPS.Only {
+			plain.Handler = gateway.RedirectToHTTPS(plain.Handler)
+		}
+		plain.Handler = f.certificates.Challenges(plain.Handler)
+		secure := n.gateway.Server()
+		secure.TLSConfig = f.certificates.TLS()
+		// Scanners fail handshakes all day.
+		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
+		f.servers = append(f.servers, secure)
+		parts.Go(func() error { f.certificates.Run(ctx); return nil })
+		parts.Go(func() error { return untilClosed(secure.ServeTLS(f.secure, "", "")) })
+	}
+	clients := explainRefusals(plain, f.plain)
+	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
+	if f.dnsUDP != nil {
+		responder := geodns.New(geodns.Config{
+			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Atlas: n.DNS.Atlas, Nodes: n.directory().gateways, Lookup: n.directory().resolve,
+			RTT: n.peers.RTT, Observe: n.metrics.observeDNS, Logger: n.Logger,
+		})
+		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })
+	}
+}
+
+// stop lets requests finish until ctx ends, and then cuts off the rest.
+func (f *front) stop(ctx context.Context) error {
+	errs := make([]error, len(f.servers))
+	var stopping sync.WaitGroup
+	for i, server := range f.servers {
+		stopping.Go(func() { errs[i] = errors.Join(server.Shutdown(ctx), server.Close()) })
+	}
+	stopping.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,91 @@
+// Package acmeca runs an ACME authority on loopback for tests: Let's Encrypt's
+// Pebble, with a name server of its own. All that it starts ends with the test.
+package acmeca
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/letsencrypt/pebble/v2/ca"
+	"github.com/letsencrypt/pebble/v2/db"
+	"github.com/letsencrypt/pebble/v2/va"
+	"github.com/letsencrypt/pebble/v2/wfe"
+	"github.com/miekg/dns"
+)
+
+// Config says where the authority sends its challenges.
+type Config struct {
+	// Hosts gives the IPv4 address of each host.
+	Hosts               map[string]netip.Addr
+	HTTPPort, HTTPSPort uint16
+	// Lifetime is that of its certificates.
+	Lifetime time.Duration
+}
+
+// Authority is a running ACME authority.
+type Authority struct {
+	Directory string
+	// ServerRoots, and the file at ServerRootsPath, verify the authority's own server.
+	ServerRoots     *x509.CertPool
+	ServerRootsPath string
+	// Roots verify the certificates that it issues.
+	Roots *x509.CertPool
+	// Issued counts them.
+	Issued atomic.Int64
+}
+
+// Start returns an authority that is ready for orders.
+func Start(t testing.TB, config Config) *Authority {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(os.Setenv("PEBBLE_VA_NOSLEEP", "1"))
+	check(os.Setenv("PEBBLE_WFE_NONCEREJECT", "0"))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() { _ = dns.ActivateAndServe(listener, nil, resolver(config.Hosts)) }()
+
+	quiet, store := log.New(io.Discard, "", 0), db.NewMemoryStore()
+	issuer := ca.New(quiet, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {ValidityPeriod: uint64(config.Lifetime.Seconds())}})
+	validator := va.New(quiet, int(config.HTTPPort), int(config.HTTPSPort), false, listener.Addr().String(), store)
+	front := wfe.New(quiet, store, validator, issuer, []string{"acme.test"}, false, false, 0, 0)
+	a, handler := &Authority{ServerRoots: x509.NewCertPool(), Roots: x509.NewCertPool()}, front.Handler()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/finalize-order/") {
+			a.Issued.Add(1)
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+
+	a.Directory, a.ServerRootsPath = server.URL+wfe.DirectoryPath, filepath.Join(t.TempDir(), "roots.pem")
+	a.ServerRoots.AddCert(server.Certificate())
+	a.Roots.AddCert(issuer.GetRootCert(0).Cert)
+	check(os.WriteFile(a.ServerRootsPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	return a
+}
+
+func resolver(hosts map[string]netip.Addr) dns.HandlerFunc {
+	return func(w dns.ResponseWriter, query *dns.Msg) {
+		reply, question := new(dns.Msg).SetReply(query), query.Question[0]
+		if ip, ok := hosts[strings.TrimSuffix(question.Name, ".")]; ok && question.Qtype == dns.TypeA {
+			reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: ip.AsSlice()}}
+		}
+		_ = w.WriteMsg(reply)
+	}
+}
