@@ -3,6 +3,7 @@ package bench
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -54,6 +55,7 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 		readers = append(readers, service.Load(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: readersMix}))
 	}
 	began, stopSampling := time.Now(), c.SampleEvery(time.Second)
+	stopDiag := diagnose(c, writers)
 	Hold(b, length/60)
 
 	measure(service, writers, length/6).report(table, "1 Gbit/s")
@@ -74,6 +76,7 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	Hold(b, length-time.Since(began))
 	keepHeaps(c, began)
 
+	stopDiag()
 	samples := stopSampling()
 	reportMemory(table, samples, homeNode, farNode)
 	reportDisk(table, c, samples)
@@ -190,7 +193,26 @@ func reportClients(table *Table, writers *rig.Load) {
 			table.Notef(w.Kind+" waits", "p50 %v, p99 %v, %d unanswered", w.P50.Round(time.Millisecond), w.P99.Round(time.Millisecond), w.Unanswered)
 		}
 	}
+	table.Notef("outcomes", "%v", report.Outcomes)
+	reportStalls(table, writers)
 	table.Notef("the generator's lateness", "p99 %v", report.Lateness.P99.Round(10*time.Microsecond))
+}
+
+// reportStalls lists the seconds in which a request waited long or in vain, to be set beside the nodes' logs.
+func reportStalls(table *Table, writers *rig.Load) {
+	const long, mostListed = 300 * time.Millisecond, 200
+	record := writers.Record()
+	seconds := map[time.Duration][]time.Duration{}
+	for _, w := range check.Waits(record) {
+		if w.Wait > long {
+			seconds[w.Due.Truncate(time.Second)] = append(seconds[w.Due.Truncate(time.Second)], w.Wait)
+		}
+	}
+	table.Notef(fmt.Sprintf("seconds with a wait over %v", long), "%d", len(seconds))
+	for _, second := range slices.Sorted(maps.Keys(seconds))[:min(len(seconds), mostListed)] {
+		slow := check.NewSpread(seconds[second])
+		Progressf("at %v: %d slow requests, mean %v, %d unanswered", second, slow.Count, slow.Mean.Round(time.Millisecond), slow.Unanswered)
+	}
 }
 
 // absence takes a backup's power for a while, and times its return.

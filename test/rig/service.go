@@ -176,3 +176,12 @@ func (l *Load) Check(options check.Options) *check.Report {
 	c.Must(report.Err())
 	return report
 }
+
+// Record reads back the record of a run that has ended.
+func (l *Load) Record() *load.Record {
+	c := l.service.Cluster
+	c.T.Helper()
+	record, err := load.ReadFile(l.Path)
+	c.Must(err)
+	return record
+}
