@@ -29,7 +29,7 @@ type offer struct {
 
 // handOver makes another full copy the primary. The log is the fence (I10): the
 // group asks the heir to lead only once the last cut made here is committed.
-func (t *tenure) handOver(ctx context.Context, heir id.Node, why string, drainTimeout time.Duration) error {
+func (t *tenure) handOver(ctx context.Context, heir id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	t.handingOver.Lock()
 	defer t.handingOver.Unlock()
 	t.member.record("handover-started", fmt.Sprintf("handing over to %s: %s", heir, why))
@@ -46,7 +46,7 @@ func (t *tenure) handOver(ctx context.Context, heir id.Node, why string, drainTi
 	t.stay.heir.Store(&offer{heir, t.term + 1})
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	return t.stay.group().Handover(ctx, heir)
+	return t.stay.group().Handover(ctx, heir, swap)
 }
 
 // stepDown hands over to the nearest full copy that can lead now and that fits.
@@ -56,7 +56,7 @@ func (t *tenure) stepDown(ctx context.Context, why error, fits func(id.Node) boo
 	slices.SortFunc(members, func(a, b driver.MemberStatus) int { return cmp.Compare(h.Peers.RTT(a.Node), h.Peers.RTT(b.Node)) })
 	for _, m := range members {
 		if m.Node != h.Self && m.Voter && m.Up && m.HasCopy && m.CaughtUp && fits(m.Node) {
-			return t.handOver(ctx, m.Node, why.Error(), drainTimeouts[len(drainTimeouts)-1])
+			return t.handOver(ctx, m.Node, driver.Swap{}, why.Error(), drainTimeouts[len(drainTimeouts)-1])
 		}
 	}
 	return errors.New("no other full copy is ready to lead")

@@ -136,7 +136,7 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 		kind, did, err = "removed", "removed "+string(node), group.Remove(ctx, node)
 	case mover.HandOver:
 		// A handover that succeeds ends the tenure, and with it ctx.
-		err = s.tenure.handOver(ctx, node, step.Reason, drainTimeouts[s.undrained])
+		err = s.tenure.handOver(ctx, node, driver.Swap{In: step.In, Out: step.Out}, step.Reason, drainTimeouts[s.undrained])
 		if errors.Is(err, errUndrained) {
 			s.undrained, s.undrainedAt = s.undrained+1, time.Now()
 		}

@@ -44,7 +44,7 @@ func (w *world) operate() {
 	c := group.Change{Node: n.name, Site: n.site, Kind: []group.Kind{group.Full, group.Witness}[w.rng.IntN(2)]}
 	switch {
 	case w.storm && w.oneIn(25):
-		w.handOver(leader, n.name)
+		w.handOver(leader, n.name, pick(w, group.Swap{}, group.Swap{In: pick(w, n, w.anyNode()).name, Out: w.anyNode().name}))
 		return
 	case w.storm && w.oneIn(3):
 		c.Op = []group.Op{group.Add, group.Promote, group.Promote, group.Demote, group.Remove}[w.rng.IntN(5)]
@@ -54,9 +54,9 @@ func (w *world) operate() {
 	w.change(leader, c)
 }
 
-func (w *world) handOver(leader *node, to id.Node) {
+func (w *world) handOver(leader *node, to id.Node, swap group.Swap) {
 	leader.step(func(g *group.Group) {
-		_, err := g.Handover(leader.now(), to)
+		_, err := g.Handover(leader.now(), to, swap)
 		w.expectRefusal(err)
 	})
 }

@@ -114,8 +114,8 @@ func TestFailoverTakesOneElection(t *testing.T) {
 	for f := 1; f <= 2; f++ {
 		s := newScene(t, f)
 		s.primary.powerOff()
-		// The last heartbeat, the canvass, the vote and the first commit.
-		s.expectPrimary(s.backup, detection, 1+1+2+2)
+		// The last heartbeat, a canvass each way, and the vote. With f=1 that comes unasked, behind the second canvass.
+		s.expectPrimary(s.backup, detection, 1+2+(f-1))
 		s.expect("elected", 1)
 	}
 }
@@ -130,17 +130,40 @@ func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
 	s.expect("elected", 1)
 }
 
-func TestHandoverTakesAnOfferAndACommit(t *testing.T) {
+func TestHandoverTakesOneTrip(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
 	s.clients = false
 	s.until("drain", func() bool { return s.checker.commit() == s.primary.log().Last() })
 	s.primary.step(func(g *group.Group) {
-		if _, err := g.Handover(s.primary.now(), s.backup.name); err != nil {
+		if _, err := g.Handover(s.primary.now(), s.backup.name, group.Swap{}); err != nil {
 			t.Error(err)
 		}
 	})
-	s.expectPrimary(s.backup, 0, 1+2)
+	s.expectPrimary(s.backup, 0, 1)
+}
+
+// The old quorum is on one side of the ocean and the new one on the other.
+func TestAHandoverCarriesTheQuorumAcrossInOneTrip(t *testing.T) {
+	t.Parallel()
+	const near = 5 * time.Millisecond
+	s := newScene(t, 1)
+	beside := s.nodes[3]
+	for _, pair := range [][2]*node{{s.primary, s.witness}, {s.backup, beside}} {
+		s.network.link(pair[0], pair[1]).delay, s.network.link(pair[1], pair[0]).delay = near, near
+	}
+	s.change(group.Change{Op: group.Add, Node: beside.name, Site: beside.site, Kind: group.Witness})
+	s.wait(3 * time.Second)
+	s.handOver(s.primary, s.backup.name, group.Swap{In: beside.name, Out: s.witness.name})
+	s.expectPrimary(s.backup, 4*near, 1)
+	before := s.checker.commit()
+	if took := s.until("commit", func() bool { return s.checker.commit() > before+1 }); took > ocean {
+		t.Errorf("the first commits took %v, so they crossed the ocean", took)
+	}
+	if roster := s.backup.group.Standing().Roster; !roster.On(beside.name).Voter || roster.On(s.witness.name).Voter {
+		t.Errorf("the roster is %v", roster)
+	}
+	s.expect("elected", 1)
 }
 
 func TestOneCutLinkUnseatsNobody(t *testing.T) {
@@ -322,6 +345,6 @@ func TestAHandoverSucceedsAfterARollingRestart(t *testing.T) {
 		out.cut, back.cut = false, false
 	}
 	s.expect("resumed", 3)
-	s.handOver(s.primary, s.backup.name)
+	s.handOver(s.primary, s.backup.name, group.Swap{})
 	s.until("hand over", func() bool { return s.backup.leading != 0 })
 }

@@ -61,7 +61,7 @@ func (s *steward) take(leader *node, step mover.Step) {
 	switch step.Action {
 	case mover.Rest, mover.Wait:
 	case mover.HandOver:
-		s.w.handOver(leader, step.Node.Name)
+		s.w.handOver(leader, step.Node.Name, group.Swap{In: step.In, Out: step.Out})
 	case mover.Finish, mover.Abandon:
 		s.commitPlan(leader, step.Plan)
 	default:

@@ -29,6 +29,8 @@ type (
 	Kind         = group.Kind
 	Status       = group.Status
 	MemberStatus = group.MemberStatus
+	// Swap is a change of voters that goes with a handover.
+	Swap = group.Swap
 )
 
 // The kinds of member.

@@ -213,7 +213,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	refused("remove the second copy", d.Remove(ctx, "n1"))
 	refused("make the second copy a witness", d.Add(ctx, "n1", "n1", Witness))
 	refused("promote a stranger", d.Promote(ctx, "n3"))
-	refused("hand over to a witness", d.Handover(ctx, "n2"))
+	refused("hand over to a witness", d.Handover(ctx, "n2", Swap{}))
 
 	must(t, d.Add(ctx, "n3", "n2", Witness))
 	must(t, d.Add(ctx, "n4", "n4", Witness))
@@ -242,7 +242,7 @@ func TestAMoveLeavesNothingBehind(t *testing.T) {
 	c.await("the outsider to learn that it is one", func() bool { return to.driver.Status().Removed })
 	must(t, from.driver.Add(ctx, to.name, "new", Full))
 	must(t, from.driver.Promote(ctx, to.name))
-	must(t, from.driver.Handover(ctx, to.name))
+	must(t, from.driver.Handover(ctx, to.name, Swap{}))
 	if c.primary() != to {
 		t.Fatal("another member leads")
 	}
@@ -258,7 +258,7 @@ func TestHandoversInARow(t *testing.T) {
 	for i := range 30 {
 		from, to := c.nodes[i%2], c.nodes[(i+1)%2]
 		must(t, from.driver.Confirm(t.Context(), from.machine.term()))
-		must(t, from.driver.Handover(t.Context(), to.name))
+		must(t, from.driver.Handover(t.Context(), to.name, Swap{}))
 		c.write(1, 10)
 	}
 	c.expectEntries(50)
@@ -274,7 +274,7 @@ func TestAnAbandonedHandoverLetsWritesResume(t *testing.T) {
 	must(t, leader.Propose(term, []byte("cannot commit yet")))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	err := leader.Handover(ctx, "n1")
+	err := leader.Handover(ctx, "n1", Swap{})
 	close(release)
 	if !errors.Is(err, context.Canceled) {
 		t.Fatal(err)

@@ -133,12 +133,13 @@ func (d *Driver) change(ctx context.Context, c group.Change) error {
 
 // Handover passes the lead to a voter with a full copy, and returns nil once it is
 // known to lead. Proposals are refused meanwhile. After an error this member
-// either leads as before, or is about to be told to Follow.
-func (d *Driver) Handover(ctx context.Context, node id.Node) error {
+// either leads as before, or is about to be told to Follow. See
+// [group.Group.Handover] for the swap.
+func (d *Driver) Handover(ctx context.Context, node id.Node, swap Swap) error {
 	var term id.Term
 	err := d.await(ctx, func(now time.Duration) (done bool, err error) {
 		if term == 0 {
-			if term, err = d.group.Handover(now, node); err != nil {
+			if term, err = d.group.Handover(now, node, swap); err != nil {
 				return false, err
 			}
 		}

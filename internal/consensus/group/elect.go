@@ -7,6 +7,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,7 +23,7 @@ const (
 	maxRelayBytes    = 4 << 20
 )
 
-// election is what a member keeps while it has no leader.
+// election is what a member keeps while it has no leader, or is about to replace it.
 type election struct {
 	since  time.Duration
 	heard  map[id.Member]canvass
@@ -31,9 +32,10 @@ type election struct {
 
 	backed   bool // a quorum would vote for this member
 	backedAt time.Duration
-	offered  bool          // this member has handed over
-	votes    int           // cast since the leader was lost
-	decided  time.Duration // when the election that it voted in should be over
+	offered  bool           // this member has handed over
+	accepted *acceptedOffer // from the leader, and not yet acted on
+	votes    int            // cast since the leader was lost
+	decided  time.Duration  // when the election that it voted in should be over
 }
 
 func (g *Group) tendElection() {
@@ -55,7 +57,7 @@ func (g *Group) tendElection() {
 	}
 	own := canvass{
 		last: g.last(), bar: g.bar, roster: g.roster, resigned: g.resigned,
-		hasCopy: g.copy.present, free: free,
+		hasCopy: g.copy.present, free: free, settled: g.settled(),
 	}
 	if own != e.said {
 		e.said = own
@@ -65,6 +67,45 @@ func (g *Group) tendElection() {
 		for _, to := range g.acquaintances() {
 			g.send(to, &own)
 		}
+	}
+	if winner := g.foregoneWinner(); free && winner != nil {
+		g.voteUnasked(winner, e.heard[winner.ID].last)
+	}
+}
+
+// foregoneWinner returns the only other voter left, if it will stand as soon as
+// it has this member's canvass. A vote sent behind that saves a round trip. One
+// that is wasted costs an election, so it is tried only in the first.
+func (g *Group) foregoneWinner() *Member {
+	if g.election.votes > 0 || !g.roster.isVoter(g.self) || g.roster.quorum() != 2 || g.roster.countVoters(g.live) != 2 {
+		return nil
+	}
+	for i := range g.roster.Members {
+		m := &g.roster.Members[i]
+		c, heard := g.election.heard[m.ID]
+		if heard && m.Voter && c.free && g.knowsVoters(c) && g.outranks(m) &&
+			!c.last.before(g.last()) && !c.last.before(g.bar) && !c.last.before(c.bar) {
+			return m
+		}
+	}
+	return nil
+}
+
+func (g *Group) knowsVoters(c canvass) bool { return c.roster != nil && c.roster.sameVoters(g.roster) }
+
+func (g *Group) settled() bool { return g.synced == g.written && g.last().Term == g.term }
+
+// inferCommit finds that the lost leader's last entries are committed, though it
+// never said so, because a quorum has them. Whoever wins can then start without
+// waiting for a commit of its own.
+func (g *Group) inferCommit() {
+	last := g.last()
+	changing := slices.ContainsFunc(g.pending, func(next *Roster) bool { return !next.sameVoters(g.roster) })
+	if g.settled() && !changing && !last.before(g.roster.At) && g.roster.hasQuorum(func(m *Member) bool {
+		c := g.election.heard[m.ID]
+		return m.ID == g.self || c.settled && g.knowsVoters(c) && c.last.Term == last.Term && c.last.Index >= last.Index
+	}) {
+		g.learnCommit(last)
 	}
 }
 
@@ -133,6 +174,7 @@ func (g *Group) onCanvass(c *canvass) {
 			e.heard = map[id.Member]canvass{}
 		}
 		e.heard[from.ID] = *c
+		g.inferCommit()
 		if c.hasCopy && !g.copy.present && from.Voter {
 			g.relay(from, c.last)
 		}

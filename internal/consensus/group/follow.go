@@ -47,13 +47,12 @@ func (g *Group) onPing(p *ping) {
 		g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.roster)})
 		return
 	}
-	g.learnCommit(p.commit)
-	if g.self == 0 {
+	if p.offer {
+		g.onOffer(p.commit)
 		return
 	}
-	if p.offer && g.holds(p.commit) && !g.barred() {
-		g.offered = p.commit
-		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
+	g.learnCommit(p.commit)
+	if g.self == 0 {
 		return
 	}
 	if g.catchUp.goal == 0 {

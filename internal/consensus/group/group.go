@@ -81,7 +81,6 @@ type Group struct {
 	sender      contact     // of the message in hand, who may not be in the roster yet
 	lead        *leadership // nil unless leading
 	resigned    id.Term
-	offered     Position // where the log ended of the last leader to offer a handover
 	promise     promise
 	election    election
 	survey      survey
@@ -182,6 +181,7 @@ func (g *Group) run(now time.Duration, input func()) {
 	g.tendSurvey()
 	g.tendCopy()
 	g.tendDismissed()
+	g.tendOffer()
 	if g.lead != nil {
 		g.tendLeadership()
 	}

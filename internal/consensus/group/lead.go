@@ -21,10 +21,11 @@ const (
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
 	first     id.Index // of the term's first entry
-	inherited bool     // the last leader handed over, with all its entries committed
+	inherited bool     // all entries before first were known to be committed when it was elected
 	followers map[id.Member]*follower
 	lease     leaseState
 	successor id.Member // nonzero while a handover holds up proposals
+	swap      []Change  // what is left to propose of that handover's
 }
 
 // follower is the leader's view of a member, itself included.
@@ -54,7 +55,7 @@ func (f *follower) forget() {
 
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
-	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.offered == g.last(), followers: map[id.Member]*follower{}}
+	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), followers: map[id.Member]*follower{}}
 	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
 	g.follow(contact{g.self, g.config.Self})
 	g.enrol(g.roster)

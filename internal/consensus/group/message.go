@@ -160,7 +160,8 @@ type ping struct {
 	commit  Position
 	roster  *Roster // nil if the follower is known to have it
 	restart bool    // the leader's log no longer reaches yours: go on from the floor
-	offer   bool    // take over now
+	// offer says: take over, with my vote. All up to commit is committed once it is on your disk.
+	offer bool
 }
 
 func (*ping) tag() uint8 { return tagPing }
@@ -213,6 +214,9 @@ type canvass struct {
 	resigned id.Term // the last term in which it led
 	hasCopy  bool
 	free     bool // no promise or election holds it back
+	// settled says that all of its log is on its disk, and that it has seen no term
+	// later than last's. That is as good as an acknowledgement to that term's leader.
+	settled bool
 }
 
 func (*canvass) tag() uint8 { return tagCanvass }
@@ -221,7 +225,7 @@ func (b *canvass) code(c codec) {
 	b.bar.code(c)
 	c.roster(&b.roster)
 	number(c, &b.resigned)
-	c.flags(&b.hasCopy, &b.free)
+	c.flags(&b.hasCopy, &b.free, &b.settled)
 }
 
 type voteRequest struct {

@@ -93,8 +93,8 @@ func (g *Group) nextTask() Task {
 }
 
 // holdsEarlierTerms reports whether a copy that has applied all before next has
-// every entry that earlier terms will ever commit (I6). A leader usually knows so
-// from the commit of its own first entry. An heir was told, which saves a round trip.
+// every entry that earlier terms will ever commit (I6). A leader knows so from
+// the commit of its own first entry, or a round trip sooner if its whole log was committed already.
 func (g *Group) holdsEarlierTerms(next id.Index) bool {
 	return next <= g.commit+1 && (next > g.lead.first || next == g.lead.first && g.lead.inherited)
 }

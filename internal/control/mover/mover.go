@@ -9,9 +9,10 @@
 //
 // The shape that it aims for is 2f+1 voters at different sites: the primary, the
 // f nearest full copies as standbys, and the f nearest sites left, which need only
-// be witnesses. Any further copies do not vote. Just before a handover it takes
-// the shape that the next primary will want, so that its election and its first
-// commits need no distant voter.
+// be witnesses. Any further copies do not vote. For a handover it takes the
+// shape that the next primary will want, so that its election and its first commits
+// need no distant voter. The last swap of voters is left to the handover itself, so
+// that the old primary's last commits need none either.
 package mover
 
 import (
@@ -109,7 +110,9 @@ type Step struct {
 	Action Action
 	Node   Node
 	Plan   Plan
-	Reason string
+	// In is to vote in place of Out, from the moment of a HandOver. Both may be empty.
+	In, Out id.Node
+	Reason  string
 }
 
 // Next returns the step to take now.
@@ -186,10 +189,11 @@ func (n Node) choice() float64 {
 	return n.Rank
 }
 
-func (n Node) isVoter() bool   { return n.Voter }
-func (n Node) isFull() bool    { return n.Full }
-func (n Node) current() bool   { return n.Down == 0 && n.CaughtUp }
-func (n Node) readyCopy() bool { return n.Full && n.HasCopy && n.current() }
+func (n Node) isVoter() bool    { return n.Voter }
+func (n Node) isFull() bool     { return n.Full }
+func (n Node) current() bool    { return n.Down == 0 && n.CaughtUp }
+func (n Node) readyCopy() bool  { return n.Full && n.HasCopy && n.current() }
+func (n Node) promotable() bool { return n.current() && (!n.Full || n.HasCopy) }
 func (n Node) unsettled() bool {
 	return n.Member && (n.Draining || !n.current() || n.Full && !n.HasCopy)
 }
@@ -248,25 +252,28 @@ func (g Group) abandon([]Node) (Step, bool) {
 		if name == "" || name == g.Primary {
 			continue
 		}
-		var undo Plan
 		n, known := g.node(name)
+		step := Step{Action: Abandon, Node: n}
 		if n.Full && !n.HasCopy && name == g.Plan.Add {
-			undo.Drop = name
+			step.Plan.Drop = name
 		}
 		switch {
 		case !known || n.Draining:
-			return Step{Abandon, n, undo, fmt.Sprintf("%s is being drained or is gone", name)}, true
+			step.Reason = fmt.Sprintf("%s is being drained or is gone", name)
 		case n.Down >= ReplaceCopyAfter:
-			return Step{Abandon, n, undo, fmt.Sprintf("%s has been unreachable for %v", name, ReplaceCopyAfter)}, true
+			step.Reason = fmt.Sprintf("%s has been unreachable for %v", name, ReplaceCopyAfter)
 		case n.NoRoom && !n.HasCopy:
-			return Step{Abandon, n, undo, fmt.Sprintf("the disk of %s has no room for a copy", name)}, true
+			step.Reason = fmt.Sprintf("the disk of %s has no room for a copy", name)
 		case g.Undrainable && name == g.Plan.Primary:
-			return Step{Abandon, n, undo, "the app's running writes never finished in time for a handover"}, true
+			step.Reason = "the app's running writes never finished in time for a handover"
 		case !n.Full && !g.roomForCopy():
-			return Step{Abandon, n, undo, fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)}, true
+			step.Reason = fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)
 		case !n.Full && name != g.Plan.Add:
-			return Step{Abandon, n, undo, fmt.Sprintf("%s no longer holds a copy", name)}, true
+			step.Reason = fmt.Sprintf("%s no longer holds a copy", name)
+		default:
+			continue
 		}
+		return step, true
 	}
 	return Step{}, false
 }
@@ -274,16 +281,22 @@ func (g Group) abandon([]Node) (Step, bool) {
 func (g Group) handOver(wanted []Node) (Step, bool) {
 	heir, ready := g.Heir()
 	_, arranging := g.arranging()
-	unarranged := slices.ContainsFunc(wanted, not(Node.isVoter)) || g.count(Node.isVoter) > 2*g.F+1
-	switch {
-	case !ready || arranging && unarranged:
+	voters, missing := g.count(Node.isVoter), slices.DeleteFunc(slices.Clone(wanted), Node.isVoter)
+	step := Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}
+	if heir.Name == g.Plan.Primary {
+		step.Reason = cmp.Or(g.Plan.Reason, "an operator asked for the move")
+	}
+	switch out, spare := g.worstVoter(wanted); {
+	case !ready:
+		return Step{}, false
+	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
+		step.In, step.Out = missing[0].Name, out.Name
+	case arranging && (len(missing) > 0 || voters > 2*g.F+1):
 		return Step{}, false
 	case !heir.Voter:
-		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, g.count(Node.isVoter) <= 2*g.F+1
-	case heir.Name == g.Plan.Primary:
-		return Step{Action: HandOver, Node: heir, Reason: cmp.Or(g.Plan.Reason, "an operator asked for the move")}, true
+		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, voters <= 2*g.F+1
 	}
-	return Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}, true
+	return step, true
 }
 
 func (g Group) changeVoters(wanted []Node) (Step, bool) {
@@ -296,7 +309,7 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	_, arranging := g.arranging()
 	early := arranging && voters > 2*g.F && slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() })
 	for _, n := range wanted {
-		if !early && !n.Voter && n.current() && (!n.Full || n.HasCopy) {
+		if !early && !n.Voter && n.promotable() {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
 		}
 	}

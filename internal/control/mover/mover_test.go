@@ -68,6 +68,9 @@ func (w *world) step() Action {
 	case Remove:
 		*n = Node{Name: n.Name, Site: n.Site, Down: n.Down, Draining: n.Draining, NoRoom: n.NoRoom}
 	case HandOver:
+		if step.In != "" {
+			w.at(step.In).Voter, w.at(step.Out).Voter = true, false
+		}
 		w.Primary = n.Name
 	default:
 	}
@@ -175,12 +178,14 @@ func TestTheQuorumFollowsThePrimary(t *testing.T) {
 	w.expect("b1:V x1:W y1:P")
 }
 
-func TestTheQuorumGoesAheadOfThePrimary(t *testing.T) {
+func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
 	w.settle()
 	w.ask(MovePrimary, "y")
 	for w.step() != HandOver {
-		w.catchUp()
+		if w.catchUp(); !w.at("b1").Voter || w.count(Node.isVoter) == 4 && !w.at("c1").Voter {
+			t.Fatalf("the old primary's commits need a distant voter in %q", w.shape())
+		}
 	}
 	if got, want := w.shape(), "a1:V b1:C c1:w x1:W y1:P"; got != want {
 		t.Errorf("at the handover the group is %q, want %q", got, want)
