@@ -315,7 +315,8 @@ func (c *census) status() Status {
 		if member.Role == RolePrimary {
 			status.Primary = Place{m.Node, m.Site}
 		}
-		if member.Up && m.Voter && m.CaughtUp && c.reports[m.Node].Group.Admitted {
+		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
+		if member.Up && m.Voter && (m.CaughtUp || member.Role == RoleCopying) && c.reports[m.Node].Group.Admitted {
 			voters++
 			if member.Role == RolePrimary || member.Role == RoleBackup {
 				copies++

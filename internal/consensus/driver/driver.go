@@ -33,6 +33,9 @@ type (
 	Swap = group.Swap
 )
 
+// burstBytes is more than ordinary writes put on any link in a round trip, and under two seconds of 20 Mbit/s.
+const burstBytes = 4 << 20
+
 // The kinds of member.
 const (
 	Full    = group.Full
@@ -161,7 +164,7 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 	}
 	g, err := open(group.Config{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
-		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, OnEvent: config.OnEvent,
+		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start group %s: %w", config.Service, err)

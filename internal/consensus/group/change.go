@@ -176,7 +176,7 @@ func (g *Group) keptThrough(without id.Member) (checkpoint id.Index, sites int) 
 func (g *Group) markKeepers(next *Roster, without id.Member) {
 	for i := range next.Members {
 		m := &next.Members[i]
-		if m.ID != without && m.Kind == Full && g.lead.followers[m.ID].progress.checkpoint >= next.Floor.Index {
+		if m.ID != without && g.reachesFloor(m, next) {
 			m.Keeper = true
 		}
 	}
@@ -187,7 +187,7 @@ func (g *Group) tendRoster() {
 	if !g.mayChange() {
 		return
 	}
-	for _, plan := range []func() *Roster{g.planPromotion, g.planAdmission, g.planFloor} {
+	for _, plan := range []func() *Roster{g.planPromotion, g.planAdmission, g.planFloor, g.planKeepers} {
 		if next := plan(); next != nil {
 			g.proposeRoster(next)
 			return
@@ -257,4 +257,18 @@ func (g *Group) planFloor() *Roster {
 	next.Floor = g.position(checkpoint)
 	g.markKeepers(next, 0)
 	return next
+}
+
+// planKeepers records that a new copy is whole, which is otherwise forgotten when its node goes down.
+func (g *Group) planKeepers() *Roster {
+	if !slices.ContainsFunc(g.roster.Members, func(m Member) bool { return !m.Keeper && g.reachesFloor(&m, g.roster) }) {
+		return nil
+	}
+	next := g.roster.clone()
+	g.markKeepers(next, 0)
+	return next
+}
+
+func (g *Group) reachesFloor(m *Member, r *Roster) bool {
+	return m.Kind == Full && g.lead.followers[m.ID].progress.checkpoint >= r.Floor.Index
 }

@@ -48,6 +48,8 @@ type Config struct {
 	// RetainBytes of log are kept beyond what I7 needs. A member that misses more
 	// must fetch a new copy.
 	RetainBytes int64
+	// BurstBytes of entries may be on their way to a follower before it has shown that it can take more.
+	BurstBytes int64
 	// OnEvent is told of each step that an operator would want explained.
 	OnEvent func(kind, message string)
 }

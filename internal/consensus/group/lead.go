@@ -42,7 +42,8 @@ type follower struct {
 	resting  bool // it lacks nothing, so no ping is scheduled
 	probe    bool // let one empty append through, to find out what was lost
 
-	sent, told id.Index      // the last entry sent to it, and the last commit
+	flow
+	told       id.Index      // the last commit sent to it
 	noticeAt   time.Duration // zero unless a commit notice is waiting
 	granted    time.Duration // the latest ask for a lease that it has granted
 	returnedAs Boot          // a run on its node that is asking for an ID
@@ -141,6 +142,7 @@ func (g *Group) tendLeadership() {
 	for i := range g.roster.Members {
 		m := &g.roster.Members[i]
 		f := g.lead.followers[m.ID]
+		g.tendFlow(m, f)
 		g.tendNotice(m, f)
 		g.tendPings(m, f)
 	}
@@ -149,25 +151,13 @@ func (g *Group) tendLeadership() {
 func (g *Group) observeFollowers() {
 	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
 		f := g.lead.followers[id.Member(member)]
-		f.match, f.replicating = id.Index(p.Match), p.State == tracker.StateReplicate
+		g.noteMatch(f, id.Index(p.Match))
+		f.replicating = p.State == tracker.StateReplicate
 	})
 	g.catchUp.admitted = g.catchUp.admitted || g.copy.led == g.term || g.kind() == Witness
 	g.catchUp.current = g.catchUp.admitted
 	self := g.lead.followers[g.self]
 	self.heard, self.progress = true, g.progress()
-}
-
-// sendAppend drops the empty append that Raft sends after every commit, and with
-// it the acknowledgement. tendNotice makes up for it.
-func (g *Group) sendAppend(to *Member, a *appendEntries) {
-	f := g.lead.followers[to.ID]
-	if len(a.entries) == 0 && f.replicating && !f.probe {
-		return
-	}
-	f.probe = false
-	f.sent = a.prev.Index + id.Index(len(a.entries))
-	f.told, f.noticeAt = min(a.commit, f.sent), 0
-	g.send(to.contact(), a)
 }
 
 func (g *Group) onAck(a *ack) {
@@ -258,4 +248,7 @@ func (g *Group) onProgress(p *progress) {
 	g.raft.ReportSnapshot(uint64(g.sender.id), raft.SnapshotFailure)
 	g.stepFrom(pb.MsgHeartbeatResp, Position{}, &pb.Message{})
 	f.probe = false
+	if g.lead != nil {
+		g.probeFlow(g.sender, f)
+	}
 }
