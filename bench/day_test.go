@@ -80,7 +80,7 @@ type census struct {
 // newDay deploys Quaystall at the first site, and tells it nothing more.
 func newDay(b *testing.B, level string) *day {
 	seed := Seed(b, StateBytes())
-	c, stage := newStage(b)
+	c, stage := newStage(b, Reference(2))
 	spec := Quaystall().With(rig.Spec{"consistency": level, "placement": "auto"})
 	return &day{Service: Deploy(c, spec, seed, Continents[0][0]), b: b, stage: stage, level: level}
 }

@@ -10,15 +10,17 @@ import (
 
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 var (
-	moveRate  = flag.Float64("move-rate", 6000, "requests a second in the move benchmark")
-	moveLevel = flag.String("move-level", "session", "the consistency level in the move benchmark")
-	moveAlone = flag.Bool("move-alone", false, "leave out the site beside the move's target, so that its commits cross the ocean")
+	moveRate    = flag.Float64("move-rate", 6000, "requests a second in the move benchmark")
+	moveLevel   = flag.String("move-level", "session", "the consistency level in the move benchmark")
+	moveReturns = flag.Int("move-returns", 0, "how many times the move benchmark hands over back and forth after its copy")
+	moveAlone   = flag.Bool("move-alone", false, "leave out the site beside the move's target, so that its commits cross the ocean")
 )
 
 const (
@@ -31,12 +33,12 @@ const (
 )
 
 // acrossAnOcean has three sites in Europe, and a crowd in Asia.
-func acrossAnOcean() (topology devcluster.Topology, demand func(site string, _ time.Duration) float64) {
+func acrossAnOcean() devcluster.Topology {
 	europe, asia := []string{"paris", "amsterdam", "london"}, []string{"tokyo", "seoul"}
 	if *moveAlone {
 		asia = asia[:1]
 	}
-	topology = rig.Sites(oceanRTT, slices.Concat(europe, asia)...)
+	topology := rig.Sites(oceanRTT, slices.Concat(europe, asia)...)
 	topology.LinkMbit = oceanLinkMbit
 	topology.RTTMillis["paris"]["amsterdam"] = 10
 	topology.RTTMillis["paris"]["london"] = 14
@@ -46,97 +48,155 @@ func acrossAnOcean() (topology devcluster.Topology, demand func(site string, _ t
 	}
 	// Tokyo's clients need a gateway when its first node loses power.
 	topology.Sites[len(europe)].Nodes = 2
-	return topology, func(site string, _ time.Duration) float64 {
-		if slices.Contains(asia, site) {
-			return *moveRate * crowdShare / float64(len(asia))
+	return topology
+}
+
+// crowdInAsia shares each continent's demand among those of its sites that have a gateway.
+func crowdInAsia(gateways []load.Gateway) func(site string, _ time.Duration) float64 {
+	sites := map[bool]map[string]bool{false: {}, true: {}}
+	for _, g := range gateways {
+		sites[ContinentOf(g.Site) == 0][g.Site] = true
+	}
+	return func(site string, _ time.Duration) float64 {
+		if sites[true][site] {
+			return *moveRate * crowdShare / float64(len(sites[true]))
 		}
-		return *moveRate * (1 - crowdShare) / float64(len(europe))
+		return *moveRate * (1 - crowdShare) / float64(len(sites[false]))
 	}
 }
 
 // BenchmarkMove moves a service across an ocean under full load, and then cuts
 // the power of its new primary, whose witness is near and whose standby is not.
+// With -cluster the round trips are those of the reference network, which are longer.
 func BenchmarkMove(b *testing.B) {
-	table := NewTable(b)
-	topology, demand := acrossAnOcean()
+	m := moveRun{table: NewTable(b), topology: acrossAnOcean()}
 	seed := Seed(b, StateBytes())
-	c := Up(b, topology, StateBytes())
+	c, stage := newStage(b, m.topology)
+	if *clusterConfig != "" {
+		m.topology = Reference(1)
+	}
 	service := Deploy(c, Quaystall().With(rig.Spec{"consistency": *moveLevel}), seed, "paris")
-	clients := service.Load(load.Config{Demand: demand})
-	began := time.Now().Add(-clients.Elapsed())
+	clients := service.Load(load.Config{Gateways: stage.gateways(), Demand: crowdInAsia(stage.gateways())})
+	m.began = time.Now().Add(-clients.Elapsed())
 	Hold(b, Length(30*time.Second))
 	calm := span{from: clients.Elapsed()}
 	Hold(b, Length(30*time.Second)*2/3)
 	stateBytes := service.AwaitRedundant().StateBytes
 	calm.to = clients.Elapsed()
 
-	Progressf("moving to tokyo")
-	c.Run("move", service.Name, "--primary", "tokyo")
-	moved := clients.Elapsed()
-	Hold(b, 8*time.Second)
+	for i := range 1 + 2**moveReturns {
+		site := []string{"tokyo", "paris"}[i%2]
+		Progressf("moving to %s", site)
+		c.Run("move", service.Name, "--primary", site)
+		Hold(b, 8*time.Second)
+	}
 	primary, events := service.Primary(), c.Events(service.Name)
 
 	Progressf("cutting the power of %s", primary)
 	fault := span{from: clients.Elapsed()}
-	c.Must(c.PowerOff(b.Context(), primary))
-	Hold(b, 12*time.Second)
+	stage.powerOff(primary)
+	service.Await("another primary", func(s replica.Status) bool { return s.Primary.Node != "" && string(s.Primary.Node) != primary })
+	Hold(b, 10*time.Second)
 	fault.to = clients.Elapsed()
-	for _, e := range event.Merge(200, events[slices.IndexFunc(events, after(began.Add(calm.to))):],
-		slices.DeleteFunc(c.Events(service.Name), func(e event.Event) bool { return e.Time.Before(began.Add(fault.from)) })) {
-		Progressf("%8.3f s  %-12s %s", e.Time.Sub(began).Seconds(), e.Node, e.Message)
+	events = event.Merge(500, slices.DeleteFunc(events, m.before(calm.to)), slices.DeleteFunc(c.Events(service.Name), m.before(fault.from)))
+	for _, e := range events {
+		Progressf("%8.3f s  %-12s %s", m.at(e).Seconds(), e.Node, e.Message)
 	}
-	report := clients.Check(check.Options{})
-	record, err := load.ReadFile(clients.Path)
-	c.Must(err)
-	waits := check.Waits(record)
+	m.table.Notef("generator late, p99", "%v", clients.Check(check.Options{}).Lateness.P99)
+	record := clients.Record()
+	m.waits = check.Waits(record)
+	if *clusterConfig != "" { // The last answer stands for the fault, which can only make the failover look longer.
+		fault.from = fault.longestStop(writesAtPrimary(m.waits)).from
+	}
 
 	copied := events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == "copied" && string(e.Node) == primary })]
-	copying := span{calm.to, copied.Time.Sub(began)}
-	handover := span{copying.to, fault.from - time.Second}
+	m.reportCopy(calm, span{calm.to, m.at(copied)}, stateBytes)
+	m.reportHandovers(span{m.at(copied), fault.from - time.Second}, events)
+	m.table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, fault.from - time.Second})), 0)
+	m.reportFault(fault)
+}
+
+// moveRun is what the clients of [BenchmarkMove] saw.
+type moveRun struct {
+	table    *Table
+	topology devcluster.Topology
+	began    time.Time
+	waits    []check.Wait
+}
+
+func (m moveRun) at(e event.Event) time.Duration { return e.Time.Sub(m.began) }
+
+func (m moveRun) before(at time.Duration) func(event.Event) bool {
+	return func(e event.Event) bool { return m.at(e) < at }
+}
+
+// byContinent yields the waits of the clients on each side of the ocean.
+func (m moveRun) byContinent(yield func(string, []check.Wait) bool) {
+	of := func(asia bool) []check.Wait {
+		return slices.DeleteFunc(slices.Clone(m.waits), func(w check.Wait) bool { return (ContinentOf(w.Site) == 0) != asia })
+	}
+	_ = yield("asia", of(true)) && yield("europe", of(false))
+}
+
+func (m moveRun) reportCopy(calm, copying span, stateBytes int64) {
 	linkSeconds := float64(stateBytes) * 8 / (oceanLinkMbit * 1e6)
-	table.Notef("generator late, p99", "%v", report.Lateness.P99)
-	table.Notef("copy", "%d MiB in %.1f s; primary moved after %.1f s", stateBytes/MiB, copying.length().Seconds(), (moved - calm.to).Seconds())
-	table.AtMost("copy, against the link's time", "%.2f×", copying.length().Seconds()/linkSeconds, 1.3)
-	table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, handover.to})), 0)
-	unanswered := fault.spread(waits, load.Write).Unanswered + fault.spread(waits, load.Read).Unanswered
-	table.AtMost("requests after the power loss with no answer", "%.0f", float64(unanswered), 0)
-	table.Notef("writes that it left in doubt", "%d", span{handover.to, fault.from}.spread(waits, load.Write).Unanswered)
-	offered := events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == "handover" })].Time.Sub(began)
-	table.Notef("p99 excess from the handover", "%s", p99s(waits, offered-time.Second))
-	table.Notef("and from the power loss", "%s", p99s(waits, fault.from))
-	for _, continent := range []string{"asia", "europe"} {
-		waits := slices.DeleteFunc(slices.Clone(waits), func(w check.Wait) bool { return (ContinentOf(w.Site) == 0) != (continent == "asia") })
+	m.table.Notef("copy", "%d MiB in %.1f s", stateBytes/MiB, copying.length().Seconds())
+	m.table.AtMost("copy, against the link's time", "%.2f×", copying.length().Seconds()/linkSeconds, 1.3)
+	for continent, waits := range m.byContinent {
 		for _, kind := range []load.Kind{load.Read, load.Write} {
 			name := strings.Join([]string{continent, kind.String(), "p99"}, " ")
 			before, during := calm.spread(waits, kind), copying.spread(waits, kind)
-			table.Notef(name, "%.1f ms, then %.1f ms", millis(before.P99), millis(during.P99))
-			table.AtMost(name+" worse in the copy", "%.1f ms", millis(during.P99)-millis(before.P99), 10)
+			m.table.Notef(name, "%.1f ms, then %.1f ms", millis(before.P99), millis(during.P99))
+			m.table.AtMost(name+" worse in the copy", "%.1f ms", millis(during.P99)-millis(before.P99), 10)
 		}
-		table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(handover.longestStop(waits).length()), 500)
-		table.Notef(continent+" longest write then", "%.0f ms", millis(handover.spread(waits, load.Write).Max))
+	}
+}
+
+func (m moveRun) reportHandovers(all span, events []event.Event) {
+	for _, e := range events {
+		if e.Kind == "handover" && all.holds(m.at(e)) {
+			m.printTimeline(e.Message, m.at(e))
+		}
+	}
+	for continent, waits := range m.byContinent {
+		m.table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(all.longestStop(waits).length()), 500)
+		m.table.Notef(continent+" longest write then", "%.0f ms", finiteMillis(all.spread(waits, load.Write).Max))
+	}
+}
+
+func (m moveRun) reportFault(fault span) {
+	m.printTimeline("the power loss", fault.from)
+	unanswered := fault.spread(m.waits, load.Write).Unanswered + fault.spread(m.waits, load.Read).Unanswered
+	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(unanswered), 0)
+	m.table.Notef("writes that it left in doubt", "%d", span{fault.from - time.Second, fault.from}.spread(m.waits, load.Write).Unanswered)
+	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
-		table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
-		table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 5000)
+		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
+		m.table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 5000)
 	}
 }
 
-// p99s lists the excess wait of writes, second by second.
-func p99s(waits []check.Wait, from time.Duration) (list string) {
-	topology, _ := acrossAnOcean()
-	for second := range time.Duration(6) {
-		var excess []time.Duration
-		for _, w := range waits {
-			if w.Kind == load.Write && (span{from + second*time.Second, from + (second+1)*time.Second}).holds(w.Due) {
-				excess = append(excess, Excess(topology, *moveLevel, w))
+// printTimeline shows the excess waits of the requests that were due around a moment.
+func (m moveRun) printTimeline(what string, at time.Duration) {
+	const step, lead, length = 200 * time.Millisecond, 600 * time.Millisecond, 4 * time.Second
+	fmt.Printf("%s: median/p99 excess in ms, in steps of %v from %v before\n", what, step, lead)
+	for continent, waits := range m.byContinent {
+		for _, kind := range []load.Kind{load.Read, load.Write} {
+			steps := make([][]time.Duration, length/step)
+			for _, w := range waits {
+				if w.Kind == kind && (span{at - lead, at - lead + length}).holds(w.Due) {
+					i := (w.Due - at + lead) / step
+					steps[i] = append(steps[i], Excess(m.topology, *moveLevel, w))
+				}
 			}
+			fmt.Printf("  %-6s %-5s", continent, kind)
+			for _, excess := range steps {
+				spread := check.NewSpread(excess)
+				fmt.Printf(" %.0f/%.0f", finiteMillis(spread.P50), finiteMillis(spread.P99))
+			}
+			fmt.Println()
 		}
-		list += fmt.Sprintf("%.0f ", millis(check.NewSpread(excess).P99))
 	}
-	return list + "ms"
-}
-
-func after(t time.Time) func(event.Event) bool {
-	return func(e event.Event) bool { return e.Time.After(t) }
 }
 
 func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -27,11 +28,11 @@ type stage interface {
 	struck(asked time.Duration, waits []check.Wait) time.Duration
 }
 
-func newStage(b *testing.B) (*rig.Cluster, stage) {
+func newStage(b *testing.B, topology devcluster.Topology) (*rig.Cluster, stage) {
 	if *clusterConfig != "" {
 		return rig.Attach(b, *clusterConfig), separateMachines{b}
 	}
-	c := Up(b, Reference(2), StateBytes())
+	c := Up(b, topology, StateBytes())
 	return c, oneMachine{c}
 }
 
