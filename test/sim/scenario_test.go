@@ -130,6 +130,23 @@ func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
 	s.expect("elected", 1)
 }
 
+func TestTheCopyNearestToALostLeaderWinsEvenWithAShorterLog(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	far, near := s.backup, s.witness
+	s.change(group.Change{Op: group.Add, Node: near.name, Site: near.site, Kind: group.Full})
+	s.network.link(s.primary, near).delay, s.network.link(near, s.primary).delay = ocean/20, ocean/20
+	s.wait(10 * time.Second)
+	s.network.link(s.primary, near).cut = true
+	s.wait(200 * time.Millisecond)
+	s.primary.powerOff()
+	s.until("get a new primary", func() bool { return near.leading != 0 || far.leading != 0 })
+	if far.leading != 0 {
+		t.Error("the distant copy leads")
+	}
+	s.expect("elected", 1)
+}
+
 func TestHandoverTakesOneTrip(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

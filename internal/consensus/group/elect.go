@@ -6,6 +6,7 @@ package group
 // stand and need no random timeout.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,10 +26,11 @@ const (
 
 // election is what a member keeps while it has no leader, or is about to replace it.
 type election struct {
-	since  time.Duration
-	heard  map[id.Member]canvass
-	said   canvass
-	resend retry
+	since    time.Duration
+	distance time.Duration // the round trip to the leader that was lost
+	heard    map[id.Member]canvass
+	said     canvass
+	resend   retry
 
 	backed   bool // a quorum would vote for this member
 	backedAt time.Duration
@@ -56,7 +58,7 @@ func (g *Group) tendElection() {
 		free = false
 	}
 	own := canvass{
-		last: g.last(), bar: g.bar, roster: g.roster, resigned: g.resigned,
+		last: g.last(), bar: g.bar, roster: g.roster, resigned: g.resigned, distance: e.distance,
 		hasCopy: g.copy.present, free: free, settled: g.settled(),
 	}
 	if own != e.said {
@@ -124,22 +126,24 @@ func (g *Group) backs(m *Member) bool {
 }
 
 // outranks reports whether a voter should get the chance to stand first: one with
-// a copy, then one with a better log, then the older.
+// a copy, then one whose log ends in a later term, then the nearer to the lost
+// leader, where the demand must be. Entries of that term that it lacks are relayed.
 func (g *Group) outranks(m *Member) bool {
 	if m.ID == g.self || !g.live(m) {
 		return false
 	}
+	last, distance := g.last(), g.election.distance
 	c, heard := g.election.heard[m.ID]
 	if !heard {
-		c = canvass{last: g.last(), hasCopy: m.Kind == Full}
+		c = canvass{last: last, distance: distance, hasCopy: m.Kind == Full}
 	}
 	if c.hasCopy != g.copy.present {
 		return c.hasCopy
 	}
-	if c.last != g.last() {
-		return g.last().before(c.last)
+	if last.Term != g.term && c.last != last { // no relay is possible
+		return last.before(c.last)
 	}
-	return m.ID < g.self
+	return cmp.Or(cmp.Compare(last.Term, c.last.Term), cmp.Compare(c.distance, distance), last.compare(c.last), cmp.Compare(m.ID, g.self)) < 0
 }
 
 func (g *Group) electionTime() time.Duration {
@@ -175,14 +179,14 @@ func (g *Group) onCanvass(c *canvass) {
 		}
 		e.heard[from.ID] = *c
 		g.inferCommit()
-		if c.hasCopy && !g.copy.present && from.Voter {
+		if c.hasCopy && from.Voter && g.outranks(from) {
 			g.relay(from, c.last)
 		}
 	}
 }
 
-// relay lets a full copy win the election that only this witness could have won,
-// by passing on the entries that it missed. That saves a second election. A log
+// relay lets a better placed copy win the election that only this member could have
+// won, by passing on the entries that it missed. That saves a handover. A log
 // that ends in the current term is a prefix of that term's leader's, so the
 // message is one that the leader could have sent itself.
 func (g *Group) relay(to *Member, end Position) {

@@ -35,7 +35,7 @@ func (g *Group) follow(leader contact) {
 
 func (g *Group) loseLeader() {
 	if g.leader.id != 0 {
-		g.leader, g.election = contact{}, election{since: g.now}
+		g.leader, g.election = contact{}, election{since: g.now, distance: g.config.Peers.RTT(g.leader.node)}
 	}
 }
 

@@ -211,7 +211,8 @@ type canvass struct {
 	last     Position
 	bar      Position // it votes for no log before this one either
 	roster   *Roster
-	resigned id.Term // the last term in which it led
+	resigned id.Term       // the last term in which it led
+	distance time.Duration // from the leader that it lost
 	hasCopy  bool
 	free     bool // no promise or election holds it back
 	// settled says that all of its log is on its disk, and that it has seen no term
@@ -225,6 +226,7 @@ func (b *canvass) code(c codec) {
 	b.bar.code(c)
 	c.roster(&b.roster)
 	number(c, &b.resigned)
+	number(c, &b.distance)
 	c.flags(&b.hasCopy, &b.free, &b.settled)
 }
 

@@ -27,7 +27,8 @@ import (
 // How long a node must be down before the group stops waiting for it. The
 // dearer the remedy, the longer the wait.
 const (
-	// ReplaceNearVoterAfter is for a voter without which commits go much farther.
+	// ReplaceNearVoterAfter is for a voter without which commits go much farther,
+	// or whose place a member could take as it is.
 	ReplaceNearVoterAfter = time.Second
 	ReplaceLearnerAfter   = 3 * time.Second
 	ReplaceVoterAfter     = 10 * time.Second
@@ -234,8 +235,11 @@ func (g Group) wantedVoters() []Node {
 // patience is how long a node may be down and still be wanted as a voter.
 func (g Group) patience(n Node) time.Duration {
 	asNear := func(o Node) bool { return o.Voter && o.Down == 0 && o.RTT <= 2*n.RTT+nearRTT }
+	spare := func(o Node) bool {
+		return o.Member && !o.Voter && o.promotable() && !o.Draining && !g.hasVoterAt(o.Site)
+	}
 	switch {
-	case n.Voter && (g.count(asNear) <= g.F || g.count(Node.isVoter) > 2*g.F+1): // or its replacement votes already
+	case n.Voter && (g.count(asNear) <= g.F || g.count(spare) > 0 || g.count(Node.isVoter) > 2*g.F+1): // or its replacement votes already
 		return ReplaceNearVoterAfter
 	case n.Voter:
 		return ReplaceVoterAfter
@@ -243,6 +247,10 @@ func (g Group) patience(n Node) time.Duration {
 		return ReplaceLearnerAfter // it counts as down until its first answer
 	}
 	return 0
+}
+
+func (g Group) hasVoterAt(site id.Site) bool {
+	return g.count(func(n Node) bool { return n.Voter && n.Down == 0 && n.Site == site }) > 0
 }
 
 func (n Node) sharesSite(other Node) bool { return n.Site == other.Site }

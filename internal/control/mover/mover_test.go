@@ -162,6 +162,15 @@ func TestTheOnlyNearVoterIsReplacedAtOnce(t *testing.T) {
 	w.expect("a1:P b1:V x1:W")
 }
 
+func TestASpareCopyTakesALostVotersPlaceAtOnce(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
+	w.settle()
+	w.ask(AddCopyAt, "d")
+	w.expect("a1:P b1:V c1:W d1:C")
+	w.at("c1").Down = ReplaceNearVoterAfter
+	w.expect("a1:P b1:V c1:w d1:V")
+}
+
 func TestWithoutASpareSiteTheWitnessTakesTheLostCopy(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1")
 	w.settle()
