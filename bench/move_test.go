@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -113,7 +114,7 @@ func BenchmarkMove(b *testing.B) {
 	m.reportCopy(calm, span{calm.to, m.at(copied)}, stateBytes)
 	m.reportHandovers(span{m.at(copied), fault.from - time.Second}, events)
 	m.table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, fault.from - time.Second})), 0)
-	m.reportFault(fault)
+	m.reportFault(fault, record)
 }
 
 // moveRun is what the clients of [BenchmarkMove] saw.
@@ -164,11 +165,17 @@ func (m moveRun) reportHandovers(all span, events []event.Event) {
 	}
 }
 
-func (m moveRun) reportFault(fault span) {
+func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
-	unanswered := fault.spread(m.waits, load.Write).Unanswered + fault.spread(m.waits, load.Read).Unanswered
-	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(unanswered), 0)
-	m.table.Notef("writes that it left in doubt", "%d", span{fault.from - time.Second, fault.from}.spread(m.waits, load.Write).Unanswered)
+	around, inDoubt := span{fault.from - time.Second, fault.to}, map[uint32]bool{}
+	for _, a := range record.Attempts {
+		if around.holds(a.Due) && a.Traits.Has(load.Timed) && a.Code == string(exchange.InDoubt) {
+			inDoubt[a.Request] = true
+		}
+	}
+	unanswered := around.spread(m.waits, load.Write).Unanswered + around.spread(m.waits, load.Read).Unanswered
+	m.table.Notef("writes that the power loss left in doubt", "%d", len(inDoubt))
+	m.table.AtMost("other requests then with no answer", "%.0f", float64(max(0, unanswered-len(inDoubt))), 0)
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)

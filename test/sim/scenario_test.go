@@ -126,7 +126,7 @@ func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
 	s.network.link(s.primary, s.backup).cut = true
 	s.wait(300 * time.Millisecond)
 	s.primary.powerOff()
-	s.expectPrimary(s.backup, detection, 1+1+1+2+2)
+	s.expectPrimary(s.backup, detection, 1+2) // the entries and the vote follow its canvass
 	s.expect("elected", 1)
 }
 

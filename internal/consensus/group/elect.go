@@ -32,18 +32,20 @@ type election struct {
 	said     canvass
 	resend   retry
 
-	backed   bool // a quorum would vote for this member
-	backedAt time.Duration
-	offered  bool           // this member has handed over
-	accepted *acceptedOffer // from the leader, and not yet acted on
-	votes    int            // cast since the leader was lost
-	decided  time.Duration  // when the election that it voted in should be over
+	backed    bool // a quorum would vote for this member
+	backedAt  time.Duration
+	unasked   bool // this member has voted without being asked, as it does to hand over
+	early     *earlyBallot
+	relayedTo id.Member      // which has been sent all of this member's log
+	accepted  *acceptedOffer // from the leader, and not yet acted on
+	votes     int            // cast since the leader was lost
+	decided   time.Duration  // when the election that it voted in should be over
 }
 
 func (g *Group) tendElection() {
 	e := &g.election
-	if e.offered && !g.due(e.decided) {
-		return // a canvass would start a race with the successor
+	if e.unasked && !g.due(e.decided) {
+		return // a canvass would start a race with the one that it voted for
 	}
 	// Nobody else can hold a lease from a group's only voter.
 	alone := g.roster.voters() == 1
@@ -53,8 +55,11 @@ func (g *Group) tendElection() {
 	} else if !e.backed {
 		e.backed, e.backedAt = true, g.now
 	}
-	if e.backed && g.due(e.backedAt+time.Duration(g.roster.countVoters(g.outranks))*g.electionTime()) {
-		g.campaign()
+	// Its own vote has to wait for the disk in any case.
+	if e.backed && g.due(e.backedAt+time.Duration(g.roster.countVoters(g.outranks))*g.electionTime()) && g.synced == g.written {
+		if g.campaign(); g.lead != nil || g.self == 0 {
+			return
+		}
 		free = false
 	}
 	own := canvass{
@@ -71,26 +76,54 @@ func (g *Group) tendElection() {
 		}
 	}
 	if winner := g.foregoneWinner(); free && winner != nil {
-		g.voteUnasked(winner, e.heard[winner.ID].last)
+		g.voteUnasked(winner)
 	}
 }
 
 // foregoneWinner returns the only other voter left, if it will stand as soon as
-// it has this member's canvass. A vote sent behind that saves a round trip. One
-// that is wasted costs an election, so it is tried only in the first.
+// it has this member's canvass and entries. A vote sent behind those saves a round
+// trip. One that is wasted costs an election, so it is tried only in the first.
 func (g *Group) foregoneWinner() *Member {
-	if g.election.votes > 0 || !g.roster.isVoter(g.self) || g.roster.quorum() != 2 || g.roster.countVoters(g.live) != 2 {
+	e, r := &g.election, g.roster
+	if e.votes > 0 || !r.isVoter(g.self) || g.barred() || r.quorum() != 2 || r.countVoters(g.live) != 2 {
 		return nil
 	}
-	for i := range g.roster.Members {
-		m := &g.roster.Members[i]
-		c, heard := g.election.heard[m.ID]
-		if heard && m.Voter && c.free && g.knowsVoters(c) && g.outranks(m) &&
-			!c.last.before(g.last()) && !c.last.before(g.bar) && !c.last.before(c.bar) {
+	for i := range r.Members {
+		m := &r.Members[i]
+		c, heard := e.heard[m.ID]
+		if heard && m.Voter && c.free && g.knowsVoters(c) && g.outranks(m) && !c.last.before(c.bar) &&
+			(!c.last.before(g.last()) || e.relayedTo == m.ID) {
 			return m
 		}
 	}
 	return nil
+}
+
+// voteUnasked begins the next term with a vote. The ballot says what log it is good for.
+func (g *Group) voteUnasked(m *Member) {
+	g.raiseTerm(g.term + 1)
+	g.sender = m.contact()
+	g.stepFrom(pb.MsgVote, g.last(), &pb.Message{})
+	g.election.unasked = true
+}
+
+// keepEarlyBallot keeps a vote for the next term, which would otherwise begin that term without it.
+func (g *Group) keepEarlyBallot(m *message) (kept bool) {
+	b, isBallot := m.body.(*ballot)
+	if kept = isBallot && b.granted && m.term == g.term+1 && g.leader.id == 0; kept {
+		g.election.early = &earlyBallot{*b, g.sender, m.term}
+	}
+	return kept
+}
+
+type earlyBallot struct {
+	ballot
+	from contact
+	term id.Term
+}
+
+func (g *Group) onBallot(b *ballot) {
+	g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!b.granted || g.last().before(b.last))})
 }
 
 func (g *Group) knowsVoters(c canvass) bool { return c.roster != nil && c.roster.sameVoters(g.roster) }
@@ -107,15 +140,23 @@ func (g *Group) inferCommit() {
 		c := g.election.heard[m.ID]
 		return m.ID == g.self || c.settled && g.knowsVoters(c) && c.last.Term == last.Term && c.last.Index >= last.Index
 	}) {
+		g.sender = contact{id: g.roster.NextID} // Raft wants to have been told by somebody
 		g.learnCommit(last)
 	}
 }
 
 func (g *Group) campaign() {
+	if g.inferCommit(); g.self == 0 {
+		return
+	}
 	if err := g.raft.Campaign(); err != nil {
 		g.fail(fmt.Errorf("campaign: %w", err))
 	}
 	g.pump()
+	if b := g.election.early; b != nil && b.term == g.term {
+		g.sender = b.from
+		g.onBallot(&b.ballot)
+	}
 }
 
 // backs reports whether a voter has said that it would vote for this member.
@@ -178,7 +219,6 @@ func (g *Group) onCanvass(c *canvass) {
 			e.heard = map[id.Member]canvass{}
 		}
 		e.heard[from.ID] = *c
-		g.inferCommit()
 		if c.hasCopy && from.Voter && g.outranks(from) {
 			g.relay(from, c.last)
 		}
@@ -200,6 +240,9 @@ func (g *Group) relay(to *Member, end Position) {
 		return
 	}
 	g.send(to.contact(), &appendEntries{prev: end, commit: g.commit, relayed: true, entries: entries})
+	if end.Index+id.Index(len(entries)) == last.Index {
+		g.election.relayedTo = to.ID
+	}
 }
 
 func (g *Group) onVoteRequest(v *voteRequest) {

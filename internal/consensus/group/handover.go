@@ -102,18 +102,9 @@ func (g *Group) tendSwap() {
 // election follows.
 func (g *Group) offer(to *Member) {
 	g.event("handover", "%s hands over to %s", g.config.Self, to.Node)
-	last := g.last()
-	offer := g.packet(to.contact(), &ping{commit: last, roster: g.roster, offer: true})
-	g.voteUnasked(to, last)
+	offer := g.packet(to.contact(), &ping{commit: g.last(), roster: g.roster, offer: true})
+	g.voteUnasked(to)
 	g.hold(held{after: g.written, packet: offer})
-	g.election.offered = true
-}
-
-// voteUnasked begins the next term with a vote for a member whose log ends at last.
-func (g *Group) voteUnasked(m *Member, last Position) {
-	g.raiseTerm(g.term + 1)
-	g.sender = m.contact()
-	g.stepFrom(pb.MsgVote, last, &pb.Message{})
 }
 
 // acceptedOffer waits for the heir's own disk, on which its last entry's commit may rest.

@@ -51,7 +51,7 @@ func (g *Group) receive(node id.Node, m *message) {
 	case *canvass:
 		g.adopt(b.roster)
 	}
-	if g.screen(m) && g.reconcileTerm(m) {
+	if g.screen(m) && !g.keepEarlyBallot(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
@@ -129,7 +129,7 @@ func (g *Group) dispatch(m *message) {
 	case *voteRequest:
 		g.onVoteRequest(b)
 	case *ballot:
-		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!b.granted || g.last().before(b.last))})
+		g.onBallot(b)
 	}
 }
 
