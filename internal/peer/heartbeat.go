@@ -124,6 +124,7 @@ func (p *pulse) hasAnswered(sent time.Duration) bool { return time.Duration(p.an
 func (p *pulse) hear() error {
 	var samples [rttSamples]time.Duration
 	pong := make([]byte, pongBytes)
+	var last time.Duration
 	for n := 0; ; n++ {
 		if _, err := io.ReadFull(p.conn, pong); err != nil {
 			return err
@@ -140,10 +141,22 @@ func (p *pulse) hear() error {
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))
 		p.session.remote.latest.Store(int64(min(samples[n%rttSamples], samples[max(n-1, 0)%rttSamples])))
+		last = p.noteSilence(last, sent)
 		if n == 0 {
 			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
 	}
+}
+
+// noteSilence logs the gaps by which an operator can choose a timeout, and returns the time of this pong.
+func (p *pulse) noteSilence(lastPong, sent time.Duration) time.Duration {
+	r, now := p.session.remote, time.Since(p.start)
+	interval := r.mesh.downAfter / beatsUntilDown
+	// A pause between pings is no silence of the peer's.
+	if silence := now - max(lastPong, sent+time.Duration(r.rtt.Load())-interval); silence > 2*interval {
+		r.mesh.log.Debug("a peer was silent", "peer", r.node, "ms", silence.Milliseconds())
+	}
+	return now
 }
 
 // answerHeartbeats returns when conn fails. The node that dialled it is the one

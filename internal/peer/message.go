@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -38,6 +39,10 @@ func (m *Mesh) Send(to id.Node, topic string, msg []byte) {
 func (m *Mesh) OnMessage(fn func(from id.Node, topic string, msg []byte)) {
 	m.server.onMessage.Store(&fn)
 }
+
+// Receiving reports whether messages from a node have begun to arrive and not
+// finished. On a narrow link, that explains a long silence of any topic.
+func (m *Mesh) Receiving(from id.Node) bool { return m.server.sender(from).receiving.Load() }
 
 // sendMessages empties the outbox until the session ends. The connection begins with
 // the session's place among this process's, and then has one frame for each batch.
@@ -74,6 +79,9 @@ func (s *session) sendMessages() error {
 // sender keeps one node's messages in order across its sessions: what an old
 // connection delivers late must not come after what a new one has delivered.
 type sender struct {
+	// receiving is set while a frame has begun to arrive.
+	receiving atomic.Bool
+
 	mu      sync.Mutex
 	current origin
 }
@@ -105,7 +113,12 @@ func (s *server) receiveMessages(from id.Node, stream *bufio.Reader) (err error)
 
 	var topics topicDecoder
 	for {
+		if _, err := stream.Peek(1); err != nil {
+			return err
+		}
+		sender.receiving.Store(true)
 		frame, err := receiveFrame(stream)
+		sender.receiving.Store(false)
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ type noNetwork struct{}
 
 func (noNetwork) Send(id.Node, []byte)      {}
 func (noNetwork) Alive(id.Node) bool        { return false }
+func (noNetwork) Receiving(id.Node) bool    { return false }
 func (noNetwork) RTT(id.Node) time.Duration { return 0 }
 
 // newLoneMachine has an empty log, and a group that does or does not believe in a copy.

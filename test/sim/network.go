@@ -110,3 +110,9 @@ func (n *node) Alive(peer id.Node) bool { return n.w.network.link(n, n.w.byName[
 func (n *node) RTT(peer id.Node) time.Duration {
 	return 2 * n.w.network.link(n, n.w.byName[peer]).delay
 }
+
+// Receiving implements [group.Peers].
+func (n *node) Receiving(peer id.Node) bool {
+	l := n.w.network.link(n.w.byName[peer], n)
+	return !l.cut && l.clearAt > n.w.now
+}

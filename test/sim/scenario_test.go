@@ -195,6 +195,20 @@ func TestOneCutLinkUnseatsNobody(t *testing.T) {
 	s.expect("elected", 0)
 }
 
+func TestAnEntryThatTakesAMinuteToArriveUnseatsNobody(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	for _, follower := range []*node{s.backup, s.witness} {
+		s.network.link(s.primary, follower).clearAt = s.now + time.Minute
+	}
+	s.wait(time.Second)
+	s.clients = false
+	s.wait(time.Minute)
+	s.clients = true
+	s.expectWrites()
+	s.expect("elected", 0)
+}
+
 func TestALeaderThatCannotHearStepsDownForGood(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

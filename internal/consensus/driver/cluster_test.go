@@ -121,6 +121,8 @@ func (n *testNode) Alive(name id.Node) bool {
 	return peer.driver != nil && !peer.isolated && !n.isolated
 }
 
+func (n *testNode) Receiving(id.Node) bool { return false }
+
 func (n *testNode) RTT(id.Node) time.Duration { return 2 * n.c.delay }
 
 // change alters what the others see of a node, and tells everyone.

@@ -13,10 +13,10 @@ import (
 const maxLag = time.Second
 
 // maxSilence is how long a follower with uncommitted entries believes in a leader
-// whose node is alive. It is only a backstop, for a leader whose word that it has
-// stopped was lost. A ping can queue behind a 1 MiB entry, so too short a wait
-// unseats a healthy leader on a narrow link; this one allows for 0.5 Mbit/s.
-const maxSilence = maxRetryInterval + 18*time.Second
+// whose node is alive. It is only a backstop, for a leader that hangs, or whose word
+// that it has stopped was lost. Pings queue behind entries, also those of other
+// groups, so it does not apply while the link is still bringing one.
+const maxSilence = 20 * time.Second
 
 // catchUp measures how far a follower lags, in time and by its own clock, so
 // that the measure holds at any rate of writes and on any link.
@@ -98,7 +98,11 @@ func (g *Group) sendProgress(to contact) {
 
 func (g *Group) tendFollowing() {
 	if g.leader.id != 0 && g.commit < g.log.Last() && g.due(g.leaderHeard+maxSilence) {
-		g.loseLeader()
+		if g.config.Peers.Receiving(g.leader.node) {
+			g.due(g.now + maxRetryInterval)
+		} else {
+			g.loseLeader()
+		}
 	}
 	if g.leader.id == 0 {
 		g.tendElection()

@@ -30,6 +30,8 @@ const Never = time.Duration(math.MaxInt64)
 type Peers interface {
 	Alive(id.Node) bool
 	RTT(id.Node) time.Duration
+	// Receiving reports whether a message from a node, for any group, is partly here.
+	Receiving(id.Node) bool
 }
 
 // Config describes one run of a Group. All times passed to a Group are read from

@@ -17,6 +17,7 @@ import (
 type allAlive struct{}
 
 func (allAlive) Alive(id.Node) bool        { return true }
+func (allAlive) Receiving(id.Node) bool    { return false }
 func (allAlive) RTT(id.Node) time.Duration { return time.Millisecond }
 
 var threeVoters = &Roster{At: Origin, F: 1, Floor: Origin, NextID: 4, Members: []Member{
