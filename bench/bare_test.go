@@ -30,16 +30,25 @@ type bareApp struct {
 
 // startBareApp adds flags to those of `quaystall serve`, which they override.
 func startBareApp(b *testing.B, seed string, flags ...string) *bareApp {
+	dir := filepath.Join(b.TempDir(), "data")
+	must(b, os.CopyFS(dir, os.DirFS(seed)))
+	return startAppIn(b, dir, flags...)
+}
+
+func startAppIn(b *testing.B, dir string, flags ...string) *bareApp {
 	binary, err := images.Quaystall.Binary(b.Context())
 	must(b, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(b, err)
-	must(b, listener.Close())
-	app := &bareApp{b: b, binary: binary, dir: filepath.Join(b.TempDir(), "data"), at: listener.Addr().String(), flags: flags}
-	must(b, os.CopyFS(app.dir, os.DirFS(seed)))
+	app := &bareApp{b: b, binary: binary, dir: dir, at: freeAddress(b), flags: flags}
 	app.start()
 	b.Cleanup(app.kill)
 	return app
+}
+
+func freeAddress(b *testing.B) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(b, err)
+	must(b, listener.Close())
+	return listener.Addr().String()
 }
 
 // start returns once the app is healthy.
@@ -69,35 +78,54 @@ func (a *bareApp) restart() time.Duration {
 	return time.Since(began)
 }
 
-// placeAt returns the addresses at which each site's clients reach the app, if it
-// is at that site. The relay is the one that carries a cluster's traffic.
+// placeAt returns the addresses at which each site's clients reach the app, if it is at that site.
 func (a *bareApp) placeAt(home string) (gateways []load.Gateway) {
-	topology := Reference(1)
-	var clients sync.Map // a listener's address -> the site that dials it
+	network := newWorld(a.b)
+	for _, site := range slices.Concat(sitesInOrder, sitesInOrder) {
+		gateways = append(gateways, load.Gateway{Site: site, URL: "http://" + network.route(site, home, a.at)})
+	}
+	return gateways
+}
+
+var sitesInOrder = slices.Concat(Continents...)
+
+// world is the reference network for programs that are not Driftwell's. Its relay
+// is the one that carries a cluster's traffic.
+type world struct {
+	b       *testing.B
+	relay   *relay.Network
+	dialers sync.Map // a listener's address -> the site that dials it
+}
+
+func newWorld(b *testing.B) *world {
+	w, topology := &world{b: b}, Reference(1)
 	config := relay.Config{
-		Hosts: []relay.Host{{Name: "app", Site: home, IP: netip.AddrFrom4([4]byte{127, 1, 0, 100})}},
 		Delay: func(from, to string) time.Duration { return topology.RTT(from, to) / 2 },
 		Mbit:  1000,
 		// A gateway's connections overseas are open already, so these must be too.
 		Pooled: true,
 		Identify: func(_, target netip.AddrPort) string {
-			site, _ := clients.Load(target.String())
+			site, _ := w.dialers.Load(target.String())
 			name, _ := site.(string)
 			return name
 		},
 	}
-	sites := slices.Concat(Continents...)
-	for i, site := range sites {
-		config.Hosts = append(config.Hosts, relay.Host{Name: site, Site: site, IP: netip.AddrFrom4([4]byte{127, 1, 0, byte(1 + i)})})
+	for i, site := range sitesInOrder {
+		config.Hosts = append(config.Hosts,
+			relay.Host{Name: site, Site: site, IP: netip.AddrFrom4([4]byte{127, 1, 0, byte(1 + i)})},
+			relay.Host{Name: "server at " + site, Site: site, IP: netip.AddrFrom4([4]byte{127, 1, 0, byte(101 + i)})})
 	}
-	network, err := relay.New(config)
-	must(a.b, err)
-	a.b.Cleanup(network.Close)
-	for _, site := range slices.Concat(sites, sites) {
-		address, err := network.Listen("app", a.at)
-		must(a.b, err)
-		clients.Store(address, site)
-		gateways = append(gateways, load.Gateway{Site: site, URL: "http://" + address})
-	}
-	return gateways
+	var err error
+	w.relay, err = relay.New(config)
+	must(b, err)
+	b.Cleanup(w.relay.Close)
+	return w
+}
+
+// route returns the address at which one site reaches a server that is at another.
+func (w *world) route(from, to, server string) string {
+	address, err := w.relay.Listen("server at "+to, server)
+	must(w.b, err)
+	w.dialers.Store(address, from)
+	return address
 }
