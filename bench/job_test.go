@@ -100,6 +100,12 @@ func runDay(b *testing.B, level string) {
 	for i, fault := range d.faults {
 		figures[fmt.Sprint("failover ", i)] = finiteMillis(failoverTime(d.waits, fault.At))
 	}
+	// A new service has no copy overseas until one has crossed, which an old one would have.
+	later := slices.DeleteFunc(slices.Clone(d.waits), func(w check.Wait) bool { return w.Due < length/10 })
+	figures["later score"] = waitFigures(d.report, later, level, d.faults)["score"]
+	// Some clients change site faster than their last answer's bytes can follow.
+	writes := slices.DeleteFunc(slices.Clone(later), func(w check.Wait) bool { return w.Kind == load.Read })
+	figures["later score on foot"] = waitFigures(d.report, append(writes, withoutTeleports(later)...), level, d.faults)["score"]
 	d.moveFigures(figures)
 	d.printSlowSpells()
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
@@ -247,6 +253,8 @@ func scoreDays(b *testing.B) {
 			table.Notef(fmt.Sprintf("%s: p99 excess in %s", level, continentNames[continent]), "reads %.1f ms, writes %.1f ms",
 				r.median(excessName(continent, load.Read)), r.median(excessName(continent, load.Write)))
 		}
+		table.Notef(level+": the worst, less the day's first tenth", "%.1f ms", r.median("later score"))
+		table.Notef(level+": and less reads that outran the network", "%.1f ms", r.median("later score on foot"))
 		table.Notef(level+": steps", "%.0f moves, %.0f copies", r.median("moves"), r.median("copies"))
 		table.AtMost(level+": full copies at once", "%.0f", r.worst("most copies"), 5)
 		for i, fault := range []string{"power loss", "cut-off"} {

@@ -49,6 +49,12 @@ func (p *permits) obtain(ctx context.Context, to mover.Node, urgent bool) error 
 	if urgent && p.trifling() {
 		return nil
 	}
+	p.mu.Lock()
+	held, known := p.held[to.Name]
+	p.mu.Unlock()
+	if known && !held.begun && time.Since(held.at) < permitRenewal {
+		return nil // the planner has just obtained it, and asking again may cross an ocean several times
+	}
 	// The room that is kept for repairs goes to the services that are in use.
 	permit := p.describe(ctx, to.Name, to.Site, urgent && p.tenure.member.wakefulness.awake.Load())
 	err := p.grant(ctx, permit)

@@ -213,6 +213,7 @@ func (p *placer) take(ctx context.Context, step placement.Step, orders placement
 	defer p.steward.mu.Unlock()
 	if denied != nil {
 		p.denial, p.deniedAt = denied.Error(), time.Now()
+		p.planner.Refused()
 		return denied
 	}
 	if obstacle(p.steward.survey()) != "" || !p.memory().Orders.Equal(orders) {

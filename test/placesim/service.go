@@ -166,6 +166,7 @@ func (s *service) act() error {
 	}
 	site := index(step.Site)
 	if step.Copy != "" && !s.permit(index(step.CopySite), false).Fits(s.sim.permits) {
+		s.planner.Refused()
 		return nil
 	}
 	s.planner.Took(s.now(), step)

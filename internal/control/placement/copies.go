@@ -39,15 +39,41 @@ func (p *Planner) addCopy(s *survey, present, coming *model) (Step, bool) {
 	}
 	to, gain := p.bestCopy(s, present, coming)
 	if to < 0 {
-		p.copy = wish{}
+		p.copy, p.next = wish{}, wish{}
 		return Step{}, false
 	}
 	p.copy.renew(s, to, gain)
+	p.wishForNext(s, coming, to)
 	step := Step{Reason: p.whyCopy(s, present, coming, to), Waiting: p.pace(s, to)}
 	if step.Waiting == "" {
 		step.Waiting = p.copy.waiting(s.copyPrice(), gain, minWait<<p.Memory.regrets(s.Now))
 	}
 	return p.copyTo(s, present, coming, to, step)
+}
+
+// wishForNext counts what the reads of one more region are losing, if it would still
+// have no copy after the one at first.
+func (p *Planner) wishForNext(s *survey, coming *model, first int) {
+	best, most := -1, 0.0
+	for site, d := range coming.rates {
+		if d.CopyReads == 0 || s.Network.near(site, first) || !s.opens(site) {
+			continue
+		}
+		var losing float64
+		for client, d := range coming.rates {
+			if d.CopyReads > 0 && s.Network.near(site, client) {
+				losing += d.CopyReads * (s.Network.rtt[client][s.nearest(client, s.expected)] - s.Network.rtt[client][site])
+			}
+		}
+		if losing > most {
+			best, most = site, losing
+		}
+	}
+	if best < 0 {
+		p.next = wish{}
+		return
+	}
+	p.next.renew(s, best, most)
 }
 
 // bestCopy returns where one more copy would save most, or -1 if none is worth

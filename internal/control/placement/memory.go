@@ -17,10 +17,14 @@ const HoldFor = 10 * time.Minute
 type Memory struct {
 	Orders Orders `json:"orders,omitzero"`
 
-	// Busy is the heart of the region with most demand, since BusySince.
+	// Busy is the heart of demand, since BusySince: the site that was then nearest to it.
 	Busy      id.Site   `json:"busy,omitempty"`
 	BusySince time.Time `json:"busy_since,omitzero"`
-	// Swung is when a busy spell last ended before it had settled.
+	// Leaning is the same but follows smaller shifts, and Leaned is where it was before.
+	Leaning      id.Site   `json:"leaning,omitempty"`
+	LeaningSince time.Time `json:"leaning_since,omitzero"`
+	Leaned       id.Site   `json:"leaned,omitempty"`
+	// Swung is when a busy spell last ended before it had settled, or demand soon leaned back.
 	Swung time.Time `json:"swung,omitzero"`
 
 	LastCopy time.Time `json:"last_copy,omitzero"`

@@ -54,6 +54,25 @@ func (m *model) reads(copies []int) (total float64) {
 	return total
 }
 
+// distance is the mean round trip from all requests to a site. There must be some.
+func (m *model) distance(site int) (total float64) {
+	for client, d := range m.rates {
+		total += d.Total() * m.network.rtt[site][client]
+	}
+	return total / m.total.Total()
+}
+
+// heart returns the site at the least distance.
+func (m *model) heart() (site int, distance float64) {
+	distance = math.Inf(1)
+	for other := range m.rates {
+		if d := m.distance(other); d < distance {
+			site, distance = other, d
+		}
+	}
+	return site, distance
+}
+
 // best returns which of the copies should be the primary, leaving out one site.
 // It is that site if there is no other.
 func (m *model) best(copies []int, except int) int {

@@ -122,6 +122,9 @@ func (o Outlook) Due() (Step, bool) {
 type Planner struct {
 	Memory     Memory
 	move, copy wish
+	// next is for the best copy in another region than copy's, so that two regions that
+	// both need one earn them at the same time.
+	next wish
 	// roomFor is the site for whose copy another was dropped, at roomAt.
 	roomFor id.Site
 	roomAt  time.Time
@@ -207,17 +210,21 @@ func (p *Planner) Took(now time.Time, step Step) {
 		if now.Sub(m.LastMove) < regretWithin*minWait<<m.regrets(now) {
 			m.regret(now)
 		}
-		// This sees the swings whose two ends are both near some site between them.
+		// This sees a swing of the writes that steady reads would hide.
 		if step.returns && now.Sub(m.LastMove) < settled {
 			m.Swung = now
 		}
 		m.LastMove, m.MovedTo, m.Left, p.move = now, step.Site, step.leaves, wish{}
 	case AddCopy:
-		m.LastCopy, p.copy, p.roomFor = now, wish{}, ""
+		m.LastCopy, p.copy, p.next, p.roomFor = now, p.next, wish{}, ""
 	case DropCopy:
 		p.roomFor, p.roomAt = step.CopySite, now
 	}
 }
+
+// Refused notes that a copy got no permit. It has to earn its price again before it
+// asks again, so scarce permits go to those that gain most, with no queue to keep.
+func (p *Planner) Refused() { p.copy, p.next = wish{}, wish{} }
 
 func (p *Planner) movePrimary(s *survey, present, _ *model) (Step, bool) {
 	heirs := s.ready
@@ -257,33 +264,6 @@ func (p *Planner) noteBounce(s *survey) {
 		m.Avoided, m.AvoidUntil = m.MovedTo, s.Now.Add(firstAvoid<<m.Bounces)
 		m.MovedTo, m.Bounces = "", m.Bounces+1
 	}
-}
-
-// noteBusy follows which region has most demand, and so tells days from swings.
-func (p *Planner) noteBusy(s *survey, coming *model) {
-	const margin = 1.5
-	m := &p.Memory
-	busiest, most := -1, 0.0
-	for site, d := range coming.rates {
-		if d.Total() == 0 {
-			continue
-		}
-		if regional := s.Network.regional(coming.rates, site); regional > most {
-			busiest, most = site, regional
-		}
-	}
-	before, known := s.Network.index[m.Busy]
-	if busiest < 0 || known && most < margin*s.Network.regional(coming.rates, before) {
-		return
-	}
-	if spell := s.Now.Sub(m.BusySince); known && spell < settled {
-		if spell < regretWithin*minWait && p.swinging(s) {
-			// A move after this demand would have been regretted, so none need be tried.
-			m.regret(s.Now)
-		}
-		m.Swung = s.Now
-	}
-	m.Busy, m.BusySince = s.Network.sites[busiest], s.Now
 }
 
 func (w *wish) demand(s *survey, present *model) string {

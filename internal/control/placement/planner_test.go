@@ -207,6 +207,44 @@ func TestAPrimaryThatSoonReturnsShowsASwing(t *testing.T) {
 	}
 }
 
+func TestASwingWithinARegionIsSeenOnceItReturns(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.planner.Memory.Orders.Paused = true
+	for turn, site := range []id.Site{"a1", "a2", "a1"} {
+		demand := map[id.Site]placement.Demand{"a1": {CopyReads: 250}, "a2": {CopyReads: 250}}
+		demand[site] = placement.Demand{CopyReads: 750}
+		w.run(demand, 2*time.Minute)
+		if swung := !w.planner.Memory.Swung.IsZero(); swung != (turn == 2) {
+			t.Errorf("after turn %d, the memory is %+v", turn, w.planner.Memory)
+		}
+	}
+}
+
+func TestTwoRegionsEarnTheirCopiesTogether(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	demand := map[id.Site]placement.Demand{"a1": {Writes: 100}, "b1": {CopyReads: 20}, "c1": {CopyReads: 18}}
+	w.planner.Took(w.Now, w.expect(demand, placement.AddCopy, "b1"))
+	w.node("b1").Holds = placement.Arriving
+	first := w.Now
+	if w.expect(demand, placement.AddCopy, "c1"); w.Now.Sub(first) > 2*time.Second {
+		t.Errorf("the second copy came %v after the first", w.Now.Sub(first))
+	}
+}
+
+func TestACopyWithoutAPermitEarnsItsPriceAgain(t *testing.T) {
+	asksAgainAfter := func(reads float64) time.Duration {
+		w, demand := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"b1": {CopyReads: reads}}
+		w.expect(demand, placement.AddCopy, "b1")
+		w.planner.Refused()
+		refused := w.Now
+		w.expect(demand, placement.AddCopy, "b1")
+		return w.Now.Sub(refused)
+	}
+	if crowd, trickle := asksAgainAfter(1000), asksAgainAfter(5); trickle < 5*crowd {
+		t.Errorf("a crowd asked again after %v, and a trickle after %v", crowd, trickle)
+	}
+}
+
 func TestASiteThatHandsThePrimaryBackIsTriedLessAndLess(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "b1")
 	tries := 0

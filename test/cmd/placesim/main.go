@@ -19,6 +19,7 @@ var (
 	services = flag.Int("services", 5000, "how many services there are")
 	only     = flag.String("only", "", "run only the scenarios whose names contain this")
 	warmUp   = flag.Duration("warm-up", 20*time.Minute, "how long services have to leave the random sites at which they start, before waits count")
+	story    = flag.Bool("story", false, "list the steps of each service that began more than one copy in 10 minutes")
 	seed     = flag.Uint64("seed", 1, "the seed of all that is random")
 )
 
@@ -71,6 +72,9 @@ func main() {
 		}
 		report(s.name, "linearizable", config, result)
 		report(s.name, "session", config, result)
+		if *story {
+			tell(config, result)
+		}
 	}
 }
 
@@ -86,4 +90,17 @@ func report(name, level string, config placesim.Config, result placesim.Result) 
 	mean := func(total float64) string { return fmt.Sprintf("%.1f", 1000*total/w.Requests) }
 	fmt.Printf(row, name, level, mean(w.Planner), mean(w.Fixed), mean(w.Ideal), mean(w.Centroid), mean(w.Bare),
 		moves, copies, naiveCopies, most, fmt.Sprintf("%d/%d", result.MostPerSite, result.MostPerLink))
+}
+
+func tell(config placesim.Config, result placesim.Result) {
+	for i, o := range result.Outcomes {
+		if o.MostCopies(2*time.Minute, 10*time.Minute) <= 1 {
+			continue
+		}
+		s := config.Services[i]
+		fmt.Printf("\nservice %d: %d MiB, %.0f requests/s, linearizable: %v\n", i, s.StateBytes>>20, o.Requests/(config.Length-config.WarmUp).Seconds(), s.Linearizable)
+		for _, step := range o.Steps {
+			fmt.Printf("%8v %-9s %-14s %s\n", step.At, step.Kind, config.World.Sites[step.Site].Name, step.Reason)
+		}
+	}
 }
