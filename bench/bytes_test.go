@@ -55,7 +55,6 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 		readers = append(readers, service.Load(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: readersMix}))
 	}
 	began, stopSampling := time.Now(), c.SampleEvery(time.Second)
-	stopDiag := diagnose(c, writers)
 	Hold(b, length/60)
 
 	measure(service, writers, length/6).report(table, "1 Gbit/s")
@@ -76,7 +75,6 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	Hold(b, length-time.Since(began))
 	keepHeaps(c, began)
 
-	stopDiag()
 	samples := stopSampling()
 	reportMemory(table, samples, homeNode, farNode)
 	reportDisk(table, c, samples)
