@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
+.PHONY: soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -97,8 +97,16 @@ soak: can-run build
 	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
 	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
 		go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
-		-rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
+		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
 	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
+
+## soak-deploys: the same storms with deploys, good and ruinous, among them (about 25 minutes on 8 cores)
+soak-deploys: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithDeploys -rounds 16 -faults 15
+
+## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
+large-bodies: can-run
+	go test $(TAGS) -count 1 -v -timeout 30m ./test/e2e -run TestBoundsHoldThroughALargeBodyEachWay -full-size
 
 ## fuzz: every fuzz test, for FUZZTIME each: a number of inputs, or a duration
 FUZZTIME ?= 10000x

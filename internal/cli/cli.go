@@ -122,7 +122,7 @@ func newRootCommand() *cobra.Command {
 	}
 	group("Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
 		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
-		newEventsCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
+		newEventsCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())

@@ -2,24 +2,17 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"maps"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-const (
-	timeLayout     = "2006-01-02 15:04:05.000"
-	followInterval = time.Second
-)
+const timeLayout = "2006-01-02 15:04:05.000"
 
 func yesOrNo(condition bool) string {
 	if condition {
@@ -99,53 +92,6 @@ func printStatus(cmd *cobra.Command, status replica.Status, asJSON bool) error {
 
 func remark(m replica.MemberStatus) string {
 	return strings.TrimSpace(m.Problem + amount(m.CopiedBytes, m.TotalBytes))
-}
-
-func newLogsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "logs NAME", Short: "Show what a service's containers printed lately", Args: exactArgs("NAME")}
-	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing; with --json, one object to a line")
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		printed := make(map[id.Node]time.Time) // by node, since their clocks differ
-		for {
-			lines, err := client.Logs(cmd.Context(), args[0])
-			if err != nil {
-				return err
-			}
-			if *asJSON && !*follow {
-				return printJSON(cmd, lines)
-			}
-			if err := printLogs(cmd, lines, printed, *asJSON); err != nil || !*follow {
-				return err
-			}
-			select {
-			case <-cmd.Context().Done():
-				return nil
-			case <-time.After(followInterval):
-			}
-		}
-	})
-	return cmd
-}
-
-// printLogs prints the lines that are later than printed, and advances it.
-func printLogs(cmd *cobra.Command, lines []replica.LogLine, printed map[id.Node]time.Time, asJSON bool) (err error) {
-	before := maps.Clone(printed)
-	for _, line := range lines {
-		if !line.Time.After(before[line.Node]) {
-			continue
-		}
-		printed[line.Node] = line.Time
-		if asJSON {
-			err = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
-		} else {
-			err = printLine(cmd, "%s %s | %s", line.Time.Local().Format(timeLayout), line.Node, printable(line.Text))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func newEventsCommand() *cobra.Command {

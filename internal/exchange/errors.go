@@ -44,6 +44,8 @@ const (
 	Full Code = "full"
 	// AppFailed means that the app gave a read no usable answer.
 	AppFailed Code = "app-failed"
+	// Endless means that the app answers the read with a stream that does not end.
+	Endless Code = "endless"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"
 )

@@ -154,6 +154,8 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	case len(d.choice.pending) > 0:
 		// Whether the request had an effect is not known until those have ended.
 		return nil
+	case refused.Code == exchange.Endless:
+		return endless()
 	case refused.Code == exchange.StaleKey:
 		// A new key is a new write, so it is safe only if the old key never ran. Had an
 		// attempt of unknown fate run so lately, the ledger would still have its record.

@@ -26,11 +26,10 @@ const (
 // unsupported returns a problem for a request that asks to leave HTTP, or for an
 // answer without end. Their bytes could not be held back until they are committed.
 func unsupported(r *http.Request) *problem {
-	// This is how a browser subscribes. Let through, each open tab would tie up the
-	// app until the request's deadline, and then be taken for a sign that it hangs.
-	if r.Method == http.MethodGet && r.Header.Get("Accept") == "text/event-stream" {
-		return newProblem(http.StatusNotImplemented, codeUnsupported,
-			"Answers are held until they are whole, so server-sent events are not supported. Poll instead.")
+	// This is how a client subscribes. Let through, each would tie up the app, and
+	// as a write would run until its deadline, and then get the container killed.
+	if r.Header.Get("Accept") == "text/event-stream" {
+		return endless()
 	}
 	// Some clients offer h2c on every request, and are content to be ignored.
 	upgrade := r.Header.Get("Upgrade")
@@ -39,6 +38,11 @@ func unsupported(r *http.Request) *problem {
 	}
 	return newProblem(http.StatusNotImplemented, codeUnsupported,
 		"Only plain HTTP requests can be replicated. WebSockets, other upgrades and CONNECT are not supported.")
+}
+
+func endless() *problem {
+	return newProblem(http.StatusNotImplemented, codeUnsupported,
+		"Answers are held until they are whole, so server-sent events and other endless streams are not supported. Poll instead.")
 }
 
 // newRequest returns all of the request but its Need and its body.

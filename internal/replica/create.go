@@ -39,6 +39,8 @@ type Founding struct {
 	First release.Request
 	// State, if set, is a tar archive of its files.
 	State io.Reader
+	// Restored says that State goes on with the ledger of a snapshot.
+	Restored bool
 }
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
@@ -110,6 +112,11 @@ func (m *member) createVolume(ctx context.Context, founding Founding) (err error
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	}); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
+	}
+	if founding.Restored {
+		if err := restoreLedger(ctx, head, founding.State, m.spec().Limits.LedgerBytes); err != nil {
+			return err
+		}
 	}
 	if err := release.Found(founding.First, time.Now()).Store(head); err != nil {
 		return err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,8 @@ type member struct {
 	published atomic.Pointer[spec.Spec]
 	logger    *slog.Logger
 	output    app.Output
+	// outputSeries tells this member's output from that of an earlier one on the node.
+	outputSeries string
 
 	stay atomic.Pointer[stay] // nil between stays
 	// edition is that of its store, while it has one.
@@ -69,7 +72,7 @@ type member struct {
 
 func newMember(h *Host, record catalog.Service) *member {
 	m := &member{
-		host: h, id: record.ID,
+		host: h, id: record.ID, outputSeries: rand.Text(),
 		logger: h.Logger.With("service", record.ID.String()), done: make(chan struct{}),
 	}
 	m.published.Store(new(record.Spec))

@@ -34,10 +34,14 @@ const (
 	methodBook      = "replica.book"
 
 	// A stream begins with a line that names its subject.
-	methodCopy   = "replica.copy"
-	methodExport = "replica.export"
-	methodImage  = "replica.image"
+	methodCopy     = "replica.copy"
+	methodExport   = "replica.export"
+	methodSnapshot = "replica.snapshot"
+	methodImage    = "replica.image"
 )
+
+// streamBufferBytes batches the small writes of a tar.
+const streamBufferBytes = 256 << 10
 
 var (
 	errNotMember  = errors.New("this node holds no part of the service")
@@ -63,6 +67,7 @@ func (h *Host) handlePeers() {
 	handle(h, methodBook, h.committedBook)
 	h.handleStream(methodCopy, h.sendCopy)
 	h.handleStream(methodExport, h.sendExport)
+	h.handleStream(methodSnapshot, h.sendSnapshot)
 	h.handleStream(methodImage, h.sendImage)
 }
 
@@ -149,7 +154,7 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream servedStre
 		return err
 	}
 	defer view.Close()
-	w := bufio.NewWriterSize(stream, 256<<10)
+	w := bufio.NewWriterSize(stream, streamBufferBytes)
 	if err := archive.Export(ctx, view, w); err != nil {
 		return err
 	}

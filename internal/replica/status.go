@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 )
 
@@ -346,37 +345,4 @@ func (c *census) memberStatus(m driver.MemberStatus, newest id.Version) MemberSt
 		status.Version = newest - min(id.Version(lag), newest)
 	}
 	return status
-}
-
-// LogLine is one line that a service's app printed.
-type LogLine struct {
-	Time time.Time `json:"time"`
-	Node id.Node   `json:"node"`
-	Text string    `json:"text"`
-}
-
-// Logs returns the recent output of all of a service's containers, oldest first.
-func (h *Host) Logs(ctx context.Context, name string) ([]LogLine, error) {
-	c, err := h.takeCensus(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	lines := []LogLine{}
-	for _, r := range askAll[[]app.Line](ctx, h, c.asked, methodLogs, c.record.ID) {
-		for _, line := range r.value {
-			lines = append(lines, LogLine{line.Time, r.node, line.Text})
-		}
-	}
-	slices.SortStableFunc(lines, func(a, b LogLine) int { return a.Time.Compare(b.Time) })
-	return lines, nil
-}
-
-func (h *Host) localLogs(_ context.Context, service id.Service) ([]app.Line, error) {
-	m := h.member(service)
-	if m == nil {
-		return nil, errNotMember
-	}
-	return m.output.Lines(), nil
 }

@@ -107,22 +107,28 @@ func (h *Host) digest(ctx context.Context, request pinRequest) (digestReply, err
 	return digestReply{view.Version(), hex.EncodeToString(sum[:])}, nil
 }
 
-var errBehind = errors.New("the copy is too far behind to be compared")
+var errBehind = errors.New("the copy is too far behind")
 
-func (s *store) awaitPin(ctx context.Context, name string) (*volume.View, error) {
+func (s *store) awaitPin(ctx context.Context, name string) (view *volume.View, err error) {
+	err = s.await(ctx, func() bool { view = s.pins.take(name); return view != nil })
+	return view, err
+}
+
+// await returns when the copy has reached what it is wanted for, which it asks after each entry.
+func (s *store) await(ctx context.Context, reached func() bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, pinWait, errBehind)
 	defer cancel()
 	for {
 		committed := s.committed.Wait()
-		if view := s.pins.take(name); view != nil {
-			return view, nil
+		if reached() {
+			return nil
 		}
 		select {
 		case <-committed:
 		case <-s.closing:
-			return nil, errNoCopy
+			return errNoCopy
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for the version: %w", context.Cause(ctx))
+			return fmt.Errorf("wait for the version: %w", context.Cause(ctx))
 		}
 	}
 }

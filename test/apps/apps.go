@@ -9,7 +9,8 @@
 // Besides the booking API, every app serves:
 //
 //	GET  /audit         checks the whole state; start-up checks only the newest part
-//	ANY  /echo          the request's method, URI, host, headers and body size, as JSON
+//	ANY  /echo          the request's method, URI, host, headers and body size, as JSON; ?log=TEXT prints that
+//	ANY  /events        server-sent events without end, or ?count=N of them; ?type= disguises and ?pad= lengthens them
 //	GET  /release       which release is running, on the state of which; see [EnvSchema]
 //	GET  /visit         a read that changes a file
 //	POST /faults/crash  exits without answering

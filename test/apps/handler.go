@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 const maxPageSize = 5000
@@ -71,6 +73,7 @@ func newHandler(m *market, dir string) http.Handler {
 		"GET /bookings":                 h.bookings,
 		"GET /audit":                    h.audit,
 		"GET /release":                  h.release,
+		"/events":                       events,
 		"GET /visit":                    h.visit,
 		"POST /faults/{fault}":          h.fault,
 		"/echo":                         echo,
@@ -183,7 +186,21 @@ func (h *handler) inject(fault string) (known bool) {
 	return false
 }
 
+func events(w http.ResponseWriter, r *http.Request) (any, error) {
+	count, err := number(cmp.Or(r.URL.Query().Get("count"), strconv.Itoa(math.MaxInt)))
+	w.Header().Set("Content-Type", cmp.Or(r.URL.Query().Get("type"), "text/event-stream"))
+	for i := int64(0); i < count && err == nil; i++ {
+		_, _ = fmt.Fprintf(w, "data: %d%s\n\n", i, r.URL.Query().Get("pad"))
+		err = http.NewResponseController(w).Flush()
+		time.Sleep(time.Millisecond)
+	}
+	return nil, nil // an error means that the client has left
+}
+
 func echo(_ http.ResponseWriter, r *http.Request) (any, error) {
+	if text := r.URL.Query().Get("log"); text != "" {
+		slog.Info("echo", "text", text)
+	}
 	size, err := io.Copy(io.Discard, r.Body)
 	return map[string]any{"method": r.Method, "uri": r.RequestURI, "host": r.Host, "header": r.Header, "body_bytes": size}, err
 }

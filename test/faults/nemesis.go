@@ -48,6 +48,7 @@ type Nemesis struct {
 	// saved holds the nodes of whose disk there is an old copy.
 	saved   map[string]bool
 	tallies map[string]Tally
+	deploys int
 }
 
 // New returns a Nemesis whose choices follow from seed, and from where the service's members are.

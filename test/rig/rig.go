@@ -71,7 +71,9 @@ func Sites(rtt time.Duration, names ...string) devcluster.Topology {
 // Cluster is a development cluster that ends with its test.
 type Cluster struct {
 	*devcluster.Cluster
-	T              testing.TB
+	T testing.TB
+	// Env is added to the environment of its commands.
+	Env            map[string]string
 	binary, config string
 }
 
@@ -171,6 +173,9 @@ func (c *Cluster) Nodes() []devcluster.Machine {
 func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.binary, args...)
 	cmd.Env = append(os.Environ(), "DRIFTWELL_CONFIG="+c.config)
+	for name, value := range c.Env {
+		cmd.Env = append(cmd.Env, name+"="+value)
+	}
 	return cmd
 }
 

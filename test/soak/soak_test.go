@@ -39,13 +39,16 @@ const maxInFlight = 1000
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
-func TestSoak(t *testing.T) {
+func TestSoak(t *testing.T) { soak(t, round, faults.All) }
+
+// soak plays the rounds, and reports on each kind of blow in their repertoire.
+func soak(t *testing.T, round func(*testing.T, uint64) (map[string]faults.Tally, *check.Report), repertoire []faults.Fault) {
 	first := *firstSeed
 	if first == 0 {
 		first = 1 + rand.Uint64N(1<<32)
 	}
 	total := totals{tallies: map[string]faults.Tally{}}
-	t.Cleanup(func() { total.report(t) })
+	t.Cleanup(func() { total.report(t, repertoire) })
 	for seed := first; seed < first+uint64(*rounds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -171,9 +174,9 @@ func (s *totals) add(tallies map[string]faults.Tally, report *check.Report) {
 	}
 }
 
-func (s *totals) report(t *testing.T) {
+func (s *totals) report(t *testing.T, repertoire []faults.Fault) {
 	var all faults.Tally
-	for _, fault := range faults.All {
+	for _, fault := range repertoire {
 		tally := s.tallies[fault.Name]
 		t.Logf("%-22s struck %4d, seen to bite %4d", fault.Name, tally.Struck, tally.Bit)
 		if !fault.Operation {

@@ -162,7 +162,7 @@ func (s *Store) Has(digest string) bool {
 }
 
 // Open returns the image's pack, for another store's [Store.Put].
-func (s *Store) Open(digest string) (io.ReadCloser, error) {
+func (s *Store) Open(digest string) (*os.File, error) {
 	img, err := s.Get(digest)
 	if err != nil {
 		return nil, err

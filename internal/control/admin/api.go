@@ -131,6 +131,8 @@ type Deployment struct {
 	ImageBytes int64 `json:"image_bytes"`
 	// Import says that a tar of the first state follows the image.
 	Import bool `json:"import"`
+	// Restore says that the state is a snapshot's, and so followed by a tar of its ledger.
+	Restore bool `json:"restore,omitempty"`
 	// Primary is the site of the first primary, or empty for any.
 	Primary id.Site `json:"primary,omitempty"`
 	// Tenant is for an operator who deploys on a tenant's behalf.
@@ -157,7 +159,7 @@ type update[T any] struct {
 	Error    *Error            `json:"error,omitempty"`
 }
 
-// An export's trailer says how it ended, since a tar that is cut off between
+// A download's trailer says how it ended, since a tar that is cut off between
 // two files looks whole.
 const (
 	outcomeTrailer = "Driftwell-Outcome"

@@ -27,7 +27,11 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 	if err != nil {
 		return Deployed{}, err
 	}
-	first, err := s.seal(declared.Name, request.Rollout, release.Request{Reason: "deploy", Code: request.code(declared)})
+	first := release.Request{Reason: "deploy", Code: request.code(declared)}
+	if request.Restore {
+		first.Reason = "restore"
+	}
+	first, err = s.seal(declared.Name, request.Rollout, first)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -79,7 +83,7 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	}
 	founding := replica.Founding{First: first}
 	if request.Import {
-		founding.State = payload
+		founding.State, founding.Restored = payload, request.Restore
 	}
 	err := s.Host.Create(ctx, service, founding, progress)
 	return cmp.Or(context.Cause(ctx), err)

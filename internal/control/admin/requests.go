@@ -68,9 +68,13 @@ func (c *Client) Status(ctx context.Context, name string) (replica.Status, error
 	return ask[replica.Status](ctx, c, "GET", servicePath(name), nil)
 }
 
-// Logs returns the recent output of a service's containers.
-func (c *Client) Logs(ctx context.Context, name string) ([]replica.LogLine, error) {
-	return ask[[]replica.LogLine](ctx, c, "GET", servicePath(name)+"/logs", nil)
+// Logs returns the recent output of a service's containers that comes after a cursor.
+func (c *Client) Logs(ctx context.Context, name string, after replica.LogCursor) ([]replica.LogLine, error) {
+	cursor, err := json.Marshal(after)
+	if err != nil {
+		return nil, err
+	}
+	return ask[[]replica.LogLine](ctx, c, "GET", servicePath(name)+"/logs?after="+url.QueryEscape(string(cursor)), nil)
 }
 
 // Verify compares all of a service's copies at one version.
@@ -114,11 +118,20 @@ func (c *Client) Change(ctx context.Context, name string, change mover.Request, 
 // Export gives unpack a tar of the service's state at one version. Only if
 // Export succeeds was the tar whole.
 func (c *Client) Export(ctx context.Context, name string, unpack func(tar io.Reader) error) error {
+	return c.download(ctx, servicePath(name)+"/state", unpack)
+}
+
+// Snapshot is [Client.Export] for all that [replica.Manifest] describes.
+func (c *Client) Snapshot(ctx context.Context, name string, keep func(snapshot io.Reader) error) error {
+	return c.download(ctx, servicePath(name)+"/snapshot", keep)
+}
+
+func (c *Client) download(ctx context.Context, path string, unpack func(io.Reader) error) error {
 	address, err := c.pick(ctx, nil)
 	if err != nil {
 		return err
 	}
-	response, err := c.send(ctx, address, "GET", servicePath(name)+"/state", nil)
+	response, err := c.send(ctx, address, "GET", path, nil)
 	if err != nil {
 		return err
 	}

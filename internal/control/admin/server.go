@@ -33,8 +33,9 @@ type Host interface {
 	ImagesInUse() []string
 	Status(ctx context.Context, name string) (replica.Status, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
+	Snapshot(ctx context.Context, name string, w io.Writer) error
 	Verify(ctx context.Context, name string) (replica.Verification, error)
-	Logs(ctx context.Context, name string) ([]replica.LogLine, error)
+	Logs(ctx context.Context, name string, after replica.LogCursor) ([]replica.LogLine, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(replica.Progress)) error
 	Placement(ctx context.Context, name string, order placement.Order) (replica.Placement, error)
 	Retire(ctx context.Context, name string) error
@@ -103,7 +104,8 @@ func (s *Server) routes() map[string]route {
 		"GET /v1/services/{name}":            forOwner(answer(onReady(s, s.Host.Status))),
 		"DELETE /v1/services/{name}":         forOwner(answer(s.delete)),
 		"GET /v1/services/{name}/logs":       forOwner(answer(s.logs)),
-		"GET /v1/services/{name}/state":      forOwner(http.HandlerFunc(s.export)),
+		"GET /v1/services/{name}/state":      forOwner(s.download(s.Host.Export)),
+		"GET /v1/services/{name}/snapshot":   forOwner(s.download(s.Host.Snapshot)),
 		"GET /v1/services/{name}/comparison": forOwner(answer(onReady(s, s.Host.Verify))),
 		"POST /v1/services/{name}/changes":   forOwner(stream(s.change)),
 		"GET /v1/services/{name}/recovery":   forOwner(answer(onReady(s, s.Host.PlanRecovery))),

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -83,27 +85,34 @@ func (s *Server) logs(r *http.Request) ([]replica.LogLine, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines, err := s.Host.Logs(r.Context(), service.ID.Name)
+	var after replica.LogCursor
+	if err := json.Unmarshal([]byte(cmp.Or(r.FormValue("after"), "{}")), &after); err != nil {
+		return nil, errorf(Invalid, "the cursor cannot be read: %v", err)
+	}
+	lines, err := s.Host.Logs(r.Context(), service.ID.Name, after)
 	return orEmpty(lines), err
 }
 
-func (s *Server) export(w http.ResponseWriter, r *http.Request) {
-	service, err := s.ready(r)
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/x-tar")
-	w.Header().Set("Trailer", outcomeTrailer)
-	tar := &watchedWriter{Writer: w}
-	switch err := s.Host.Export(r.Context(), service.ID.Name, tar); {
-	case err == nil:
-		w.Header().Set(outcomeTrailer, outcomeWhole)
-	case tar.begun:
-		w.Header().Set(outcomeTrailer, strconv.QuoteToASCII(err.Error()))
-	default:
-		writeError(w, err)
-	}
+// download serves what produce writes of a ready service.
+func (s *Server) download(produce func(ctx context.Context, name string, w io.Writer) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		service, err := s.ready(r)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Trailer", outcomeTrailer)
+		body := &watchedWriter{Writer: w}
+		switch err := produce(r.Context(), service.ID.Name, body); {
+		case err == nil:
+			w.Header().Set(outcomeTrailer, outcomeWhole)
+		case body.begun:
+			w.Header().Set(outcomeTrailer, strconv.QuoteToASCII(err.Error()))
+		default:
+			writeError(w, err)
+		}
+	})
 }
 
 type watchedWriter struct {

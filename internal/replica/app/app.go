@@ -74,8 +74,8 @@ func (l Launcher) Start(stateDir string) (*App, error) {
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,
-// header and body set. Unless the error is [ErrNotSent] or [ErrAnswerDropped],
-// the app may still be working on the request.
+// header and body set. Unless the error is [ErrNotSent], or for a write
+// [ErrAnswerDropped], the app may still be working on the request.
 func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
 	return a.client.do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +24,8 @@ var (
 	ErrNotSent = errors.New("the request did not reach the app")
 	// ErrAnswerDropped means that the app finished its answer, and there was no room to keep it.
 	ErrAnswerDropped = errors.New("the app's answer could not be kept")
+	// ErrEndless means that the app answered a read with a stream of events that did not end at once.
+	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
 )
@@ -35,6 +38,8 @@ const (
 	// A body up to maxInlineBytes fits the socket's buffer, so it can be sent before the answer is read.
 	maxInlineBytes = 32 << 10
 	maxHeaderBytes = 1 << 20
+	// streamPatience is how long a read's stream of events may take to turn out finite.
+	streamPatience = time.Second
 )
 
 // client is an HTTP/1.1 client that never retries.
@@ -71,7 +76,7 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 	} else {
 		go func() { sent <- cn.send(req) }()
 	}
-	answer, reusable, err := c.receive(cn, req.Method)
+	answer, reusable, err := c.receive(cn, req)
 	select {
 	case sendErr := <-sent:
 		if reusable && sendErr == nil && leavesInStep(req, answer) {
@@ -120,25 +125,20 @@ func (cn *conn) send(req *exchange.Request) error {
 // framingHeaders are the client's to set, for a body that is already whole.
 var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
 
-func (c *client) receive(cn *conn, method string) (answer *exchange.Answer, reusable bool, err error) {
+func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answer, reusable bool, err error) {
 	cn.limit.N = maxHeaderBytes
 	var resp *http.Response
 	for resp == nil || resp.StatusCode < http.StatusOK { // informational answers precede the real one
-		if resp, err = http.ReadResponse(cn.r, &http.Request{Method: method}); err != nil {
+		if resp, err = http.ReadResponse(cn.r, &http.Request{Method: req.Method}); err != nil {
 			return nil, false, fmt.Errorf("read the app's answer: %w", err)
 		}
 	}
 	cn.limit.N = 1<<63 - 1
-	source := &watchedReader{Reader: resp.Body}
-	body, err := c.spool.Read(source, c.maxBodyBytes)
+	body, err := c.receiveBody(cn, req, resp)
 	if err != nil {
-		// Only the end of the answer shows that the app is done with the request.
-		if _, _ = io.Copy(io.Discard, source); source.err != nil {
-			return nil, false, fmt.Errorf("read the app's answer: %w", source.err)
-		}
-		return nil, false, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
+		return nil, false, err
 	}
-	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && method != http.MethodHead && c.died() {
+	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead && c.died() {
 		body.Close()
 		return nil, false, errors.New("the app died before it finished its answer")
 	}
@@ -147,6 +147,38 @@ func (c *client) receive(cn *conn, method string) (answer *exchange.Answer, reus
 	}
 	delete(resp.Header, "Connection")
 	return &exchange.Answer{Status: resp.StatusCode, Header: resp.Header, Body: body}, !resp.Close && cn.r.Buffered() == 0, nil
+}
+
+// receiveBody hangs up on a read's answer that cannot be kept. A write's is read
+// to its end, which alone shows that the app is done with the request.
+func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Response) (*exchange.Body, error) {
+	stream := !req.Write && isStream(resp)
+	if stream {
+		_ = cn.SetDeadline(time.Now().Add(streamPatience)) // a broken connection fails the read below
+	}
+	source := &watchedReader{Reader: resp.Body}
+	body, err := c.spool.Read(source, c.maxBodyBytes)
+	if err != nil && req.Write {
+		_, _ = io.Copy(io.Discard, source)
+	}
+	switch {
+	case err == nil:
+		return body, nil
+	case stream && (errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, exchange.ErrTooLarge)):
+		return nil, ErrEndless
+	case source.err != nil:
+		return nil, fmt.Errorf("read the app's answer: %w", source.err)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
+}
+
+// isStream reports whether an answer is of a kind that is meant to go on for ever.
+func isStream(resp *http.Response) bool {
+	if resp.ContentLength >= 0 {
+		return false
+	}
+	kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
+	return kind == "text/event-stream" || kind == "multipart/x-mixed-replace"
 }
 
 // died reports whether the app has stopped listening. An answer without a length

@@ -57,7 +57,7 @@ func serve(t *testing.T, reply func(*http.Request) (answer string, hangUp bool))
 
 func post(c *client, body []byte) (string, error) {
 	answer, err := c.do(&exchange.Request{
-		Method: http.MethodPost, URI: "/", Host: "app", Header: http.Header{"Idempotency-Key": {"k"}}, Body: exchange.NewBody(body),
+		Write: true, Method: http.MethodPost, URI: "/", Host: "app", Header: http.Header{"Idempotency-Key": {"k"}}, Body: exchange.NewBody(body),
 	}, time.Now().Add(10*time.Second))
 	if err != nil {
 		return "", err

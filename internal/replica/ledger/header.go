@@ -61,6 +61,20 @@ func (s series) writable() *file {
 
 func (h *header) series() [3]*series { return [3]*series{&h.keys, &h.ownKeys, &h.answers} }
 
+// Rebase fits the ledger in view to an incarnation whose versions begin again.
+func Rebase(view *volume.View) error {
+	var h header
+	dir := directory{view}
+	if found, err := h.load(dir); !found {
+		return err
+	}
+	h.ownHorizon = 0
+	for _, f := range h.ownKeys {
+		f.closedIn = 0
+	}
+	return h.store(dir)
+}
+
 func (h *header) store(dir directory) error { return dir.replace(headerName, h.encode()) }
 
 func (h *header) load(dir directory) (found bool, err error) {

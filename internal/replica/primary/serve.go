@@ -87,6 +87,9 @@ func (p *Primary) readFailed(current *run, err error) error {
 	if errors.Is(err, app.ErrTimeout) && !current.Responsive() {
 		current.kill(fmt.Errorf("the app hangs: %w", err))
 	}
+	if errors.Is(err, app.ErrEndless) {
+		return p.refuse(exchange.Endless, err)
+	}
 	if errors.Is(err, app.ErrAnswerDropped) {
 		return p.refuse(exchange.AppFailed, err)
 	}

@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// FileName is the book's, under [volume.SystemInode].
-	FileName  = "releases"
-	draftName = FileName + ".draft"
+	// fileName is the book's, under [volume.SystemInode].
+	fileName  = "releases"
+	draftName = fileName + ".draft"
 )
 
 // Edition returns a number that differs between any two committed books of a
 // volume. It costs one lookup in memory.
 func Edition(view *volume.View) (volume.Inode, error) {
-	attr, err := view.Lookup(volume.SystemInode, FileName)
+	attr, err := view.Lookup(volume.SystemInode, fileName)
 	if err != nil {
 		return 0, fmt.Errorf("find the book of releases: %w", err)
 	}
@@ -27,7 +27,7 @@ func Edition(view *volume.View) (volume.Inode, error) {
 
 // Load reads the book in a view.
 func Load(view *volume.View) (book Book, err error) {
-	attr, err := view.Lookup(volume.SystemInode, FileName)
+	attr, err := view.Lookup(volume.SystemInode, fileName)
 	data := make([]byte, attr.Size)
 	if err == nil {
 		_, err = view.ReadAt(attr.Inode, data, 0)
@@ -56,7 +56,7 @@ func (b Book) Store(head *volume.View) error {
 
 func replace(head *volume.View, data []byte) error {
 	// An earlier primary's last cut may have caught it writing.
-	if err := head.Unlink(volume.SystemInode, draftName, 0); err != nil && !errors.Is(err, syscall.ENOENT) {
+	if err := unlink(head, draftName); err != nil {
 		return err
 	}
 	draft, err := head.Create(volume.SystemInode, draftName, volume.NewFile{Mode: 0o600}, 0)
@@ -66,7 +66,19 @@ func replace(head *volume.View, data []byte) error {
 	if _, err := head.WriteAt(draft.Inode, data, 0, 0); err != nil {
 		return err
 	}
-	return head.Rename(volume.SystemInode, draftName, volume.SystemInode, FileName, 0, 0)
+	return head.Rename(volume.SystemInode, draftName, volume.SystemInode, fileName, 0, 0)
+}
+
+// Remove takes every trace of the book out of a view.
+func Remove(view *volume.View) error {
+	return errors.Join(unlink(view, fileName), unlink(view, draftName))
+}
+
+func unlink(view *volume.View, name string) error {
+	if err := view.Unlink(volume.SystemInode, name, 0); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
 }
 
 // Edit replaces the book in a view with what change makes of it.

@@ -28,6 +28,32 @@ func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) erro
 	return nil
 }
 
+// maxSystemFiles is far more than Driftwell keeps. No quota covers that tree.
+const maxSystemFiles = 4096
+
+// ImportSystem is [Import] for a stream from [ExportSystem].
+func ImportSystem(ctx context.Context, view *volume.View, r io.Reader) error {
+	t := &systemTree{volumeTree: volumeTree{view: view, dirs: map[string]volume.Inode{rootPath: volume.SystemInode}}}
+	return unpack(ctx, r, t, nil)
+}
+
+// systemTree takes a bounded number of plain files.
+type systemTree struct {
+	volumeTree
+	files int
+}
+
+var errNotSystem = errors.New("it is not one of Driftwell's own files")
+
+func (t *systemTree) create(e entry) error {
+	if t.files++; t.files > maxSystemFiles || !e.is(syscall.S_IFREG) {
+		return errNotSystem
+	}
+	return t.volumeTree.create(e)
+}
+
+func (t *systemTree) link(string, string) error { return errNotSystem }
+
 type volumeTree struct {
 	view    *volume.View
 	now     int64
@@ -37,7 +63,7 @@ type volumeTree struct {
 
 func (t *volumeTree) lookup(name string) (volume.Attr, error) {
 	if name == rootPath {
-		return t.view.GetAttr(volume.RootInode)
+		return t.view.GetAttr(t.dirs[rootPath])
 	}
 	return t.view.Lookup(t.dirs[path.Dir(name)], path.Base(name))
 }
@@ -90,8 +116,17 @@ func (t *volumeTree) setAttrs(e entry) error {
 // Export writes the tree under a view's RootInode as a stream. Nothing may write
 // to the view meanwhile. The same tree always gives the same bytes.
 func Export(ctx context.Context, view *volume.View, w io.Writer) error {
+	return exportTree(ctx, view, volume.RootInode, w)
+}
+
+// ExportSystem is [Export] for the tree under SystemInode.
+func ExportSystem(ctx context.Context, view *volume.View, w io.Writer) error {
+	return exportTree(ctx, view, volume.SystemInode, w)
+}
+
+func exportTree(ctx context.Context, view *volume.View, root volume.Inode, w io.Writer) error {
 	p := newPacker(w)
-	err := export(ctx, view, p, rootPath, volume.RootInode)
+	err := export(ctx, view, p, rootPath, root)
 	if err == nil {
 		err = p.out.Close()
 	}

@@ -2,6 +2,7 @@ package admintest
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
@@ -99,14 +101,22 @@ func (h *Host) Export(_ context.Context, _ string, tar io.Writer) error {
 	return h.State().Failure
 }
 
+// Snapshot writes a manifest, and then what Export does.
+func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
+	if err := json.NewEncoder(w).Encode(replica.Manifest{Service: id.Service{Name: name}}); err != nil {
+		return err
+	}
+	return h.Export(ctx, name, w)
+}
+
 // Verify finds what the state says.
 func (h *Host) Verify(context.Context, string) (replica.Verification, error) {
 	return replica.Verification{Identical: !h.State().Differ}, nil
 }
 
 // Logs returns a line that would clear a terminal.
-func (h *Host) Logs(context.Context, string) ([]replica.LogLine, error) {
-	return []replica.LogLine{{Time: time.Now(), Node: h.State().Primary, Text: "hello\x1b[2J"}}, nil
+func (h *Host) Logs(context.Context, string, replica.LogCursor) ([]replica.LogLine, error) {
+	return []replica.LogLine{{Node: h.State().Primary, Line: app.Line{Time: time.Now(), Text: "hello\x1b[2J"}}}, nil
 }
 
 // Change takes every request for a move.

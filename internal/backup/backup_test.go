@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/backup/backuptest"
+)
+
+func noise(n int) []byte {
+	data := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails
+	return data
+}
+
+// frames keeps each write by itself: the magic, and then one frame in each.
+type frames [][]byte
+
+func (f *frames) Write(p []byte) (int, error) { *f = append(*f, slices.Clone(p)); return len(p), nil }
+
+func pack(t testing.TB, plain []byte) (written frames) {
+	w := NewWriter(&written)
+	_, err := w.Write(plain)
+	if err = errors.Join(err, w.Finish()); err != nil {
+		t.Fatal(err)
+	}
+	return written
+}
+
+func unpack(packed []byte) ([]byte, error) {
+	r, err := NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(r)
+}
+
+func TestABackupGivesBackWhatWasWritten(t *testing.T) {
+	for _, size := range []int{0, 1, frameBytes - 1, frameBytes, 2*frameBytes + 1} {
+		if got, err := unpack(slices.Concat(pack(t, noise(size))...)); err != nil || !bytes.Equal(got, noise(size)) {
+			t.Errorf("%d bytes came back as %d: %v", size, len(got), err)
+		}
+	}
+}
+
+func TestNoDamagedByteIsHandedOut(t *testing.T) {
+	plain := slices.Concat(bytes.Repeat([]byte("a"), frameBytes), bytes.Repeat([]byte("b"), frameBytes), []byte("c"))
+	f := pack(t, plain)
+	whole := slices.Concat(f...)
+	damaged := map[string][]byte{
+		"swapped": slices.Concat(f[0], f[2], f[1], f[3], f[4]), "dropped": slices.Concat(f[0], f[1], f[3], f[4]),
+		"ended early": slices.Concat(f[0], f[1], f[4]), "appended to": append(slices.Clone(whole), 0),
+	}
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1 << (i % 8)
+		damaged[fmt.Sprint("flipped at ", i)], damaged[fmt.Sprint("cut at ", i)] = flipped, whole[:i]
+	}
+	for how, packed := range damaged {
+		if got, err := unpack(packed); !errors.Is(err, ErrDamaged) || !bytes.HasPrefix(plain, got) {
+			t.Errorf("a backup that was %s gave %d bytes and %v", how, len(got), err)
+		}
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	f.Add(slices.Concat(pack(f, []byte("state"))...))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if _, err := unpack(packed); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestABackupAppearsWholeOrNotAtAll(t *testing.T) {
+	for name, value := range backuptest.Store(t) {
+		t.Setenv(name, value)
+	}
+	dir, kept := t.TempDir(), noise(partBytes+1000)
+	writeThen := func(data []byte, outcome error) func(io.Writer) error {
+		return func(w io.Writer) error { _, err := w.Write(data); return errors.Join(err, outcome) }
+	}
+	for _, location := range []string{filepath.Join(dir, "shop"), backuptest.Bucket + "/daily/shop"} {
+		place, err := Locate(location)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := place.Open(t.Context()); err == nil {
+			t.Errorf("%s exists before it is saved", location)
+		}
+		if err := place.Save(t.Context(), writeThen(kept, nil)); err != nil {
+			t.Fatal(err)
+		}
+		// This is how a stream from a node that dies ends.
+		if err := place.Save(t.Context(), writeThen(kept[1:], io.ErrUnexpectedEOF)); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("a failed backup to %s returned %v", location, err)
+		}
+		content, size, err := place.Open(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := io.ReadAll(content)
+		if err = errors.Join(err, content.Close()); err != nil || size != int64(len(kept)) || !bytes.Equal(got, kept) {
+			t.Errorf("%s has %d bytes of %d: %v", location, len(got), size, err)
+		}
+	}
+	if files, _ := os.ReadDir(dir); len(files) != 1 {
+		t.Errorf("the directory has %v", files)
+	}
+	nowhere, err := Locate("s3://absent/shop")
+	if err != nil || nowhere.Save(t.Context(), writeThen(kept, nil)) == nil {
+		t.Errorf("a backup went to a bucket that does not exist: %v", err)
+	}
+}

@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const placeHelp = "A path names a file, and s3://BUCKET/KEY an object. The store is found by AWS_ENDPOINT_URL and\n" +
+	"AWS_REGION, and entered with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials."
+
+// maxManifestBytes allows for a spec of which every byte needs escaping.
+const maxManifestBytes = 8 * spec.MaxFileBytes
+
+// backupSummary is what the commands say of a backup.
+type backupSummary struct {
+	Location string `json:"location"`
+	Bytes    int64  `json:"bytes"`
+	replica.Manifest
+}
+
+func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd, b)
+	}
+	note(cmd, "%s %s: %s, of %s at version %d and release %d, taken %s.",
+		b.Location, verdict, spec.FormatSize(b.Bytes), printable(b.Service.Name), b.Version, b.Release, b.Time.Local().Format(time.DateTime))
+	return nil
+}
+
+// readManifest returns what a snapshot begins with, and the rest of it.
+func readManifest(snapshot io.Reader) (manifest replica.Manifest, rest io.Reader, err error) {
+	decoder := json.NewDecoder(io.LimitReader(snapshot, maxManifestBytes))
+	err = decoder.Decode(&manifest)
+	return manifest, io.MultiReader(decoder.Buffered(), snapshot), err
+}
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup NAME DESTINATION",
+		Short: "Save a service's image, spec and state, at one version, to a file or to S3",
+		Long: "Save a service's image, spec and state, at one version, while it goes on serving.\n" +
+			"The backup appears whole or not at all. A destination that ends in / gets a name with the time in it.\n\n" + placeHelp,
+		Example: "  driftwell backup shop shop.backup\n  driftwell backup shop s3://backups/shop/",
+		Args:    exactArgs("NAME", "DESTINATION"),
+	}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		name, summary := args[0], backupSummary{Location: args[1]}
+		if strings.HasSuffix(summary.Location, "/") {
+			summary.Location += name + time.Now().UTC().Format("-20060102T150405Z.backup")
+		}
+		place, err := backup.Locate(summary.Location)
+		if err != nil {
+			return usageError{err}
+		}
+		progress := newDisplay(cmd)
+		err = place.Save(cmd.Context(), func(out io.Writer) error { return summary.take(cmd.Context(), client, name, out, progress) })
+		progress.close()
+		if err != nil {
+			return err
+		}
+		return summary.print(cmd, "is saved", *asJSON)
+	})
+	return cmd
+}
+
+// take writes a backup of a service, and describes it in b.
+func (b *backupSummary) take(ctx context.Context, client *admin.Client, name string, out io.Writer, progress *display) error {
+	w := backup.NewWriter(io.MultiWriter(out, byteCounter{&b.Bytes}))
+	if err := client.Snapshot(ctx, name, func(snapshot io.Reader) (err error) {
+		var rest io.Reader
+		if b.Manifest, rest, err = readManifest(io.TeeReader(snapshot, w)); err == nil {
+			_, err = io.Copy(progress.meter("saving the snapshot", b.ImageBytes+b.StateBytes), rest)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return w.Finish()
+}
+
+type byteCounter struct{ bytes *int64 }
+
+func (c byteCounter) Write(p []byte) (int, error) {
+	*c.bytes += int64(len(p))
+	return len(p), nil
+}
+
+// restoration is a backup that is being read, and what is to be made of it.
+type restoration struct {
+	backupSummary
+	// rest is the snapshot after its manifest.
+	rest io.Reader
+
+	name, specPath, primary string
+	secrets                 func() (map[string]string, error)
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore SOURCE",
+		Short: "Deploy a service from a backup",
+		Long: "Deploy a backup's image, spec and state as a new service, whose name must be free.\n" +
+			"A damaged backup is found before any of it is served, and leaves nothing behind.\n\n" + placeHelp,
+		Example: "  driftwell restore shop.backup --check\n  driftwell restore s3://backups/shop/monday --name shop-monday --secrets .env",
+		Args:    exactArgs("SOURCE"),
+	}
+	r := restoration{secrets: addSecretsFlag(cmd)}
+	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, and without the spec's hosts")
+	cmd.Flags().StringVar(&r.specPath, "spec", "", "use the spec in this `file`; the image is still the backup's")
+	cmd.Flags().StringVar(&r.primary, "primary", "", "the `site` of the first primary")
+	checkOnly := cmd.Flags().Bool("check", false, "only read all of the backup, and check it; this needs no cluster")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		progress := newDisplay(cmd)
+		defer progress.close()
+		source, err := r.open(cmd.Context(), args[0], progress)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = source.Close() }() // it was only read
+		if *checkOnly {
+			_, err = io.Copy(io.Discard, r.rest)
+			if progress.close(); err != nil {
+				return err
+			}
+			return r.print(cmd, "is sound", *asJSON)
+		}
+		deployed, err := r.deploy(cmd, progress)
+		if progress.close(); err != nil {
+			return err
+		}
+		return printDeployed(cmd, deployed, *asJSON)
+	}
+	return cmd
+}
+
+func (r *restoration) open(ctx context.Context, location string, progress *display) (io.Closer, error) {
+	place, err := backup.Locate(location)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	source, size, err := place.Open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.Location, r.Bytes = location, size
+	snapshot, err := backup.NewReader(io.TeeReader(source, progress.meter("reading the backup", size)))
+	if err == nil {
+		r.Manifest, r.rest, err = readManifest(snapshot)
+	}
+	if err != nil {
+		_ = source.Close() // it was only read
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	return source, nil
+}
+
+func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed admin.Deployed, err error) {
+	file, err := r.chooseSpec()
+	if err != nil {
+		return deployed, err
+	}
+	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Restore: true}
+	if request.Secrets, err = r.secrets(); err != nil {
+		return deployed, err
+	}
+	if missing := slices.DeleteFunc(slices.Clone(r.Secrets), func(name string) bool { return request.Secrets[name] != "" }); len(missing) > 0 {
+		return deployed, usagef("a backup holds no secrets, so give these with --secrets: %s", printable(strings.Join(missing, ", ")))
+	}
+	client, err := connect(cmd)
+	if err != nil {
+		return deployed, err
+	}
+	defer client.Close()
+	image, discard, err := setAside(func(w io.Writer) error { _, err := io.CopyN(w, r.rest, r.ImageBytes); return err })
+	if err != nil {
+		return deployed, err
+	}
+	defer discard()
+	return client.Deploy(cmd.Context(), file.Name, request, image, r.rest, progress.show)
+}
+
+func (r *restoration) chooseSpec() (file specFile, err error) {
+	file = specFile{path: "the backup's spec", text: r.Spec}
+	if r.specPath != "" {
+		if file, err = readSpec(r.specPath); err != nil {
+			return file, err
+		}
+	}
+	var fields map[string]any
+	if err := yaml.Unmarshal([]byte(file.text), &fields); err == nil && fields != nil && r.name != "" && r.name != fields["name"] {
+		fields["name"] = r.name
+		delete(fields, "hosts")
+		renamed, err := yaml.Marshal(fields)
+		if err != nil {
+			return file, err
+		}
+		file.text = string(renamed)
+	}
+	file.Spec, err = spec.Parse(file.path, []byte(file.text))
+	return file, err
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
+const maxSourceLag = 1000
+
+// Manifest begins a snapshot, as JSON. Straight after it come the packed image, a
+// tar of the state and a tar of the ledger, all of one committed version.
+type Manifest struct {
+	Service id.Service `json:"service"`
+	Version id.Version `json:"version"`
+	Release id.Release `json:"release"`
+	Time    time.Time  `json:"time"`
+	// Spec is the YAML that the tenant wrote.
+	Spec        string `json:"spec"`
+	ImageDigest string `json:"image_digest"`
+	ImageBytes  int64  `json:"image_bytes"`
+	StateBytes  int64  `json:"state_bytes"`
+	// Secrets are only named. No snapshot holds their values, in any form.
+	Secrets []string `json:"secrets,omitempty"`
+}
+
+type snapshotRequest struct {
+	Service id.Service
+	AtLeast id.Version
+}
+
+// Snapshot writes all that it takes to run a service again elsewhere, with every
+// write that was acknowledged before the call. Writes go on meanwhile.
+func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
+	var stream io.ReadCloser
+	_, err := h.atPrimary(ctx, name, func(c *census, primary id.Node) error {
+		version, err := peer.CallJSON[id.Version](ctx, h.Peers, primary, methodCommitted, c.record.ID)
+		if err == nil {
+			subject, _ := json.Marshal(snapshotRequest{c.record.ID, version}) // a string and numbers
+			stream, err = h.openStream(ctx, h.snapshotSource(c, primary), methodSnapshot, string(subject))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	_, err = io.Copy(w, stream)
+	return err
+}
+
+// snapshotSource spares the primary's disk and links, if a backup is fit to be read.
+func (h *Host) snapshotSource(c *census, primary id.Node) id.Node {
+	fit := slices.DeleteFunc(c.status().Members, func(m MemberStatus) bool { return m.Role != RoleBackup || !m.Up || m.Lag > maxSourceLag })
+	if len(fit) == 0 {
+		return primary
+	}
+	return slices.MinFunc(fit, func(a, b MemberStatus) int { return cmp.Compare(h.Peers.RTT(a.Node), h.Peers.RTT(b.Node)) }).Node
+}
+
+func (h *Host) sendSnapshot(ctx context.Context, subject string, stream servedStream) error {
+	var request snapshotRequest
+	if err := json.Unmarshal([]byte(subject), &request); err != nil {
+		return err
+	}
+	defer h.hold(request.Service)()
+	s, err := h.store(request.Service)
+	if err != nil {
+		return err
+	}
+	if err := s.await(ctx, func() bool { return s.version() >= request.AtLeast }); err != nil {
+		return err
+	}
+	view := s.volume.View()
+	defer view.Close()
+	w := bufio.NewWriterSize(stream, streamBufferBytes)
+	if err := s.member.writeCode(ctx, view, w); err != nil {
+		return err
+	}
+	// The view's layer is private, so this hides the book and its secrets from the snapshot alone.
+	if err := release.Remove(view); err != nil {
+		return err
+	}
+	if err := archive.Export(ctx, view, w); err != nil {
+		return err
+	}
+	if err := archive.ExportSystem(ctx, view, w); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+// writeCode writes the manifest and the image of the release that goes with a view.
+func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) (err error) {
+	book, err := release.Load(view)
+	if err != nil {
+		return err
+	}
+	current := book.Current()
+	m.doubtImage(ctx, current.ImageDigest) // it may have rotted since it arrived, which only a restore would show
+	if _, err := m.image(ctx, current.ImageDigest); err != nil {
+		return err
+	}
+	pack, err := m.host.Images.Open(current.ImageDigest)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pack.Close()) }()
+	info, err := pack.Stat()
+	if err != nil {
+		return err
+	}
+	stateBytes, _, _ := view.Usage()
+	manifest, err := json.Marshal(Manifest{
+		Service: m.id, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
+		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(),
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(manifest); err != nil {
+		return err
+	}
+	_, err = io.Copy(w, pack)
+	return err
+}
+
+// restoreLedger gives a new incarnation the request IDs of the snapshot that it
+// begins from, so that a retry of a write in that snapshot does not run again.
+func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
+	// A ledger is a little over its budget when it is full.
+	err := archive.ImportSystem(ctx, head, io.LimitReader(tar, 2*budgetBytes+streamBufferBytes))
+	if err == nil {
+		err = ledger.Rebase(head)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the request IDs: %w", err)
+	}
+	return nil
+}
