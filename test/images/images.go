@@ -154,13 +154,13 @@ func (a App) pack(binary, archive string) error {
 	}, layer)
 }
 
-// Relabel writes a copy of an image that differs only in a label, and so in its digest.
-func Relabel(archive, path, label string) error {
+// Extend writes a copy of an image with one more layer, which holds those files.
+func Extend(archive, path string, files map[string]string) error {
 	image, err := tarball.ImageFromPath(archive, nil)
 	if err != nil {
 		return err
 	}
-	file, err := image.ConfigFile()
+	config, err := image.ConfigFile()
 	if err != nil {
 		return err
 	}
@@ -168,8 +168,20 @@ func Relabel(archive, path, label string) error {
 	if err != nil {
 		return err
 	}
-	file.Config.Labels = map[string]string{"build": label}
-	return writeImage(path, "relabelled", file.Config, layers...)
+	var added bytes.Buffer
+	w := tar.NewWriter(&added)
+	for name, text := range files {
+		err = errors.Join(err, w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(text))}))
+		_, _ = io.WriteString(w, text) // a failure is the header's, or is repeated by Close
+	}
+	if err := errors.Join(err, w.Close()); err != nil {
+		return err
+	}
+	layer, err := layerOf(added.Bytes())
+	if err != nil {
+		return err
+	}
+	return writeImage(path, "extended", config.Config, append(layers, layer)...)
 }
 
 func layerOf(tarFile []byte) (v1.Layer, error) {

@@ -28,11 +28,17 @@ func (s Spec) WithEnv(pairs ...string) Spec {
 	return s.With(Spec{"env": env})
 }
 
-// Rebuilt returns a copy of spec whose image has the same files and a new digest.
-func (c *Cluster) Rebuilt(spec Spec, label string) Spec {
+// Rebuilt returns a copy of spec whose image does the same, and has a new digest.
+func (c *Cluster) Rebuilt(spec Spec, build string) Spec {
+	c.T.Helper()
+	return c.Extended(spec, map[string]string{"build": build})
+}
+
+// Extended returns a copy of spec whose image has some more files.
+func (c *Cluster) Extended(spec Spec, files map[string]string) Spec {
 	c.T.Helper()
 	path := filepath.Join(c.T.TempDir(), "image.tar")
-	c.Must(images.Relabel(c.archive(spec), path, label))
+	c.Must(images.Extend(c.archive(spec), path, files))
 	return spec.With(Spec{"image": path})
 }
 
