@@ -130,7 +130,7 @@ func newDeleteCommand() *cobra.Command {
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
 		if !*yes && isTerminal(cmd.InOrStdin()) {
-			note(cmd, "This erases every copy of %s. `driftwell export` keeps one.", name)
+			note(cmd, "This erases every copy of %s. `driftwell backup` keeps one.", name)
 			if err := confirm(cmd, name); err != nil {
 				return err
 			}
