@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 // maxStoreBytes is how much one Advance copies into the page cache, which saves
 // the app a round trip for each page. Beyond it, pages are dropped instead.
-const maxStoreBytes = 4 << 20
+const maxStoreBytes, storeChunkBytes = 4 << 20, 64 << 10
 
 // Fewer spans than minSpansPerWorker take less time than waking a thread does.
 const refreshWorkers, minSpansPerWorker = 6, 32
@@ -47,7 +48,7 @@ func (m *Mount) holdLocks(held []locks.Lock) error {
 	m.locks.proxies = held
 	m.fs.flocks.SetProxies(held)
 	ranges := slices.DeleteFunc(slices.Clone(held), func(l locks.Lock) bool { return l.Flock })
-	if err := m.link.Hold(ranges); err != nil {
+	if err := m.locks.locker.Hold(ranges); err != nil {
 		m.fs.fail(fmt.Errorf("hold the primary's locks: %w", err))
 	}
 	return m.fs.err()
@@ -65,20 +66,10 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	defer m.flushMu.Unlock()
 	m.fs.entryGate.Lock()
 	defer m.fs.entryGate.Unlock()
-	// The pass fences the app's files off with locks. It also brings the pages that
-	// the app stored to into the view, or they would not be among those that
-	// differ, and would stay in the cache.
-	err := m.flush()
-	if err == nil {
-		err = m.checkLocks(primary)
-	}
-	if err != nil {
+	if err := m.fence(primary); err != nil {
 		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
-	changes, err := m.advanceView(to)
-	if err == nil {
-		err = m.refreshKernel(changes)
-	}
+	changes, err := m.move(to)
 	if err != nil {
 		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))
 		return m.fs.err()
@@ -86,8 +77,30 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	return cmp.Or(m.checkOpenFiles(changes), m.holdLocks(primary.Held))
 }
 
-func (m *Mount) checkLocks(primary locks.Report) error {
-	held := m.locks.report.Held
+// fence locks the app out of its files, and checks the locks that it holds.
+func (m *Mount) fence(primary locks.Report) error {
+	if err := m.fs.err(); err != nil {
+		return err
+	}
+	if files, changed := m.fs.nodes.takeTracked(); changed {
+		m.tracked = files
+		m.locks.locker.Track(files)
+		if _, err := m.link.Track(files); err != nil { // now, since the move may take some of them away
+			m.fs.fail(err)
+			return m.fs.err()
+		}
+	}
+	if !m.fs.opts.Locks {
+		return nil
+	}
+	held, err := m.locks.locker.Fence()
+	if errors.Is(err, syscall.EAGAIN) {
+		return ErrLockHeld
+	} else if err != nil {
+		m.fs.fail(fmt.Errorf("fence the reader's files: %w", err))
+		return m.fs.err()
+	}
+	held = locks.Merge(append(held, m.fs.flocks.Held()...))
 	if i := slices.IndexFunc(held, func(l locks.Lock) bool { return !primary.Covers(l) }); i >= 0 {
 		return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
@@ -96,6 +109,36 @@ func (m *Mount) checkLocks(primary locks.Report) error {
 			ErrOutdated, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	return nil
+}
+
+// move changes the view and the kernel's caches. Only a flush shows which pages the app
+// has stored to, and those must be refreshed too. It runs beside the rest, as it takes as long.
+func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
+	m.fs.undo.begin()
+	flushed := func() error { return nil }
+	if len(m.tracked) > 0 {
+		flushed = m.link.BeginPass()
+	}
+	changes, err := m.advanceView(to)
+	if err == nil {
+		err = m.refreshKernel(changes, flushed)
+	}
+	err = cmp.Or(flushed(), err)
+	if stored := m.fs.undo.end(); err == nil {
+		err = m.refreshPages(m.withinFiles(stored))
+	}
+	return changes, err
+}
+
+// withinFiles makes whole blocks of spans, and drops what lies beyond the end of a file, or in one that is gone.
+func (m *Mount) withinFiles(spans []span) (within []span) {
+	for _, s := range spans {
+		if attr, err := m.fs.view.GetAttr(s.inode); err == nil && s.offset < attr.Size {
+			s.length = min((s.length+volume.BlockSize-1)/volume.BlockSize*volume.BlockSize, attr.Size-s.offset)
+			within = append(within, s)
+		}
+	}
+	return within
 }
 
 func (m *Mount) advanceView(to *volume.View) ([]volume.Change, error) {
@@ -132,14 +175,14 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 
 // refreshKernel tells the kernel what differs. It holds no gate, because each
 // notification may wait for a request of the app's to be answered.
-func (m *Mount) refreshKernel(changes []volume.Change) error {
+func (m *Mount) refreshKernel(changes []volume.Change, flushed func() error) error {
 	var resized []flusher.File
-	cached := changes[:0:0]
+	var spans []span
+	budget := int64(maxStoreBytes)
 	for _, c := range changes {
 		if _, known := m.fs.nodes.get(c.Inode); !known {
 			continue
 		}
-		cached = append(cached, c)
 		for _, e := range c.Entries {
 			if err := notified(m.server.EntryNotify(uint64(c.Inode), e.Name)); err != nil {
 				return err
@@ -149,43 +192,45 @@ func (m *Mount) refreshKernel(changes []volume.Change) error {
 		if err := notified(m.server.InodeNotify(uint64(c.Inode), attributesOnly, 0)); err != nil {
 			return err
 		}
-		if c.After.IsRegular() && c.After.Size != c.Before.Size {
+		sizeKnown := c.After.Size == c.Before.Size || !c.After.IsRegular()
+		for _, r := range c.Blocks {
+			s := span{inode: c.Inode, offset: r.First * volume.BlockSize}
+			if s.length = min(r.Count*volume.BlockSize, c.After.Size-s.offset); s.length <= 0 {
+				continue
+			}
+			if s.drop = s.length > budget; !s.drop {
+				budget -= s.length
+				// Storing the last bytes of a file that has grown tells the kernel its size.
+				sizeKnown = sizeKnown || c.After.Size > c.Before.Size && s.offset+s.length == c.After.Size
+			}
+			spans = append(spans, s)
+		}
+		if !sizeKnown {
 			resized = append(resized, flusher.File{Node: uint64(c.Inode)})
 		}
 	}
 	// The kernel asks for no new size before a page fault, nor before a read
 	// that falls within the old one.
 	if len(resized) > 0 {
+		if err := flushed(); err != nil {
+			return err
+		}
 		if err := m.link.Stat(resized); err != nil {
 			return err
 		}
 	}
-	return m.refreshPages(cached)
+	return m.refreshPages(spans)
 }
 
 // span is bytes of a file that the kernel must be given anew, or made to drop.
 type span struct {
 	inode          volume.Inode
 	offset, length int64
-	store          bool
+	drop           bool
 }
 
 // refreshPages shares out a large move, such as a database's checkpoint, since all reads wait for it.
-func (m *Mount) refreshPages(changes []volume.Change) error {
-	var spans []span
-	budget := int64(maxStoreBytes)
-	for _, c := range changes {
-		for _, r := range c.Blocks {
-			s := span{inode: c.Inode, offset: r.First * volume.BlockSize}
-			if s.length = min(r.Count*volume.BlockSize, c.After.Size-s.offset); s.length <= 0 {
-				continue
-			}
-			if s.store = s.length <= budget; s.store {
-				budget -= s.length
-			}
-			spans = append(spans, s)
-		}
-	}
+func (m *Mount) refreshPages(spans []span) error {
 	share := max(minSpansPerWorker, (len(spans)+refreshWorkers-1)/refreshWorkers)
 	if len(spans) <= share {
 		return m.refreshSpans(spans)
@@ -197,21 +242,27 @@ func (m *Mount) refreshPages(changes []volume.Change) error {
 	return workers.Wait()
 }
 
+// storeBuffers are small enough to stay in the processor's cache between the volume and the kernel.
+var storeBuffers = sync.Pool{New: func() any { return new([storeChunkBytes]byte) }}
+
 func (m *Mount) refreshSpans(spans []span) error {
-	var buf []byte
+	buffer := storeBuffers.Get().(*[storeChunkBytes]byte)
+	defer storeBuffers.Put(buffer)
 	for _, s := range spans {
-		var status fuse.Status
-		if s.store {
-			buf = slices.Grow(buf[:0], int(s.length))[:s.length]
-			if _, err := m.fs.view.ReadAt(s.inode, buf, s.offset); err != nil {
+		if s.drop {
+			if err := notified(m.server.InodeNotify(uint64(s.inode), s.offset, s.length)); err != nil {
 				return err
 			}
-			status = m.server.InodeNotifyStoreCache(uint64(s.inode), s.offset, buf)
-		} else {
-			status = m.server.InodeNotify(uint64(s.inode), s.offset, s.length)
+			continue
 		}
-		if err := notified(status); err != nil {
-			return err
+		for at, end := s.offset, s.offset+s.length; at < end; at += storeChunkBytes {
+			chunk := buffer[:min(end-at, storeChunkBytes)]
+			if _, err := m.fs.view.ReadAt(s.inode, chunk, at); err != nil {
+				return err
+			}
+			if err := notified(m.server.InodeNotifyStoreCache(uint64(s.inode), at, chunk)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -119,9 +118,7 @@ func (m *Mount) flush() error {
 		held, err = m.link.Pass()
 	}
 	m.locks.report.Held = locks.Merge(append(held, flocks...))
-	if m.fs.opts.Follow && errors.Is(err, syscall.EAGAIN) {
-		return ErrLockHeld
-	} else if err != nil {
+	if err != nil {
 		m.fs.fail(err)
 	}
 	return m.fs.err() // the first failure, which knows more than the flusher does

@@ -47,6 +47,7 @@ type fileSystem struct {
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	tampering     tampering
+	undo          undoList
 
 	bytesWritten atomic.Uint64
 }

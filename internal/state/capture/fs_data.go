@@ -50,6 +50,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	status := fs.change(func(now int64) (err error) {
 		if !writeback {
 			fs.noteTampering("wrote to", inode)
+		} else if fs.opts.Follow && fs.undo.takes(inode, int64(in.Offset), len(data)) {
+			n = len(data)
+			return nil
 		}
 		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
 		if err != nil && writeback {

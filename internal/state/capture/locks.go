@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -22,9 +23,10 @@ type lockState struct {
 	// files stand still, so a store in mid-change holds its lock throughout.
 	// Later it may have finished and unlocked, with its writes still in the cache.
 	report   locks.Report
-	reported []locks.Lock // held, by the last report
-	watch    *locks.Watch // on a primary's mount
-	proxies  []locks.Lock // on a reader's
+	reported []locks.Lock    // held, by the last report
+	watch    *locks.Watch    // on a primary's mount
+	proxies  []locks.Lock    // on a reader's
+	locker   *flusher.Locker // which holds them
 }
 
 func (m *Mount) watchLocks() {

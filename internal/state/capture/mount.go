@@ -41,11 +41,8 @@ type Options struct {
 }
 
 func (o Options) flusherMode() flusher.Mode {
-	switch {
-	case !o.Locks:
+	if !o.Locks || o.Follow {
 		return flusher.IgnoreLocks
-	case o.Follow:
-		return flusher.FenceLocks
 	}
 	return flusher.ListLocks
 }
@@ -96,6 +93,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 	if m.link, err = flusher.Attach(dir, opts.flusherMode()); err != nil {
 		return nil, errors.Join(err, abort(dir), m.server.Close())
 	}
+	m.locks.locker = flusher.NewLocker(m.link)
 	m.fs.flusherThread.Store(m.link.Thread())
 	if opts.Locks && !opts.Follow {
 		m.watchLocks()
@@ -192,6 +190,7 @@ func (m *Mount) shutDown() error {
 	<-m.probed
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
+	m.locks.locker.Close()
 	if watch := m.locks.watch; watch != nil {
 		m.locks.watch = nil
 		go func() { _ = watch.Close() }() // the kernel takes 100 ms over it, which a handover cannot spare

@@ -51,9 +51,6 @@ const (
 	IgnoreLocks Mode = iota
 	// ListLocks lists the locks that others hold.
 	ListLocks
-	// FenceLocks also write-locks all the rest of each file, until [Link.Hold].
-	// The pass fails with EAGAIN if somebody takes a lock in between.
-	FenceLocks
 )
 
 // File is an open file of the mount, by its node ID.
@@ -104,11 +101,15 @@ func (l *Link) Track(files []File) ([]locks.Lock, error) {
 // It lists at least the locks that were held from then until the flush began.
 func (l *Link) Pass() ([]locks.Lock, error) { return l.call(request{op: opPass}) }
 
-// Hold makes the flusher's own locks just these read locks, which must be sorted
-// and merged. Those that it has already never lapse.
-func (l *Link) Hold(held []locks.Lock) error {
-	_, err := l.call(request{op: opHold, locks: held})
-	return err
+// BeginPass starts a pass, and lists no locks. No other call may be made until await has returned.
+func (l *Link) BeginPass() (await func() error) {
+	err := l.send(request{op: opPass})
+	return sync.OnceValue(func() error {
+		if err == nil {
+			_, err = l.conn.readReply()
+		}
+		return err
+	})
 }
 
 // Stat makes the kernel fetch the attributes of files.
@@ -130,10 +131,17 @@ func (l *Link) Trickle() error { return l.conn.writeRequest(request{op: opTrickl
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
 func (l *Link) Close() error { return l.conn.file.Close() }
 
-func (l *Link) call(r request) ([]locks.Lock, error) {
+func (l *Link) send(r request) error {
 	r.mode = l.mode
 	if err := l.conn.writeRequest(r); err != nil {
-		return nil, fmt.Errorf("reach the flusher: %w", err)
+		return fmt.Errorf("reach the flusher: %w", err)
+	}
+	return nil
+}
+
+func (l *Link) call(r request) ([]locks.Lock, error) {
+	if err := l.send(r); err != nil {
+		return nil, err
 	}
 	answer, err := l.conn.readReply()
 	return answer.locks, err

@@ -16,12 +16,8 @@ func (m *mount) listLocks(mode Mode) (all []locks.Lock, err error) {
 	if mode == IgnoreLocks {
 		return nil, nil
 	}
-	for node, f := range m.opened {
+	for node, f := range m.files.opened {
 		held, err := othersLocks(f.fd, node)
-		if err == nil && mode == FenceLocks {
-			f.locked = true
-			err = setLocks(f.fd, unix.F_WRLCK, gaps(held))
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -57,30 +53,6 @@ func othersLocks(fd int, node uint64) (found []locks.Lock, err error) {
 	}
 	slices.SortFunc(found, func(a, b locks.Lock) int { return cmp.Compare(a.Start, b.Start) })
 	return found, nil
-}
-
-func (m *mount) hold(wanted []locks.Lock, mode Mode) error {
-	byNode := make(map[uint64][]locks.Lock)
-	for _, l := range wanted {
-		byNode[l.Inode] = append(byNode[l.Inode], l)
-		m.file(l.Inode)
-	}
-	for node, f := range m.files {
-		f.locked = len(byNode[node]) > 0
-	}
-	m.closeUnused()
-	if err := m.openAll(mode); err != nil {
-		return err
-	}
-	for node, f := range m.opened {
-		if err := setLocks(f.fd, unix.F_RDLCK, byNode[node]); err != nil {
-			return err
-		}
-		if err := setLocks(f.fd, unix.F_UNLCK, gaps(byNode[node])); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // gaps returns the ranges of a file that sorted, disjoint locks leave free.

@@ -12,35 +12,26 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
-const notOpen = -1
-
 // mount is the flusher's side of a link.
 type mount struct {
-	files map[uint64]*file
+	files fileSet
 
 	mu   sync.Mutex // keeps abort from using root's number after it is closed
 	root int
 }
 
-// file stays open while the app has it open or the flusher has locks on it.
-type file struct {
-	fd                int
-	tracked, writable bool
-	locked            bool
-}
-
-func (m *mount) do(r request) ([]locks.Lock, error) {
+func (m *mount) do(c conn, r request) ([]locks.Lock, error) {
 	switch r.op {
 	case opStat:
 		return nil, m.stat(r.files)
-	case opHold:
-		return nil, m.hold(r.locks, r.mode)
+	case opLend:
+		return nil, m.lend(c, r.files[0].Node)
 	case opPrefetch:
 		return nil, m.prefetch(r.files[0].Node, r.spans)
 	case opTrack:
-		m.track(r.files)
+		m.files.track(r.files)
 	}
-	if err := m.openAll(r.mode); err != nil {
+	if err := m.files.openAll(func(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }); err != nil {
 		return nil, err
 	}
 	held, err := m.listLocks(r.mode)
@@ -48,67 +39,6 @@ func (m *mount) do(r request) ([]locks.Lock, error) {
 		return nil, err
 	}
 	return held, m.flush()
-}
-
-func (m *mount) file(node uint64) *file {
-	if m.files[node] == nil {
-		m.files[node] = &file{fd: notOpen}
-	}
-	return m.files[node]
-}
-
-// opened iterates over the files that are open.
-func (m *mount) opened(yield func(node uint64, f *file) bool) {
-	for node, f := range m.files {
-		if f.fd != notOpen && !yield(node, f) {
-			return
-		}
-	}
-}
-
-func (m *mount) track(files []File) {
-	for _, f := range m.files {
-		f.tracked, f.writable = false, false
-	}
-	for _, wanted := range files {
-		f := m.file(wanted.Node)
-		f.tracked, f.writable = true, wanted.Writable
-	}
-	m.closeUnused()
-}
-
-func (m *mount) closeUnused() {
-	for node, f := range m.files {
-		if f.tracked || f.locked {
-			continue
-		}
-		if f.fd != notOpen {
-			_ = unix.Close(f.fd) // the server knows of any write that it failed
-		}
-		delete(m.files, node)
-	}
-}
-
-// openAll passes over a file that the kernel does not have, yet or any longer:
-// it has neither pages nor locks.
-func (m *mount) openAll(mode Mode) error {
-	flags := unix.O_RDONLY
-	if mode == FenceLocks {
-		flags = unix.O_RDWR // only so that it may take write locks
-	}
-	for node, f := range m.files {
-		if f.fd != notOpen {
-			continue
-		}
-		switch fd, err := m.open(node, flags); {
-		case err == nil:
-			f.fd = fd
-		case errors.Is(err, unix.ETXTBSY): // a running program, which is no store
-		case !errors.Is(err, unix.ESTALE):
-			return err
-		}
-	}
-	return nil
 }
 
 // open finds a file by its node ID, whatever it is called by now.
@@ -124,12 +54,12 @@ func (m *mount) open(node uint64, flags int) (int, error) {
 // on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
 func (m *mount) flush() error {
 	// Starting all the writes first lets their round trips overlap.
-	for _, f := range m.opened {
+	for _, f := range m.files.opened {
 		if f.writable {
 			f.startWriteback()
 		}
 	}
-	for _, f := range m.opened {
+	for _, f := range m.files.opened {
 		if !f.writable {
 			continue
 		}
@@ -158,7 +88,7 @@ func (m *mount) trickle(c conn) {
 		if c.readable(trickleGap) {
 			return
 		}
-		for _, f := range m.opened {
+		for _, f := range m.files.opened {
 			if f.writable && sizeOf(f.fd) >= minTrickledBytes {
 				f.startWriteback()
 			}
@@ -225,9 +155,7 @@ func (m *mount) abort() {
 
 func (m *mount) close() {
 	m.abort()
-	for _, f := range m.opened {
-		_ = unix.Close(f.fd)
-	}
+	m.files.close()
 	m.mu.Lock()
 	root := m.root
 	m.root = notOpen

@@ -47,12 +47,8 @@ func accept(mounts *sync.Map) {
 			return
 		}
 		// A descriptor that did not arrive was closed, which its sender notices.
-		messages, err := unix.ParseSocketControlMessage(rights[:rightsLen])
-		if err != nil || len(messages) != 1 {
-			continue
-		}
-		if fds, err := unix.ParseUnixRights(&messages[0]); err == nil && len(fds) == 1 {
-			go serve(os.NewFile(uintptr(fds[0]), "link"), string(dir[:n]), mounts)
+		if fd, ok := descriptorIn(rights[:rightsLen]); ok {
+			go serve(os.NewFile(uintptr(fd), "link"), string(dir[:n]), mounts)
 		}
 	}
 }
@@ -66,7 +62,7 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 		_ = conn.writeReply(reply{}, err) // closing the link says as much
 		return
 	}
-	m := &mount{root: root, files: make(map[uint64]*file)}
+	m := &mount{root: root, files: fileSet{}}
 	mounts.Store(m, nil)
 	defer mounts.Delete(m)
 	defer m.close()
@@ -78,6 +74,6 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 		if readErr != nil {
 			return
 		}
-		answer.locks, err = m.do(r)
+		answer.locks, err = m.do(conn, r)
 	}
 }

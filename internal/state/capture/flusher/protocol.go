@@ -21,7 +21,7 @@ type op byte
 const (
 	opPass op = iota
 	opTrack
-	opHold
+	opLend
 	opStat
 	opPrefetch
 	opTrickle
@@ -32,7 +32,6 @@ type request struct {
 	mode  Mode
 	files []File
 	spans []Span
-	locks []locks.Lock
 }
 
 type reply struct {
@@ -88,7 +87,6 @@ func (c conn) writeRequest(r request) error {
 		w.Uint(uint64(s.Offset))
 		w.Uint(uint64(s.Length))
 	}
-	locks.WriteList(&w, r.locks)
 	return c.write(w)
 }
 
@@ -104,7 +102,6 @@ func (c conn) readRequest() (request, error) {
 	for range in.Count() {
 		r.spans = append(r.spans, Span{int64(in.Uint()), int64(in.Uint())})
 	}
-	r.locks = locks.ReadList(in)
 	return r, in.Finish()
 }
 
