@@ -180,6 +180,15 @@ func (m *machine) Apply(committed driver.Entry) error {
 	return nil
 }
 
+// foresee is the driver's [driver.Config.Foresee].
+func (m *machine) foresee(previous []byte, e driver.Entry) (bool, error) {
+	s := m.store.Load()
+	if s == nil {
+		return false, nil
+	}
+	return s.follower.Foresee(previous, e.Data, e.Mark)
+}
+
 // plan returns the committed plan, or none if it cannot be read.
 func (m *machine) plan() (plan mover.Plan) {
 	m.mu.Lock()

@@ -89,7 +89,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	}
 	s.driver, err = start(driver.Config{
 		Self: h.Self, Site: h.Site, F: m.spec().F, Service: m.id,
-		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Mark: mark,
+		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Foresee: s.machine.foresee, Mark: mark,
 		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, Logger: m.logger,
 	})
 	close(s.started)

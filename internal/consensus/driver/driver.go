@@ -4,7 +4,7 @@
 // A Driver owns three goroutines, which end before [Driver.Stop] returns. One
 // feeds the group messages and time, one syncs the log, and one calls the
 // Machine. The last two hold no lock while they wait, so neither a slow disk nor a
-// slow Machine delays the group. All methods are safe for concurrent use.
+// slow Machine delays the group. A fourth runs while there are entries to foresee. All methods are safe for concurrent use.
 package driver
 
 import (
@@ -84,6 +84,10 @@ type Config struct {
 	WAL     *wal.WAL
 	Network Network
 	Machine Machine
+	// Foresee, if set, is shown a follower's entries in order before they commit, which they
+	// may never do, at the same time as any call to the Machine. previous is the mark that
+	// the entry before has if it is of the same term. After false the entry may be shown again.
+	Foresee func(previous []byte, e Entry) (bool, error)
 	// Mark is that of the Machine's checkpoint, or nil if it has no state.
 	Mark []byte
 	// Contacts returns nodes that may know the group. It must not block.
@@ -118,6 +122,7 @@ type Driver struct {
 	err          error
 	standing     group.Standing
 	timerAt      time.Duration
+	foresight    foresight
 	cancelFetch  context.CancelFunc // of the Fetch in progress
 	stepped      broadcast
 	leaseChanged broadcast
@@ -206,6 +211,7 @@ func (d *Driver) flush() {
 	if g.HasTask() {
 		d.taskDue.raise()
 	}
+	d.foreseeIfDue()
 	if d.cancelFetch != nil && !g.Fetching() {
 		d.cancelFetch()
 	}

@@ -11,12 +11,9 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-const (
-	// A commit waits this long for an append to carry it, before it is given a
-	// message of its own. Nothing waits for a witness to hear of one.
-	commitNoticeDelay  = time.Millisecond
-	witnessNoticeDelay = 50 * time.Millisecond
-)
+// witnessNoticeDelay is how long a commit waits for an append to carry it to a witness, before
+// it is given a message of its own. A full copy is told at once, since reads there wait for it.
+const witnessNoticeDelay = 50 * time.Millisecond
 
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
@@ -192,7 +189,7 @@ func (g *Group) tendNotice(m *Member, f *follower) {
 		return
 	}
 	if f.noticeAt == 0 {
-		f.noticeAt = g.now + commitNoticeDelay
+		f.noticeAt = g.now
 		if m.Kind == Witness && commit > g.roster.At.Index {
 			f.noticeAt = g.now + witnessNoticeDelay
 		}

@@ -116,6 +116,16 @@ func (g *Group) sources() []id.Node {
 	return slices.Concat(nodes[first:], nodes[:first])
 }
 
+// Uncommitted returns the entries after taken that a follower's copy can expect to apply once
+// they commit. There are none, and from is past through, while committed ones come first.
+func (g *Group) Uncommitted(taken id.Index) (from, through id.Index) {
+	c := &g.copy
+	if taken = max(taken, c.applied.Index); g.err != nil || g.lead != nil || c.led != 0 || !c.present || taken < g.commit {
+		return 1, 0
+	}
+	return taken + 1, g.log.Last()
+}
+
 // Applied tells the Group how far an [Apply] task got.
 func (g *Group) Applied(now time.Duration, through Position) {
 	g.run(now, func() {

@@ -10,7 +10,7 @@
 //   - The mark never passes a tombstone, so a restarted member meets it again.
 //
 // The package starts no goroutines and reads no clock. A Follower is not safe for
-// concurrent use, except for Checkpoint.
+// concurrent use, except for Checkpoint and Foresee.
 package follow
 
 import (
@@ -29,8 +29,9 @@ var ErrDiverged = errors.New("the copy has diverged from its log")
 
 // Follower applies committed entries to one volume.
 type Follower struct {
-	volume  *volume.Volume
-	applier *patch.Applier
+	volume   *volume.Volume
+	applier  *patch.Applier
+	foreseen foresight
 
 	version id.Version
 	mark    []byte // the log's, of the last entry that the volume reflects
@@ -106,6 +107,9 @@ func (f *Follower) Lead() {
 // Reset drops the head and all that is not committed (I4). If that interrupts a
 // cut, it returns true, and the caller must apply the entries since Mark again.
 func (f *Follower) Reset() (interrupted bool) {
+	f.foreseen.decoding.Lock()
+	defer f.foreseen.decoding.Unlock()
+	f.foreseen.drop()
 	interrupted = f.unfinished != 0
 	f.applier.Reset()
 	f.volume.Rollback()
@@ -119,6 +123,27 @@ func (f *Follower) Apply(term id.Term, data, logMark []byte) (entry.Entry, error
 	if f.retired {
 		return entry.Entry{Kind: entry.Tombstone}, nil
 	}
+	if f.foreseen.take(logMark) {
+		return f.commit(term, data, logMark, true)
+	}
+	f.foreseen.decoding.Lock()
+	defer f.foreseen.decoding.Unlock()
+	if f.foreseen.take(logMark) { // it was being decoded just then
+		return f.commit(term, data, logMark, true)
+	}
+	if f.foreseen.drop() {
+		f.discard()
+		f.volume.Rollback()
+	}
+	e, err := f.commit(term, data, logMark, f.sealed)
+	if err == nil && !f.sealed && !f.retired {
+		f.foreseen.frontier = logMark
+	}
+	return e, err
+}
+
+// commit takes in an entry. If it is decoded, the volume has its bytes already.
+func (f *Follower) commit(term id.Term, data, logMark []byte, decoded bool) (entry.Entry, error) {
 	if f.unfinished != 0 && f.unfinished != term {
 		f.discard()
 	}
@@ -128,7 +153,7 @@ func (f *Follower) Apply(term id.Term, data, logMark []byte) (entry.Entry, error
 		if e, err = entry.Decode(data); err != nil {
 			return e, fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
-		if err := f.apply(term, e); err != nil {
+		if err := f.apply(term, e, decoded); err != nil {
 			return e, err
 		}
 	}
@@ -139,10 +164,10 @@ func (f *Follower) Apply(term id.Term, data, logMark []byte) (entry.Entry, error
 	return e, f.volume.Commit(f.version, joinMark(logMark, f.notes))
 }
 
-func (f *Follower) apply(term id.Term, e entry.Entry) error {
+func (f *Follower) apply(term id.Term, e entry.Entry, decoded bool) error {
 	switch e.Kind {
 	case entry.Part:
-		return f.applyPart(term, e)
+		return f.applyPart(term, e, decoded)
 	case entry.Report:
 		f.notes.moment = e.Moment
 	case entry.Plan:
@@ -158,7 +183,7 @@ func (f *Follower) apply(term id.Term, e entry.Entry) error {
 	return nil
 }
 
-func (f *Follower) applyPart(term id.Term, e entry.Entry) error {
+func (f *Follower) applyPart(term id.Term, e entry.Entry, decoded bool) error {
 	header, err := patch.Describe(e.Payload)
 	switch {
 	case err != nil:
@@ -168,7 +193,7 @@ func (f *Follower) applyPart(term id.Term, e entry.Entry) error {
 	case !header.First && f.unfinished == 0:
 		return fmt.Errorf("%w: a cut arrived without its beginning", ErrDiverged)
 	}
-	if !f.sealed {
+	if !decoded {
 		if _, err := f.applier.Apply(e.Payload); err != nil {
 			return fmt.Errorf("apply the cut after version %d: %w", f.version, err)
 		}
