@@ -31,9 +31,13 @@ type instance struct {
 	launcher app.Launcher
 	live     bool
 	born     time.Time
+	ctx      context.Context
 	stop     context.CancelFunc
-	mount    *capture.Mount
-	app      *app.App
+	// origin pins the version at which it starts, and held is the primary's locks there.
+	origin *volume.View
+	held   []locks.Lock
+	mount  *capture.Mount
+	app    *app.App
 
 	at    *point        // whose view is not this instance's to use
 	moved time.Time     // when it came there
@@ -46,6 +50,7 @@ type instance struct {
 	stuck   time.Time // since when slow reads have kept it from moving, if they do
 	retired bool      // it will admit none again
 	cause   error     // of an untimely end
+	heir    *instance // that takes over its mount, if any
 }
 
 func (in *instance) admits(atLeast id.Version) bool {
@@ -65,41 +70,75 @@ func (e tamperingError) Error() string { return "it " + string(e) }
 
 // start launches a container at the newest point.
 func (r *Reader) start(now time.Time) {
-	view, err := r.cfg.Volume.ViewAt(r.newest.version)
+	if in := r.prepare(now); in != nil {
+		dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
+		r.goroutines.Go(func() { r.host(in, dir) })
+	}
+}
+
+// prepare returns the instance that is now starting, or nil.
+func (r *Reader) prepare(now time.Time) *instance {
+	origin, err := r.cfg.Volume.ViewAt(r.newest.version)
 	if err != nil { // the volume is closed or has failed, which its owner deals with
 		r.pace.failed(now, 0)
-		return
+		return nil
 	}
-	ctx, stop := context.WithCancel(r.ctx)
 	in := &instance{
-		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, stop: stop,
+		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, origin: origin, held: r.newest.held,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
+	in.ctx, in.stop = context.WithCancel(r.ctx)
 	r.starting, r.demand = in, demand{}
 	r.alive++
 	r.stats.Starts++
-	dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
-	held := in.at.held
-	r.goroutines.Go(func() {
-		defer view.Close()
-		err := r.host(ctx, in, dir, view, held)
-		r.ended(in, err)
-	})
+	return in
 }
 
-// host runs an instance until ctx ends or its app does.
-func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
-	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger}); err != nil {
-		return err
+// restart replaces the container of a live reader that rule 5 has ended, but not its mount.
+// That befalls every reader when the primary changes, and a new mount's cache would be empty.
+func (r *Reader) restart(now time.Time, in *instance) {
+	if r.starting == nil && r.newest != nil && r.kind(now) == spec.ReadersLive && !now.Before(r.pace.restUntil) && in.mount.Err() == nil {
+		in.heir = r.prepare(now)
 	}
-	defer func() {
-		if err := errors.Join(in.mount.Close(), os.Remove(dir)); err != nil {
-			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
+}
+
+// host keeps a mount for an instance, and then for each of its heirs.
+func (r *Reader) host(in *instance, dir string) {
+	view := in.origin
+	defer view.Close()
+	mount, err := capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger})
+	if err != nil {
+		r.ended(in, err)
+		return
+	}
+	err = mount.HoldLocks(in.held)
+	for {
+		if in.mount = mount; err == nil {
+			err = r.runApp(in, dir)
 		}
-	}()
-	if err := in.mount.HoldLocks(held); err != nil {
-		return err
+		heir := r.heirOf(in)
+		if heir == nil {
+			break
+		}
+		r.ended(in, err)
+		in, err = heir, mount.Advance(heir.origin, locks.Report{Held: heir.held})
+		in.origin.Close()
 	}
+	if err := errors.Join(mount.Close(), os.Remove(dir)); err != nil {
+		r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
+	}
+	r.ended(in, err)
+}
+
+// heirOf is for an instance whose app has gone, and which is therefore retired and can get no heir later.
+func (r *Reader) heirOf(in *instance) *instance {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return in.heir
+}
+
+// runApp runs an instance's container until it is stopped or ends.
+func (r *Reader) runApp(in *instance, dir string) (err error) {
 	if in.app, err = in.launcher.Start(dir); err != nil {
 		return err
 	}
@@ -108,14 +147,14 @@ func (r *Reader) host(ctx context.Context, in *instance, dir string, view *volum
 			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
 		}
 	}()
-	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
-	err = awaitReady(ctx, in)
+	stopReleasing := r.releaseLocksWithPrimary(in.mount, in.held)
+	err = awaitReady(in)
 	if stopReleasing(); err != nil {
 		return err
 	}
 	r.install(in)
 	select {
-	case <-ctx.Done():
+	case <-in.ctx.Done():
 	case <-in.app.Done():
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -153,8 +192,8 @@ func (r *Reader) releaseLocksWithPrimary(mount *capture.Mount, held []locks.Lock
 // errLocksShutOut stands for a live reader that would not start beside the primary's locks.
 var errLocksShutOut = errors.New("it did not start while the primary's locks were held")
 
-func awaitReady(ctx context.Context, in *instance) error {
-	err := in.app.WaitHealthy(ctx)
+func awaitReady(in *instance) error {
+	err := in.app.WaitHealthy(in.ctx)
 	if !in.live {
 		in.mount.Settle() // a fresh process may recover, migrate and tidy as it likes
 		return err

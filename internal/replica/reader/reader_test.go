@@ -233,6 +233,26 @@ func TestRule5RestartedPrimary(t *testing.T) {
 	g.wantEvent(EventRestarted, "taken a write lock")
 }
 
+func TestRule5KeepsTheMountAndItsCache(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.wantRead(count, g.write("/sql", insert), "1")
+	running := func() (in *instance, rested bool) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.current, time.Now().After(g.pace.restUntil)
+	}
+	for _, want := range []string{"2", "3"} {
+		eventually(t, "the reader has rested", func() bool { _, rested := running(); return rested })
+		before, _ := running()
+		check(t, g.primary.Kill())
+		g.startPrimary()
+		g.wantRead(count, g.write("/sql", insert), want)
+		if after, _ := running(); after == before || after.mount != before.mount {
+			t.Fatalf("a new container: %t; the same mount: %t", after != before, after.mount == before.mount)
+		}
+	}
+}
+
 func TestRule5LostReports(t *testing.T) {
 	g := startSQL(t, spec.ReadersLive)
 	g.post("/sql", insert)

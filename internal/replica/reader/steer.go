@@ -160,7 +160,10 @@ func (r *Reader) advance(in *instance) {
 	}
 	now := time.Now()
 	if err != nil {
-		r.condemn(now, in, err)
+		inheritable := !in.retired && (errors.Is(err, capture.ErrOutdated) || errors.Is(err, capture.ErrLockHeld))
+		if r.condemn(now, in, err); inheritable && r.ctx.Err() == nil {
+			r.restart(now, in)
+		}
 		return
 	}
 	in.at, in.moved, in.stuck = to, now, never
