@@ -41,6 +41,11 @@ moves: can-run
 bench-reads: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Reads$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
 
+## bench-rate: 20,000 requests/s on three continents, bare and at both levels (about 4 minutes; needs some 40 cores)
+.PHONY: bench-rate
+bench-rate: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'HighRate$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
+
 ## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
 bench-bytes: can-run
 	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' -benchtime 1x $(BENCHFLAGS) || failed=1; \

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,13 +19,14 @@ import (
 var (
 	journalMode = flag.String("journal", "wal", "SQLite's journal_mode in BenchmarkCapacity and BenchmarkPeak")
 	peakReads   = flag.Float64("peak-reads", requestsPerSecond-bookingsPerSecond, "reads a second in BenchmarkPeak: fewer suit a machine too small for all nodes and clients")
+	cold        = flag.Bool("cold", false, "empty the whole machine's page cache before those benchmarks, and leave out no warm-up")
 	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity and BenchmarkPeak, and compare")
 )
 
 const (
 	// A flood offers more writes than any machine takes, of which so many are let in at a time.
 	floodRate, floodInFlight = 12_000, 384
-	warmUp                   = 5 * time.Second
+	usualWarmUp              = 5 * time.Second
 	// writeFloor is the round trip to the nearest other site.
 	writeFloor = 10 * time.Millisecond
 )
@@ -90,6 +92,7 @@ func runBare(b *testing.B, config load.Config, synchronous string) (s stretch) {
 	app := startBareApp(b, Seed(b, StateBytes()), "--synchronous", synchronous, "--journal", *journalMode)
 	config.Bare, config.Path = true, filepath.Join(b.TempDir(), "bare.record")
 	config.Gateways = []load.Gateway{{Site: homeSite, URL: "http://" + app.at}}
+	warmUp := chill(b)
 	run, err := load.Start(b.Context(), config)
 	must(b, err)
 	Hold(b, warmUp)
@@ -109,6 +112,7 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	c := service.Cluster
 	awaitIndex(c)
 	config.Gateways = gatewayAt(c, homeSite)
+	warmUp := chill(b)
 	run := service.Load(config)
 	Hold(b, warmUp)
 
@@ -132,6 +136,16 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	s.judge(b, run.Path)
 	service.Verify()
 	return s
+}
+
+// chill does what -cold asks for, and returns the warm-up to leave out.
+func chill(b *testing.B) time.Duration {
+	if !*cold {
+		return usualWarmUp
+	}
+	syscall.Sync()
+	must(b, os.WriteFile("/proc/sys/vm/drop_caches", []byte("1"), 0))
+	return 0
 }
 
 // judge checks every answer in a record, and keeps those of the stretch.

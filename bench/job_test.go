@@ -104,8 +104,11 @@ func runDay(b *testing.B, level string) {
 	later := slices.DeleteFunc(slices.Clone(d.waits), func(w check.Wait) bool { return w.Due < length/10 })
 	figures["later score"] = waitFigures(d.report, later, level, d.faults)["score"]
 	// Some clients change site faster than their last answer's bytes can follow.
-	writes := slices.DeleteFunc(slices.Clone(later), func(w check.Wait) bool { return w.Kind == load.Read })
-	figures["later score on foot"] = waitFigures(d.report, append(writes, withoutTeleports(later)...), level, d.faults)["score"]
+	var onFoot []check.Wait
+	for _, r := range newRequests(later, level).those(func(r request) bool { return !r.teleported }) {
+		onFoot = append(onFoot, r.waited)
+	}
+	figures["later score on foot"] = waitFigures(d.report, onFoot, level, d.faults)["score"]
 	d.moveFigures(figures)
 	d.printSlowSpells()
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())

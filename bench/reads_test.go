@@ -1,9 +1,11 @@
 package bench
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,169 +15,192 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var readsRate = flag.Float64("reads-rate", 6000, "the requests a second of BenchmarkReads, writes included")
+var (
+	readsRate = flag.Float64("reads-rate", 6000, "the requests a second of BenchmarkReads, writes included")
+	highRate  = flag.Float64("high-rate", 20_000, "the requests a second of BenchmarkHighRate")
+	highShare = flag.Float64("high-writes", 0.2, "the share of them that are writes")
+)
 
-// readsWarmUp is left out of the figures: readers start, and their caches fill.
+// readsWarmUp is reported apart: readers start, and their caches fill.
 const readsWarmUp = 5 * time.Second
+
+// p99MarginMillis is how far a p99 excess may lie above the bare container's.
+const p99MarginMillis = 10
 
 // BenchmarkReads spreads the peak load evenly over the reference network, with
 // a full copy on each continent, and measures where and how soon reads are answered.
+// If the bare leg is left out, its excess is taken to be zero.
 func BenchmarkReads(b *testing.B) {
+	config, bareMillis := load.Config{Rate: *readsRate}, 0.0
+	b.Run(bareLeg, func(b *testing.B) { bareMillis = runSpreadBare(b, config).reportBare(NewTable(b)) })
 	for _, readers := range []string{"live", "snapshot"} {
 		for _, level := range []string{"session", "linearizable"} {
-			b.Run(readers+"-"+level, func(b *testing.B) { benchmarkReads(b, readers, level) })
+			b.Run(readers+"-"+level, func(b *testing.B) {
+				table := NewTable(b)
+				run := runSpread(b, table, config, readers, level)
+				run.reportReads(table, readers == "live", bareMillis+p99MarginMillis)
+				run.reportHops(table)
+			})
 		}
 	}
 }
 
-func benchmarkReads(b *testing.B, readers, level string) {
-	table := NewTable(b)
+// BenchmarkHighRate holds a service at 20,000 requests/s on the reference network to the p99 target.
+func BenchmarkHighRate(b *testing.B) {
+	config, bareMillis := load.Config{Rate: *highRate, Mix: load.DefaultMix}, 0.0
+	config.Mix.Writes, config.Mix.Rereads = *highShare, 0
+	b.Run(bareLeg, func(b *testing.B) { bareMillis = runSpreadBare(b, config).reportBare(NewTable(b)) })
+	for _, level := range levels {
+		b.Run(level, func(b *testing.B) {
+			table := NewTable(b)
+			run := runSpread(b, table, config, "live", level)
+			run.reportLateness(table)
+			for _, kind := range []load.Kind{load.Read, load.Write} {
+				waits := run.steady.those(func(w request) bool { return w.Kind == kind && !w.teleported })
+				table.Notef(kindNames[kind], "%.0f/s; excess %s", float64(len(waits))/run.length.Seconds(), percentiles(waits.excesses()))
+				table.AtMost("  p99 on the worst continent", "%.1f ms", waits.worstP99Millis(), bareMillis+p99MarginMillis)
+			}
+			run.reportHops(table)
+		})
+	}
+}
+
+// spread is a checked run whose load came evenly from all sites.
+type spread struct {
+	level           string
+	length          time.Duration
+	warming, steady requests
+}
+
+func newSpread(b *testing.B, path, level string, from, until time.Duration, adjust func(*check.Wait)) spread {
+	record, err := load.ReadFile(path)
+	must(b, err)
+	waits := check.Waits(record)
+	for i := range waits {
+		adjust(&waits[i])
+	}
+	all := newRequests(waits, level)
+	return spread{
+		level: level, length: until - from,
+		warming: all.those(func(w request) bool { return w.Due < from }),
+		steady:  all.those(func(w request) bool { return from <= w.Due && w.Due < until }),
+	}
+}
+
+func runSpreadBare(b *testing.B, config load.Config) spread {
+	home, app := Continents[0][0], startBareApp(b, Seed(b, StateBytes()))
+	config.Gateways, config.Bare, config.Path = app.placeAt(home), true, filepath.Join(b.TempDir(), "record")
+	defer CollectRarely()()
+	clients, err := load.Start(b.Context(), config)
+	must(b, err)
+	Hold(b, readsWarmUp)
+	from := clients.Elapsed()
+	Hold(b, Length(30*time.Second))
+	until := clients.Elapsed()
+	must(b, clients.Finish())
+	must(b, os.RemoveAll(app.dir)) // or the kernel would write it out during the next run
+	return newSpread(b, config.Path, "linearizable", from, until, func(w *check.Wait) { w.Primary, w.ServedBy = home, home })
+}
+
+func runSpread(b *testing.B, table *Table, config load.Config, readers, level string) spread {
 	c := Up(b, Reference(1), StateBytes())
 	service := Deploy(c, Quaystall().With(rig.Spec{"readers": readers, "consistency": level}), Seed(b, StateBytes()), Continents[0][0])
 	for _, sites := range Continents[1:] {
 		c.Run("copy", "add", service.Name, "--site", sites[0])
 	}
-
 	defer CollectRarely()()
-	clients := service.Load(load.Config{Rate: *readsRate})
+	clients := service.Load(config)
 	Hold(b, readsWarmUp)
-	from, before := clients.Elapsed(), c.Sample()
+	before := c.Sample()
+	from := clients.Elapsed()
 	Hold(b, Length(30*time.Second))
-	until, after := clients.Elapsed(), c.Sample()
-	clients.Check(check.Options{})
+	until := clients.Elapsed()
+	after := c.Sample()
+	clients.Check(check.Options{Timeout: checkTimeout})
+	reportNodes(table, c, before, after)
+	return newSpread(b, clients.Path, level, from, until, func(*check.Wait) {})
+}
 
-	record, err := load.ReadFile(clients.Path)
-	must(b, err)
-	waits := slices.DeleteFunc(check.Waits(record), func(w check.Wait) bool { return w.Due < from || w.Due > until })
-	reportReads(table, waits, level, readers == "live")
-	reportHops(table, waits)
-	reportReaders(table, c, before, after)
+func reportNodes(table *Table, c *rig.Cluster, before, after rig.Sample) {
+	cores := func(cpu time.Duration) float64 { return cpu.Seconds() / after.At.Sub(before.At).Seconds() }
+	for _, node := range c.Nodes() {
+		was, is, metrics := before.Nodes[node.Name], after.Nodes[node.Name], c.Metrics(node.Name)
+		text := fmt.Sprintf("%.2f cores", cores(is.CPU+is.FlusherCPU-was.CPU-was.FlusherCPU))
+		if starts := metrics.Sum("driftwell_reader_starts_total"); starts > 0 {
+			text += fmt.Sprintf(", its apps %.2f; %.0f starts, %.0f moves", cores(is.AppCPU-was.AppCPU), starts, metrics.Sum("driftwell_reader_advances_total"))
+		}
+		table.Notef(node.Site, "%s", text)
+	}
+}
+
+func (s spread) reportLateness(table *Table) {
+	late := s.steady.times(func(w request) time.Duration { return w.Late })
+	table.AtMost("the generator's p99 lateness", "%.2f ms", quantileMillis(late, 0.99), maxLateMillis)
+}
+
+// reportBare returns the bare container's worst p99 excess.
+func (s spread) reportBare(table *Table) (millis float64) {
+	s.reportLateness(table)
+	for _, kind := range []load.Kind{load.Read, load.Write} {
+		waits := s.steady.those(func(w request) bool { return w.Kind == kind })
+		table.Notef(kindNames[kind], "%.0f/s; excess %s", float64(len(waits))/s.length.Seconds(), percentiles(waits.excesses()))
+		millis = max(millis, waits.worstP99Millis())
+	}
+	return millis
 }
 
 // reportReads holds only live readers to the targets.
-func reportReads(table *Table, waits []check.Wait, level string, targets bool) {
+func (s spread) reportReads(table *Table, targets bool, wantP99Millis float64) {
 	const wantNearPercent, wantMedianMillis = 99, 2
-	var late []time.Duration
-	for _, w := range waits {
-		late = append(late, w.Late)
+	atLeast, atMost := table.AtLeast, table.AtMost
+	if !targets {
+		atMost = func(name, format string, got, _ float64) { table.Notef(name, format, got) }
+		atLeast = atMost
 	}
-	table.Notef("generator late, p50 and p99", "%.2f, %.2f ms", quantileMillis(late, 0.5), quantileMillis(late, 0.99))
-
-	all, afterWrite := splitReads(waits)
-	for _, group := range []struct {
-		name  string
-		reads []check.Wait
-	}{{"reads", all}, {"reads straight after a write", afterWrite}} {
-		near, excess := measureReads(group.reads, level)
-		table.Notef(group.name, "%d", len(group.reads))
-		switch name := "  on the client's continent"; {
-		case level != "session":
-		case targets:
-			table.AtLeast(name, "%.2f%%", near, wantNearPercent)
-		default:
-			table.Notef(name, "%.2f%%", near)
+	s.reportLateness(table)
+	reads := s.steady.those(func(w request) bool { return w.Kind == load.Read })
+	group := func(name string, reads requests) {
+		table.Notef(name, "%d; excess %s", len(reads), percentiles(reads.excesses()))
+		if s.level == "session" {
+			near := reads.those(func(w request) bool { return ContinentOf(w.ServedBy) == ContinentOf(w.Site) })
+			atLeast("  on the client's continent", "%.2f%%", 100*float64(len(near))/float64(len(reads)), wantNearPercent)
 		}
-		if name, median := "  median excess", quantileMillis(excess, 0.5); targets && len(group.reads) == len(all) {
-			table.AtMost(name, "%.2f ms", median, wantMedianMillis)
-		} else {
-			table.Notef(name, "%.2f ms", median)
-		}
-		table.Notef("  p90, p99 excess", "%.2f, %.2f ms", quantileMillis(excess, 0.9), quantileMillis(excess, 0.99))
+		table.Notef("  p99 on the worst continent", "%.1f ms", reads.worstP99Millis())
+		atMost("  the same, without teleports", "%.1f ms", reads.those(request.possibleRead).worstP99Millis(), wantP99Millis)
 	}
-	_, excess := measureReads(withoutTeleports(waits), level)
-	table.Notef("reads of clients no faster than the network", "%s", percentiles(excess))
-	for _, site := range slices.Concat(Continents...) {
-		near, excess := measureReads(slices.DeleteFunc(slices.Clone(all), func(w check.Wait) bool { return w.Site != site }), level)
-		table.Notef("reads from "+site, "%.1f%% near; %.2f, %.2f ms", near, quantileMillis(excess, 0.5), quantileMillis(excess, 0.99))
-	}
-}
-
-// splitReads returns the reads, and those of them that a client made as soon as its write was answered.
-func splitReads(waits []check.Wait) (all, afterWrite []check.Wait) {
-	slices.SortFunc(waits, func(a, b check.Wait) int { return cmp.Compare(a.Due, b.Due) })
-	previous := map[uint32]check.Wait{}
-	for _, w := range waits {
-		if w.Kind == load.Read {
-			all = append(all, w)
-			if p := previous[w.Client]; p.Kind == load.Write && p.Wait != check.Forever && w.Due-p.Due-p.Wait < time.Millisecond {
-				afterWrite = append(afterWrite, w)
-			}
-		}
-		previous[w.Client] = w
-	}
-	return all, afterWrite
-}
-
-// withoutTeleports returns the reads, less those of a client that was answered at another
-// site so lately that not even a packet could have come from there. waits are in order.
-func withoutTeleports(waits []check.Wait) (reads []check.Wait) {
-	topology, previous := Reference(1), map[uint32]check.Wait{}
-	for _, w := range waits {
-		p := previous[w.Client]
-		if w.Kind == load.Read && (p.Site == "" || p.Site == w.Site || w.Due-p.Due-p.Wait >= topology.RTT(p.Site, w.Site)/2) {
-			reads = append(reads, w)
-		}
-		previous[w.Client] = w
-	}
-	return reads
+	group("reads", reads)
+	atMost("  median excess", "%.2f ms", quantileMillis(reads.excesses(), 0.5), wantMedianMillis)
+	group("straight after a write", reads.those(func(w request) bool { return w.afterWrite }))
+	table.Notef("while readers start, without teleports", "%s", percentiles(s.warming.those(request.possibleRead).excesses()))
+	table.Notef("writes", "%s", percentiles(s.steady.those(func(w request) bool { return w.Kind == load.Write }).excesses()))
 }
 
 // reportHops says where the time of reads went, by their Server-Timing.
-func reportHops(table *Table, waits []check.Wait) {
-	duration := func(millis float32) time.Duration { return time.Duration(millis * float32(time.Millisecond)) }
-	var client, forwarding, queue, app, commit []time.Duration
+func (s spread) reportHops(table *Table) {
 	topology := Reference(1)
-	for _, w := range withoutTeleports(waits) {
-		t := w.Timing
-		if w.Wait == check.Forever {
-			continue
-		}
-		client = append(client, w.Wait-w.Late-duration(t.ForwardingMillis+t.QueueMillis+t.AppMillis+t.CommitMillis))
-		if w.Site != w.ServedBy {
-			forwarding = append(forwarding, duration(t.ForwardingMillis)-topology.RTT(w.Site, w.ServedBy))
-		}
-		queue, app, commit = append(queue, duration(t.QueueMillis)), append(app, duration(t.AppMillis)), append(commit, duration(t.CommitMillis))
+	reads := s.steady.those(func(w request) bool { return w.possibleRead() && w.Wait != check.Forever })
+	hop := func(name string, reads requests, took func(request) float32) {
+		table.Notef(name, "%s", percentiles(reads.times(func(w request) time.Duration { return time.Duration(took(w) * 1e6) })))
 	}
-	table.Notef("between client and gateway", "%s", percentiles(client))
-	table.Notef("forwarding, beyond the round trip", "%s", percentiles(forwarding))
-	table.Notef("waiting for a reader", "%s", percentiles(queue))
-	table.Notef("in the app", "%s", percentiles(app))
-	table.Notef("waiting for a lease or a commit", "%s", percentiles(commit))
+	hop("in the generator", reads, func(w request) float32 { return float32(millis(w.Late)) })
+	hop("between client and gateway", reads, func(w request) float32 {
+		return float32(millis(w.Wait-w.Late)) - w.Timing.ForwardingMillis - w.Timing.QueueMillis - w.Timing.AppMillis - w.Timing.CommitMillis
+	})
+	hop("forwarding, beyond the round trip", reads.those(func(w request) bool { return w.Site != w.ServedBy }), func(w request) float32 {
+		return w.Timing.ForwardingMillis - float32(millis(topology.RTT(w.Site, w.ServedBy)))
+	})
+	hop("waiting for a reader", reads, func(w request) float32 { return w.Timing.QueueMillis })
+	hop("in the app", reads, func(w request) float32 { return w.Timing.AppMillis })
+	hop("waiting for a lease or a commit", reads, func(w request) float32 { return w.Timing.CommitMillis })
 }
 
 func percentiles(times []time.Duration) string {
 	return fmt.Sprintf("p50 %.2f, p90 %.2f, p99 %.2f ms", quantileMillis(times, 0.5), quantileMillis(times, 0.9), quantileMillis(times, 0.99))
 }
 
-func measureReads(reads []check.Wait, level string) (nearPercent float64, excess []time.Duration) {
-	topology, near := Reference(1), 0
-	for _, w := range reads {
-		excess = append(excess, Excess(topology, level, w))
-		if ContinentOf(w.ServedBy) == ContinentOf(w.Site) {
-			near++
-		}
-	}
-	return 100 * float64(near) / float64(len(reads)), excess
-}
-
 func quantileMillis(times []time.Duration, q float64) float64 {
-	if len(times) == 0 {
-		return check.Forever.Seconds() * 1000
+	if slices.Sort(times); len(times) == 0 || times[int(q*float64(len(times)))] == check.Forever {
+		return math.Inf(1)
 	}
-	slices.Sort(times)
-	return times[int(q*float64(len(times)))].Seconds() * 1000
-}
-
-func reportReaders(table *Table, c *rig.Cluster, before, after rig.Sample) {
-	seconds := after.At.Sub(before.At).Seconds()
-	for _, node := range c.Nodes() {
-		metrics := c.Metrics(node.Name)
-		total := func(name string) float64 { return metrics.Sum("driftwell_reader_" + name + "_total") }
-		if total("starts") == 0 {
-			continue
-		}
-		was, is := before.Nodes[node.Name], after.Nodes[node.Name]
-		table.Notef(fmt.Sprint("reader at ", node.Site), "%.0f starts, %.0f advances; the node took %.1f cores",
-			total("starts"), total("advances"), (is.CPU-was.CPU).Seconds()/seconds)
-	}
+	return millis(times[int(q*float64(len(times)))])
 }
