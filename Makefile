@@ -13,9 +13,13 @@ LINT := .cache/bin/golangci-lint
 build: setup
 	go build $(TAGS) -o bin/driftwell ./cmd/driftwell
 
-## demo: Quaystall follows the sun over three continents, with the dashboard, until Ctrl-C
-demo: can-run build
+.PHONY: example
+## example: Quaystall's image, build/quaystall.tar
+example: setup
 	go run ./test/cmd/mkimage quaystall
+
+## demo: Quaystall follows the sun over three continents, with the dashboard, until Ctrl-C
+demo: can-run build example
 	go build -o build/driftload ./test/cmd/driftload
 	scripts/demo
 

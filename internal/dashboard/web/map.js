@@ -1,7 +1,7 @@
 // The world map: demand as light, members as marks, and the log, copies and moves as arcs.
 
 import { Camera } from "./camera.js";
-import { byID, render, svg } from "./dom.js";
+import { byID, html, render, svg } from "./dom.js";
 import { count, millis, plural, rate } from "./format.js";
 
 // Sites without a location stand on a shelf along the bottom.
@@ -122,10 +122,5 @@ function drawLegend(service) {
     ? [[mark("primary"), "primary"], [mark("backup"), "backup"], [mark("witness"), "witness"], [stroke("log"), "log"]]
     : [[mark("host"), "has members"]];
   const keys = [[svg("circle", { class: "glow", r: 10 }), "demand"], ...members, [stroke("copying"), "copy"], [stroke("move"), "move"]];
-  let right = 0;
-  render(byID("legend"), keys.map(([symbol, name]) => {
-    const x = right + 12;
-    right += 44 + name.length * 6.5;
-    return svg("g", { transform: `translate(${x} 12)` }, symbol, svg("text", { x: 17, y: 4 }, name));
-  }));
+  render(byID("legend"), keys.map(([symbol, name]) => html("span", {}, svg("svg", { viewBox: "-14 -12 28 24", width: 28, height: 24 }, symbol), name)));
 }

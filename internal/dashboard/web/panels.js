@@ -13,7 +13,7 @@ export function drawHeading({ service, overview, status, statusTrouble, trouble 
   const facts = overview && [overview.services[0].consistency, status && bytes(status.state_bytes), status && `version ${status.version}`];
   render(byID("heading"),
     html("a", { href: "#/" }, "All services"), muted("/"), html("h1", {}, service),
-    !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", "Serving, fully redundant")),
+    !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", `${status.asleep ? "Asleep" : "Serving"}, fully redundant`)),
     facts && muted(facts.filter(Boolean).join(" · ")));
 }
 
@@ -22,7 +22,7 @@ const routine = /^(reader-.*|promoted|demoted|joined|fetching|elected|handover|h
 const tones = [
   [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered/, "bad"],
   [/^planned|^placement/, "demand"],
-  [/^primary|^handover|^copied|^deployed/, "good"],
+  [/^primary|^handover|^copied|^deployed|^released/, "good"],
 ];
 
 export function drawEvents({ events, service, search }) {
