@@ -2,30 +2,34 @@ package admin_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // list puts a service in every node's mirror, with its primary at the first of its members.
-func (f fixture) list(name string, owner id.Tenant, members ...id.Node) id.Service {
+func list(t testing.TB, cluster *admintest.Cluster, name string, owner id.Tenant, members ...id.Node) id.Service {
 	declared := spec.Default()
 	declared.Name = name
 	record := catalog.Service{
 		ID: id.Service{Name: name, Incarnation: 1}, Revision: 1, State: catalog.Ready, Publication: catalog.Publication{Spec: declared},
 		Tenant: owner, TokenKey: []byte("key"), Primary: members[0], Members: members,
 	}
-	for _, node := range f.Nodes {
-		check(f.t, node.Catalog.Learn(record))
+	for _, node := range cluster.Nodes {
+		check(t, node.Catalog.Learn(record))
 	}
 	return record.ID
 }
@@ -39,7 +43,7 @@ func (f fixture) keepBusy(node id.Node, service string, wait time.Duration) {
 	})
 }
 
-func awaitOverview(t *testing.T, client *admin.Client, of admin.Selection, what string, wanted func(admin.Overview) bool) (view admin.Overview) {
+func awaitOverview(t testing.TB, client *admin.Client, of admin.Selection, what string, wanted func(admin.Overview) bool) (view admin.Overview) {
 	t.Helper()
 	await(t, what, func() bool {
 		var err error
@@ -53,9 +57,9 @@ func TestAnOverviewOfAFleetShowsTheTroubledAndTheBusiest(t *testing.T) {
 	const services = 5000
 	f := start(t)
 	for i := range services - 1 {
-		f.list(fmt.Sprintf("shop-%d", i), "", "a", "b")
+		list(t, f.Cluster, fmt.Sprintf("shop-%d", i), "", "a", "b")
 	}
-	f.list("unlucky", "", "c", "d")
+	list(t, f.Cluster, "unlucky", "", "c", "d")
 	f.keepBusy("b", "shop-999", 10*time.Millisecond)
 	f.keepBusy("c", "shop-999", 200*time.Millisecond)
 	f.Nodes["d"].Kill()
@@ -87,8 +91,8 @@ func TestAnOverviewShowsATenantNothingOfAnother(t *testing.T) {
 	check(t, err)
 	acme := admin.NewClient(config)
 	defer acme.Close()
-	f.list("mine", "acme", "a")
-	theirs := f.list("theirs", "rival", "b")
+	list(t, f.Cluster, "mine", "acme", "a")
+	theirs := list(t, f.Cluster, "theirs", "rival", "b")
 	check(t, f.Nodes["a"].Catalog.Grant(t.Context(), placement.Permit{Service: theirs, Node: "c", From: "b", To: "c"}))
 	f.keepBusy("a", "mine", time.Millisecond)
 	f.keepBusy("b", "theirs", time.Millisecond)
@@ -103,4 +107,31 @@ func TestAnOverviewShowsATenantNothingOfAnother(t *testing.T) {
 	}
 	_, err = acme.Overview(t.Context(), admin.Selection{Service: "theirs"})
 	wantError(t, err, admin.NotFound, "no service named")
+}
+
+// BenchmarkOverview has every one of 5,000 services busy at every gateway, which is the worst case.
+func BenchmarkOverview(b *testing.B) {
+	cluster := admintest.New(b, "a", "b", "c", "d")
+	client := admin.NewClient(cluster.Config)
+	defer client.Close()
+	var names []string
+	for i := range 5000 {
+		names = append(names, list(b, cluster, fmt.Sprintf("shop-%d", i), "", "a", "b", "c").Name)
+	}
+	controltest.Run(b, func(ctx context.Context) {
+		for tick := time.Tick(traffic.Window / 4); ctx.Err() == nil; <-tick {
+			for _, node := range cluster.Nodes {
+				for _, name := range names {
+					node.Traffic.Count(name, false, false, rand.N(time.Second))
+				}
+			}
+		}
+	})
+	view := awaitOverview(b, client, admin.Selection{}, "requests show", func(v admin.Overview) bool { return v.Traffic.Reads.PerSecond > 0 })
+	for b.Loop() {
+		_, err := client.Overview(b.Context(), admin.Selection{})
+		check(b, err)
+	}
+	text, _ := json.Marshal(view)
+	b.ReportMetric(float64(len(text)), "answer-bytes")
 }

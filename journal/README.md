@@ -1,0 +1,49 @@
+# The journal
+
+Why each mechanism is as it is: the problem, what was tried, the numbers with their commands, and the wrong guesses. A page
+describes the code of its day. [docs/](../docs) and [the architecture](../ARCHITECTURE.md) describe the present.
+
+| State | |
+|---|---|
+| [Capture](capture.md) | How do you take a cut that `kill -9` could have left, `mmap` included? |
+| [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
+| [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
+| [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
+| [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
+
+| Consensus | |
+|---|---|
+| [Leases and elections](leases.md) | How can reads skip the quorum, and failovers still be quick? |
+| [The log](log.md) | How do thousands of groups share one disk's syncs? |
+| [Witnesses](witnesses.md) | How much log must a member with no state keep? |
+| [Rejoining](rejoin.md) | What may a member believe after a crash? |
+| [Liveness](liveness.md) | How do nodes connect, and notice a death? |
+
+| Requests | |
+|---|---|
+| [The gateway](gateway.md) | How is a new primary found without a storm? |
+| [At most once](at-most-once.md) | How do request IDs commit with their effects? |
+| [Readers](readers.md) | How can an unmodified app answer from a copy? |
+
+| Moving | |
+|---|---|
+| [Placement](placement.md) | When is a move or a copy worth its price? |
+| [The handover](handover.md) | How short can the pause be? |
+| [Repair](repair.md) | How does a group get back to full strength? |
+
+| Running it | |
+|---|---|
+| [The catalog](catalog.md) | How do nodes agree on what exists, and manage without? |
+| [Containers and images](containers.md) | How does an image become a process? |
+| [Real apps](real-apps.md) | What did other people's apps trip over? |
+| [Trying an app](trial.md) | What can `driftwell check` find out? |
+| [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |
+
+| Evidence | |
+|---|---|
+| [The checker](checker.md) | How is a record of requests judged? |
+| [The development cluster](devcluster.md) | How do continents and power cuts fit on one machine? |
+| [Simulation](simulation.md) | What do seeded runs of a whole service cover? |
+| [The soak](soak.md) | What did thousands of faults on real processes find? |
+| [The baseline](baseline.md) | How did the first whole day go? |
+| [Bugs](bugs.md) | Each real one, with the test that now holds it. |
