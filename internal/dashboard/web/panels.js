@@ -10,7 +10,7 @@ const muted = (text) => html("span", { class: "muted" }, text);
 export function drawHeading({ service, overview, status, statusTrouble, trouble }) {
   if (!service) return render(byID("heading"), html("h1", {}, "All services"));
   const problem = statusTrouble || status?.problem;
-  const facts = overview && [overview.services[0].consistency, status && bytes(status.state_bytes), status && `version ${status.version}`];
+  const facts = overview && [overview.services[0].consistency, status && bytes(status.state_bytes), status && `release ${status.release}`, status && `version ${status.version}`];
   render(byID("heading"),
     html("a", { href: "#/" }, "All services"), muted("/"), html("h1", {}, service),
     !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", `${status.asleep ? "Asleep" : "Serving"}, fully redundant`)),

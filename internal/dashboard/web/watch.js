@@ -37,7 +37,8 @@ export class Watch {
     // The counts of bytes begin again with each primary.
     const comparable = before?.primary.node === status.primary.node && status.bytes_written >= before.bytes_written;
     const perSecond = (field) => (comparable ? (status[field] - before[field]) / seconds : null);
-    const lag = Math.max(0, ...status.members.filter((m) => m.role !== "copying").map((m) => m.lag));
+    // Until a new primary has heard from a member, it takes that member to lack the whole log.
+    const lag = before && !comparable ? null : Math.max(0, ...status.members.filter((m) => m.role !== "copying").map((m) => m.lag));
     this.replication = record(this.replication, { lag, written: perSecond("bytes_written"), shipped: perSecond("bytes_shipped") }, historyMillis);
     [this.status, this.statusTrouble, this.#statusAt] = [status, "", Date.now()];
     if (status.primary.site) this.#notePrimaries([status]);
