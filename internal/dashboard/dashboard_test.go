@@ -50,8 +50,9 @@ func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Over
 	for i := range fleetServices {
 		if name := fmt.Sprintf("shop-%d", i); strings.Contains(name, of.Search) && (of.Service == "" || of.Service == name) {
 			if view.Selected++; view.Selected <= admin.MaxOverviewServices {
-				summary := admin.Summary{Name: name, State: catalog.Ready, Primary: replica.Place{Site: site(i % fleetSites)}}
-				view.Services = append(view.Services, admin.ServiceOverview{Summary: summary, Members: 3, Traffic: demand(i + 4)})
+				view.Services = append(view.Services, admin.ServiceOverview{
+					Name: name, State: catalog.Ready, Primary: replica.Place{Site: site(i % fleetSites)}, Members: 3, Traffic: demand(i + 4),
+				})
 			}
 		}
 	}
@@ -59,7 +60,7 @@ func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Over
 	for i := range fleetSites {
 		at, step := regions[i%len(regions)], i/len(regions)
 		at.Lat, at.Lon = at.Lat+float64(step*5%13), at.Lon+float64(2*step)
-		view.Sites = append(view.Sites, admin.SiteOverview{Name: site(i), Location: at, Nodes: 1, Primaries: fleetServices / fleetSites, Traffic: demand(i + 4)})
+		view.Sites = append(view.Sites, admin.SiteOverview{Name: site(i), Location: at, Nodes: 1, Members: 200, Primaries: fleetServices / fleetSites, Traffic: demand(i + 4)})
 	}
 	view.Sites[3].NodesDown, view.Sites[3].Traffic, view.Sites[4].Location = 1, admin.Traffic{}, catalog.Location{}
 	return view, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
 )
 
 const (
@@ -54,7 +55,9 @@ type Overview struct {
 
 // ServiceOverview is one service, with the members that it last published.
 type ServiceOverview struct {
-	Summary
+	Name        string            `json:"name"`
+	State       catalog.State     `json:"state"`
+	Primary     replica.Place     `json:"primary"`
 	Consistency consistency.Level `json:"consistency"`
 	Members     int               `json:"members"`
 	MembersDown int               `json:"members_down"`
@@ -150,14 +153,13 @@ func (s *Server) overview(r *http.Request) (Overview, error) {
 		return Overview{}, catalog.ErrNotLoaded
 	}
 	query := trafficQuery{Caller: callerOf(r.Context()), Selection: Selection{Service: r.FormValue("service"), Search: r.FormValue("search")}}
-	services := slices.DeleteFunc(s.Catalog.Services(), func(service catalog.Service) bool { return !query.selects(service) })
-	if query.Service != "" && len(services) == 0 {
+	view := s.survey(query)
+	if query.Service != "" && view.Selected == 0 {
 		return Overview{}, s.unknown(query.Service)
 	}
 	copies := make(chan []placement.Permit, 1)
 	go func() { copies <- s.copiesInTransit(r.Context(), query) }()
 
-	view := s.survey(services)
 	if len(view.Services) > MaxOverviewServices {
 		view.keepBusiest(askBriefly[map[string]int](r.Context(), s, methodBusiest, query))
 	}
@@ -190,7 +192,7 @@ func (s *Server) copiesInTransit(ctx context.Context, query trafficQuery) []plac
 }
 
 // survey returns all of an overview that this node knows by itself.
-func (s *Server) survey(services []catalog.Service) Overview {
+func (s *Server) survey(query trafficQuery) Overview {
 	sites, siteOf, down := map[id.Site]*SiteOverview{}, map[id.Node]*SiteOverview{}, map[id.Node]bool{}
 	for _, node := range s.Catalog.Nodes() {
 		site := cmp.Or(sites[node.Site], &SiteOverview{Name: node.Site})
@@ -201,9 +203,12 @@ func (s *Server) survey(services []catalog.Service) Overview {
 			site.NodesDown++
 		}
 	}
-	view := Overview{Selected: len(services), Services: make([]ServiceOverview, 0, len(services))}
-	for _, service := range services {
-		row := ServiceOverview{Summary: s.summarize(service), Consistency: service.Spec.Consistency, Members: len(service.Members)}
+	view := Overview{Services: []ServiceOverview{}}
+	for service := range s.Catalog.All() {
+		if !query.selects(service) {
+			continue
+		}
+		row := ServiceOverview{Name: service.ID.Name, State: service.State, Consistency: service.Spec.Consistency, Members: len(service.Members)}
 		for _, node := range service.Members {
 			if site := siteOf[node]; site != nil {
 				site.Members++
@@ -214,7 +219,9 @@ func (s *Server) survey(services []catalog.Service) Overview {
 		}
 		if site := siteOf[service.Primary]; site != nil {
 			site.Primaries++
+			row.Primary = replica.Place{Node: service.Primary, Site: site.Name}
 		}
+		view.Selected++
 		view.Troubled += min(row.MembersDown, 1)
 		view.Services = append(view.Services, row)
 	}

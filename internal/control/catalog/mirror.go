@@ -89,7 +89,7 @@ func (m *Mirror) Service(name string) (Service, bool) {
 // Services returns all records, tombstones included, by name.
 func (m *Mirror) Services() []Service {
 	m.mu.RLock()
-	services := slices.AppendSeq(make([]Service, 0, len(m.services)), maps.Values(m.services))
+	services := slices.Collect(maps.Values(m.services))
 	m.mu.RUnlock()
 	slices.SortFunc(services, func(a, b Service) int { return cmp.Compare(a.ID.Name, b.ID.Name) })
 	return services
