@@ -145,6 +145,16 @@ func TestABrowserFindsOneServiceInAFleet(t *testing.T) {
 			t.Errorf("%s is %s, want %s", expression, got, want)
 		}
 	}
+	const where = `document.querySelector("#map .site").getAttribute("transform")`
+	fitted := tab.Eval(where)
+	for _, gesture := range []chromedp.Action[chromedp.Void]{chromedp.Click(chromedp.CSS("#zoom button")), chromedp.DoubleClick(chromedp.CSS("#map"))} {
+		tab.Do(gesture)
+		moved := tab.Eval(where)
+		tab.Do(chromedp.Click(chromedp.CSS(`#zoom [value="0"]`)))
+		if back := tab.Eval(where); moved == fitted || back != fitted {
+			t.Errorf("a site at %s went to %s, and back to %s", fitted, moved, back)
+		}
+	}
 	tab.Do(chromedp.Click(chromedp.CSS("#routine")))
 	tab.Await("#events p", "gave b a vote")
 
