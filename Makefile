@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
+.PHONY: bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -60,6 +60,10 @@ bench-bytes: can-run
 bench-capacity: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Capacity$$|Peak$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
 
+## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
+bench-releases: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Releases$$' -benchtime 1x -state-mib 2048 $(BENCHFLAGS)
+
 ## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 10 minutes, 40 GB of disk)
 bench-move: can-run
 	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Move$$' -benchtime 1x $(BENCHFLAGS)
@@ -109,7 +113,7 @@ soak: can-run build
 		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
 	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
 
-## soak-deploys: the same storms with deploys, good and ruinous, among them (about 25 minutes on 8 cores)
+## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run
 	DRIFTWELL_KEEP=$(CURDIR)/build/failures go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithDeploys -rounds 16 -faults 15
 

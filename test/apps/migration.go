@@ -23,6 +23,8 @@ const (
 	EnvMigrationBytes = "MIGRATION_BYTES"
 	// EnvMigrationFails makes a migration destroy every file, and then crash.
 	EnvMigrationFails = "MIGRATION_FAILS"
+	// EnvStartsOnce makes the app crash at every start but the one that migrates.
+	EnvStartsOnce = "STARTS_ONCE"
 	// EnvPassword is printed at start-up, as careless apps do, and shown by GET /release.
 	EnvPassword = "PASSWORD"
 )
@@ -54,6 +56,9 @@ func migrate(dir string) error {
 	r, err := readRelease(dir)
 	if r.Password != "" {
 		slog.Info("connecting", "password", r.Password)
+	}
+	if r.Code == r.State && os.Getenv(EnvStartsOnce) != "" {
+		return errors.New("starting only once, as asked")
 	}
 	if err != nil || r.Code == r.State {
 		return err

@@ -119,6 +119,29 @@ func TestReleasesSucceedOrLeaveTheDataAsItWas(t *testing.T) {
 	s.Verify()
 }
 
+func TestAReleaseReachesAServiceThatIsAsleepBrokenOrFull(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("renames").With(drowsy).With(rig.Spec{"resources": rig.Spec{"disk": "8MiB"}}).WithEnv(apps.EnvSchema, "1"))
+	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
+	awaitShelved(c, s.Name)
+
+	greedy := s.Spec.WithEnv(apps.EnvSchema, "2", apps.EnvMigrationBytes, "16000000", apps.EnvStartsOnce, "yes")
+	expectFailure(c, deployArgs(c, greedy), "release 2 failed", "rehearsal")
+	awaitShelved(c, s.Name)
+	c.Deploy(greedy.With(rig.Spec{"resources": rig.Spec{"disk": "64MiB"}}))
+	expectFailure(c, []string{"rollback", s.Name}, "resources.disk")
+
+	// Its next start will be its second, wherever that is.
+	awaitShelved(c, s.Name)
+	c.Must(c.Kill(t.Context(), s.Primary()))
+	mended := s.Spec.With(rig.Spec{"resources": rig.Spec{"disk": "64MiB"}}).WithEnv(apps.EnvSchema, "3")
+	c.Deploy(mended)
+	if node := s.Primary(); runningRelease(s, node).State != "3" || countBookings(s, node, 1) != 1 {
+		t.Errorf("the releases are %+v", s.Releases())
+	}
+}
+
 func TestConcurrentDeploysAreOrderedOrRefused(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
