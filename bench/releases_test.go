@@ -1,4 +1,4 @@
-package bench_test
+package bench
 
 import (
 	"fmt"
@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -19,8 +18,8 @@ import (
 // and prints what the clients waited. It has no targets.
 func BenchmarkReleases(b *testing.B) {
 	const rate, calm = 1000, 3 * time.Second
-	c := bench.Up(b, rig.Sites(20*time.Millisecond, "london", "paris", "rome"), 2*bench.StateBytes())
-	service := bench.Deploy(c, bench.Quaystall(), bench.Seed(b, bench.StateBytes()), "london")
+	c := Up(b, rig.Sites(20*time.Millisecond, "london", "paris", "rome"), 2*StateBytes())
+	service := Deploy(c, Quaystall(), Seed(b, StateBytes()), "london")
 	bad := c.WriteSpec(service.Spec.With(rig.Spec{"port": 9, "limits": rig.Spec{"start_timeout": "5s"}}))
 	backup := filepath.Join(b.TempDir(), "backup")
 	for _, step := range []struct {
@@ -36,17 +35,17 @@ func BenchmarkReleases(b *testing.B) {
 		{"a restore beside it", []string{"restore", backup, "--name", "twin"}, false},
 	} {
 		clients := service.Load(load.Config{Rate: rate})
-		bench.Hold(b, calm)
+		Hold(b, calm)
 		began, command := time.Now(), c.Command(b.Context(), step.args...)
 		if out, err := command.CombinedOutput(); (err != nil) != step.fails {
 			b.Fatalf("%s: %v\n%s", step.name, err, out)
 		}
 		took := time.Since(began).Round(10 * time.Millisecond)
-		bench.Hold(b, calm)
-		memory := spec.FormatSize(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss * bench.KiB)
+		Hold(b, calm)
+		memory := spec.FormatSize(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss * KiB)
 		fmt.Printf("\n%s took %v, and the command at most %s of memory\n%v", step.name, took, memory, clients.Check(check.Options{}).Summary)
 	}
 	info, err := os.Stat(backup)
 	c.Must(err)
-	fmt.Printf("the backup of %s takes %s\n", spec.FormatSize(bench.StateBytes()), spec.FormatSize(info.Size()))
+	fmt.Printf("the backup of %s takes %s\n", spec.FormatSize(StateBytes()), spec.FormatSize(info.Size()))
 }

@@ -255,3 +255,25 @@ func TestDrainingOutlastsARestart(t *testing.T) {
 		t.Errorf("the node came back as %+v", a)
 	}
 }
+
+func TestAReleaseClaimsItsHostsAndIsNeverUnpublished(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	shop, blog := deploy(t, c, declare("shop", "old.example")), deploy(t, c, declare("blog"))
+	publish := func(service catalog.Service, p catalog.Publication) error {
+		return c.PublishRelease(t.Context(), service.ID, p)
+	}
+	reserving := func(service catalog.Service, host string) catalog.Publication {
+		return catalog.Publication{Release: 1, Spec: service.Spec, ReservedHosts: []string{host}}
+	}
+	check(t, publish(shop, reserving(shop, "new.example")))
+	wantConflict(t, "a reserved host", publish(blog, reserving(blog, "new.example")))
+	wantConflict(t, "a host that is still in use", publish(blog, reserving(blog, "old.example")))
+
+	check(t, publish(shop, catalog.Publication{Release: 2, Spec: declare("shop", "new.example")}))
+	check(t, publish(shop, shop.Publication)) // by a deposed primary
+	check(t, publish(blog, reserving(blog, "old.example")))
+	if found, err := c.Lookup("new.example"); err != nil || found.ID != shop.ID || found.Release != 2 {
+		t.Errorf("got %+v, %v", found, err)
+	}
+}

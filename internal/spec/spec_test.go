@@ -1,0 +1,32 @@
+package spec_test
+
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
+	const (
+		strict = "reads: [GET /]\n"
+		lax    = strict + "consistency: bounded-staleness\n"
+	)
+	for _, tc := range []struct {
+		old, next string
+		want      bool
+	}{
+		{lax, strict, true},
+		{lax, lax + "writes: [GET /visit]", true},
+		{lax, lax + "staleness: 1s", true},
+		{lax, lax + "staleness: 1m", false},
+		{lax, lax + "env: {A: b}", false},
+		{lax + "readers: none", strict, false},
+		{strict, "", false},
+	} {
+		old, oldErr := spec.Parse("old", []byte(minimal+tc.old))
+		next, nextErr := spec.Parse("next", []byte(minimal+tc.next))
+		if oldErr != nil || nextErr != nil || old.MayUndercut(next) != tc.want {
+			t.Errorf("from %q to %q: want %t (%v, %v)", tc.old, tc.next, tc.want, oldErr, nextErr)
+		}
+	}
+}
