@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	defaultNodeDir        = "/var/lib/driftwell/node"
 	defaultCredentialsDir = "/etc/driftwell"
 	credentialsUsage      = "this machine's `directory` from \"driftwell join\" or \"driftwell credentials\""
 )
@@ -64,7 +65,7 @@ func newNodeCommand() *cobra.Command {
 		return err
 	})
 	flags.Float64Var(&f.Capacity, "capacity", 0, "its `share` of its site's services, against the other nodes there (default: its number of CPUs)")
-	flags.StringVar(&f.Dir, "dir", "/var/lib/driftwell/node", "the `directory` for all that the node stores")
+	flags.StringVar(&f.Dir, "dir", defaultNodeDir, "the `directory` for all that the node stores")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
 	flags.StringVar(&f.Peer, "peer", ":"+peerPort, "the `address` on which to listen for other nodes")

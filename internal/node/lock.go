@@ -39,3 +39,13 @@ func lockDir(dir string) (io.Closer, error) {
 		}
 	}
 }
+
+// IsRunning reports whether a node holds dir. One that is starting waits for this to let go.
+func IsRunning(dir string) bool {
+	file, err := os.Open(dir)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+}

@@ -7,8 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -20,6 +22,7 @@ var (
 	memberAsleep  = describe("member_asleep", "1 while this node's member sleeps.", "service")
 	memberVersion = describe("member_version", "The committed version at this node.", "service")
 	memberLag     = describe("member_lag_entries", "Committed entries that a member of this primary lacks.", "service", "member")
+	redundant     = describe("service_redundant", "At a primary, 1 if the service could lose f members.", "service")
 	writtenBytes  = describe("written_bytes_total", "The app's changed blocks, summed over this primary's cuts.", "service")
 	shippedBytes  = describe("shipped_bytes_total", "Bytes that those writes became in the log.", "service")
 	stateBytes    = describe("state_bytes", "The size of this node's copy.", "service")
@@ -46,6 +49,9 @@ var (
 
 	spoolBytes  = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
 	memoryBytes = describe("memory_bytes", "The memory of the node's process, without what the kernel can take back.")
+	diskFree    = describe("disk_free_bytes", "Free space on the node's disk.")
+	expiry      = describe("certificate_expiry_timestamp_seconds", "When the node's own certificate, or a file for HTTPS, expires.", "certificate")
+	nodeInfo    = describe("node_info", "1, with the node's name, site and program.", "node", "site", "version")
 	catalogUp   = describe("catalog_up", "1 if the catalog answers.")
 )
 
@@ -117,6 +123,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(stateBytes, float64(member.StateBytes), service)
 		gauge(diskBytes, float64(member.DiskBytes), service)
 		gauge(logBytes, float64(member.LogBytes), service)
+		if member.Role == replica.RolePrimary {
+			gauge(redundant, oneIf(member.Redundant), service)
+		}
 		if member.Asleep {
 			continue // the rest describes work, and would swamp a scrape of thousands of members
 		}
@@ -150,6 +159,16 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	gauge(spoolBytes, float64(spool.DiskBytes), "disk")
 	gauge(memoryBytes, float64(ownMemoryBytes()))
 	gauge(catalogUp, oneIf(m.node.catalog.Connected()))
+	gauge(nodeInfo, 1, string(m.node.name), string(m.node.Site), m.node.Version)
+	if free, err := (disk.OS{}).Free(m.node.Dir); err == nil {
+		gauge(diskFree, float64(free))
+	}
+	gauge(expiry, float64(m.node.Credentials.Certificate().NotAfter.Unix()), "node")
+	if source := m.node.front.certificates; source != nil {
+		for file, expires := range source.Expiries() {
+			gauge(expiry, float64(expires.Unix()), file)
+		}
+	}
 }
 
 func oneIf(condition bool) float64 {

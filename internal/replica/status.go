@@ -106,6 +106,8 @@ type MemberStats struct {
 	UnquietCuts  uint64             `json:"unquiet_cuts"`
 	LedgerBytes  int64              `json:"ledger_bytes"`
 	Lag          map[id.Node]uint64 `json:"lag,omitempty"`
+	// Redundant is [Status.Redundant], as far as the primary can tell without asking.
+	Redundant bool `json:"redundant,omitempty"`
 }
 
 // report is what one node knows of a service.
@@ -178,9 +180,16 @@ func (m *member) report() (r report) {
 
 func (s *stay) describeLead(r *report) {
 	r.Role, r.Plan, r.Lag = RolePrimary, s.machine.plan(), map[id.Node]uint64{}
+	voters, copies, f := 0, 0, s.member.spec().F
 	for _, m := range r.Group.Members {
 		r.Lag[m.Node] = uint64(r.Group.Commit - min(m.Match, r.Group.Commit))
+		if m.Up && m.Voter && m.CaughtUp {
+			if voters++; m.Kind == driver.Full && m.HasCopy {
+				copies++
+			}
+		}
 	}
+	r.Redundant = voters > 2*f && copies > f
 	p := s.machine.tenure.Load().current()
 	if r.Asleep = r.Asleep && p == nil; r.Asleep {
 		r.Serving, r.Problem = true, ""

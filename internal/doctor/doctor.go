@@ -1,0 +1,72 @@
+// Package doctor finds out whether a machine can run a node, and says what to do
+// if not. Where it can, it tries a thing rather than ask about it.
+//
+// It leaves nothing behind, does not disturb a node that is running, and starts
+// no goroutines.
+package doctor
+
+import (
+	"context"
+	"fmt"
+)
+
+// Verdict is how much a finding matters.
+type Verdict string
+
+// The verdicts.
+const (
+	OK Verdict = "ok"
+	// Warning means that a node would run, but lack something or be slow.
+	Warning Verdict = "warning"
+	// Failure means that a node would not run, or not be safe.
+	Failure Verdict = "failure"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+	// Remedy is empty if the verdict is [OK].
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// Config is what the node is, or will be, given.
+type Config struct {
+	Dir, CredentialsDir string
+	// Listen lists its TCP addresses.
+	Listen []string
+	// Catalog lists the members' addresses, as host:port.
+	Catalog []string
+}
+
+// Examine runs every check.
+func Examine(ctx context.Context, c Config) (findings []Finding) {
+	for _, check := range []struct {
+		name string
+		run  func() Finding
+	}{
+		{"root", checkRoot}, {"fuse", checkFUSE}, {"cgroups", checkCgroups}, {"seccomp", checkSeccomp},
+		{"lock tracing", checkLockTracing}, {"open files", checkOpenFiles},
+		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)}, {"overlays", c.inScratch(checkOverlays)},
+		{"free space", c.inScratch(checkSpace)}, {"disk syncs", c.inScratch(checkSyncs)},
+		{"ports", c.checkPorts}, {"credentials", c.checkCredentials}, {"catalog", func() Finding { return c.checkCatalog(ctx) }},
+	} {
+		finding := check.run()
+		finding.Check = check.name
+		findings = append(findings, finding)
+	}
+	return findings
+}
+
+func okf(format string, args ...any) Finding {
+	return Finding{Verdict: OK, Detail: fmt.Sprintf(format, args...)}
+}
+
+func warning(detail any, remedy string) Finding {
+	return Finding{Verdict: Warning, Detail: fmt.Sprint(detail), Remedy: remedy}
+}
+
+func failure(detail any, remedy string) Finding {
+	return Finding{Verdict: Failure, Detail: fmt.Sprint(detail), Remedy: remedy}
+}

@@ -1,0 +1,76 @@
+package doctor
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/opencontainers/cgroups"
+	"github.com/opencontainers/runc/libcontainer/seccomp"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+// wantedOpenFiles leaves room for some 30,000 clients.
+const wantedOpenFiles = 1 << 16
+
+func checkRoot() Finding {
+	if os.Geteuid() != 0 {
+		return failure("a node runs containers and mounts their state, and so do these checks", "run it with sudo")
+	}
+	return okf("running as root")
+}
+
+func checkFUSE() Finding {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return failure(err, "run `modprobe fuse`, or in a container pass the device in")
+	}
+	_ = device.Close()
+	return okf("/dev/fuse opens")
+}
+
+func checkCgroups() Finding {
+	version, needed := 2, []string{"cpu", "memory", "pids"}
+	if !cgroups.IsCgroup2UnifiedMode() {
+		version, needed = 1, append(needed, "freezer")
+	}
+	present, err := cgroups.GetAllSubsystems()
+	if err != nil {
+		return failure(err, "mount control groups at /sys/fs/cgroup")
+	}
+	missing := slices.DeleteFunc(slices.Clone(needed), func(name string) bool { return slices.Contains(present, name) })
+	if len(missing) > 0 {
+		return failure(fmt.Sprintf("version %d, without %s", version, strings.Join(missing, ", ")), "enable them on the kernel's command line, with cgroup_enable")
+	}
+	return okf("version %d, with %s", version, strings.Join(needed, ", "))
+}
+
+func checkSeccomp() Finding {
+	if !seccomp.Enabled {
+		return warning("this program cannot filter containers' system calls", "build it with `make build`")
+	}
+	if _, err := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); err != nil {
+		return failure(err, "use a kernel with CONFIG_SECCOMP_FILTER")
+	}
+	return okf("containers' system calls are filtered")
+}
+
+func checkLockTracing() Finding {
+	watch, err := locks.NewWatch(0, 0)
+	if err != nil {
+		return warning(fmt.Sprint("live readers cannot see an app's file locks: ", err), "use a kernel with tracefs and perf events, or only snapshot readers")
+	}
+	watch.Close()
+	return okf("live readers can see an app's file locks")
+}
+
+func checkOpenFiles() Finding {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil || limit.Max < wantedOpenFiles {
+		return warning(fmt.Sprintf("a node started from here may open %d, half of them for clients", limit.Max), "use the systemd unit, or raise `ulimit -Hn`")
+	}
+	return okf("up to %d", limit.Max)
+}

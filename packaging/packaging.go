@@ -1,0 +1,10 @@
+// Package packaging holds the files with which operators run and watch a cluster.
+// They are built into the program, so that a machine needs nothing else.
+package packaging
+
+import "embed"
+
+// Files has the systemd units under systemd/, and examples for Prometheus under prometheus/.
+//
+//go:embed systemd prometheus
+var Files embed.FS

@@ -1,0 +1,32 @@
+package packaging_test
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/packaging"
+)
+
+func TestSystemdAcceptsTheUnits(t *testing.T) {
+	names, _ := fs.Glob(packaging.Files, "systemd/*")
+	args := []string{"verify", "--recursive-errors=no"}
+	for _, name := range names {
+		unit, err := packaging.Files.ReadFile(name)
+		path := filepath.Join(t.TempDir(), filepath.Base(name))
+		if err == nil { // the program must exist, and need not be installed here
+			err = os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "/usr/local/bin/driftwell", "/bin/true")), 0o644)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		args = append(args, path)
+	}
+	// A setting that it does not know only gets a warning.
+	if out, err := exec.Command("systemd-analyze", args...).CombinedOutput(); err != nil || strings.Contains(string(out), "driftwell") || len(names) != 2 {
+		t.Errorf("%v: %v\n%s", names, err, out)
+	}
+}

@@ -1,0 +1,69 @@
+# Example alerts. The thresholds are starting points. docs/monitoring.md says what to do about each.
+groups:
+  - name: driftwell-services
+    rules:
+      - alert: DriftwellServiceHasNoPrimary
+        expr: count by (service) (driftwell_member_role) unless count by (service) (driftwell_member_role{role="primary"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.service }} has no primary, and takes no writes"
+
+      - alert: DriftwellRefusingRequests
+        expr: |
+          sum by (service) (rate(driftwell_requests_total{error!="", status=~"5.."}[2m]))
+            / sum by (service) (rate(driftwell_requests_total[2m])) > 0.01
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Driftwell, not the app, fails {{ $value | humanizePercentage }} of the requests for {{ $labels.service }}"
+
+      - alert: DriftwellRedundancyLost
+        expr: min by (service) (driftwell_service_redundant) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.service }} can no longer lose as many members as its spec says"
+
+      - alert: DriftwellMemberLagging
+        expr: max by (service, member) (driftwell_member_lag_entries) > 2000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} is {{ $value }} entries behind the primary of {{ $labels.service }}"
+
+  - name: driftwell-nodes
+    rules:
+      - alert: DriftwellNodeDown
+        expr: up{job="driftwell"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+
+      - alert: DriftwellLinkFlapping
+        expr: increase(driftwell_peer_downs_total[15m]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing touch with {{ $labels.peer }}"
+
+      - alert: DriftwellCatalogUnreachable
+        expr: driftwell_catalog_up == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the catalog; requests go on, but deploys do not"
+
+      - alert: DriftwellDiskFilling
+        expr: driftwell_disk_free_bytes < 2^30 or predict_linear(driftwell_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within four hours"
+
+      - alert: DriftwellCertificateExpiring
+        expr: driftwell_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate {{ $labels.certificate }} at {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
