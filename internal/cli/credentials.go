@@ -24,6 +24,13 @@ const (
 	catalogPeerPort = "7403"
 )
 
+// What is in the operator's directory of credentials.
+const (
+	configFile   = "config.yaml"
+	authorityDir = "authority"
+	dirUsage     = "the `directory` of the cluster's credentials"
+)
+
 // withPort gives an address its default port if it has none.
 func withPort(addr, port string) string {
 	if _, _, err := net.SplitHostPort(addr); err == nil || strings.Contains(addr, "://") {
@@ -42,7 +49,7 @@ func newCredentialsCommand() *cobra.Command {
 		Example: "  driftwell credentials --dir cluster --signer london=10.0.1.5 paris=10.0.2.5 tokyo=10.0.3.5",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	dir := cmd.Flags().String("dir", "", "the `directory` of the cluster's credentials")
+	dir := cmd.Flags().String("dir", "", dirUsage)
 	signer := cmd.Flags().Bool("signer", false, "also give these nodes the authority's key, so that others can join and renew through them")
 	requireFlags(cmd, "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -59,16 +66,42 @@ func newCredentialsCommand() *cobra.Command {
 		}
 		return issueCredentials(cmd, *dir, added, *signer)
 	}
+	cmd.AddCommand(newChangeTokenCommand())
+	return cmd
+}
+
+func newChangeTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "change-token --dir DIR", Short: "Replace the admin token", Args: exactArgs()}
+	dir := cmd.Flags().String("dir", "", dirUsage)
+	requireFlags(cmd, "dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		configPath := filepath.Join(*dir, configFile)
+		config, err := credentials.LoadClientConfig(configPath)
+		if err != nil {
+			return usageError{err}
+		}
+		authority, err := credentials.LoadAuthority(filepath.Join(*dir, authorityDir))
+		if err != nil {
+			return usageError{err}
+		}
+		hashPath, err := authority.ChangeToken()
+		if err != nil {
+			return err
+		}
+		config.Token = authority.ClientConfig(nil).Token
+		note(cmd, "Copy %s into each node's directory of credentials. It then takes only the new token, without a restart.", hashPath)
+		return config.Save(configPath)
+	}
 	return cmd
 }
 
 func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoint, signer bool) error {
-	configPath := filepath.Join(dir, "config.yaml")
+	configPath := filepath.Join(dir, configFile)
 	config, err := credentials.LoadClientConfig(configPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	authority, err := credentials.OpenAuthority(filepath.Join(dir, "authority"))
+	authority, err := credentials.OpenAuthority(filepath.Join(dir, authorityDir))
 	if err != nil {
 		return err
 	}

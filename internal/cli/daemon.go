@@ -169,6 +169,9 @@ func newCatalogCommand() *cobra.Command {
 			for name, addr := range config.Cluster {
 				config.Cluster[name] = withPort(addr, catalogPeerPort)
 			}
+			for i, addr := range config.EnterThrough {
+				config.EnterThrough[i] = withPort(addr, catalogPort)
+			}
 			config.Logger.Info("a member of the catalog is starting", "name", config.Name, "listen", config.Listen)
 			return etcd.Run(cmd.Context(), config)
 		},
@@ -180,6 +183,7 @@ func newCatalogCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
 	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
 	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")
+	flags.StringSliceVar(&config.EnterThrough, "enter-through", nil, "to replace a lost member or add one, the `addresses` at which the others listen for nodes")
 	log.register(cmd)
 	requireFlags(cmd, "cluster")
 	return cmd

@@ -148,7 +148,7 @@ func newRemoveCommand() *cobra.Command {
 			return err
 		}
 		if slices.Contains(members, string(node)) {
-			return fmt.Errorf("%s is also a member of the catalog, which would lose it: `node drain` retires the node alone, and `node revoke` both", node)
+			return fmt.Errorf("%s is also a member of the catalog, which would lose it: first replace it there, with `catalog --enter-through`", node)
 		}
 		if err := confirmed(node); err != nil {
 			return err

@@ -21,6 +21,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -105,7 +106,19 @@ func (a *Authority) Issue(name id.Node, dir string) error {
 	if err != nil {
 		return err
 	}
-	return SaveNode(dir, issued, Shared{tokenHashFile: fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)), secretsKeyFile: a.secretsKey})
+	return SaveNode(dir, issued, Shared{tokenHashFile: a.tokenHash(), secretsKeyFile: a.secretsKey})
+}
+
+func (a *Authority) tokenHash() []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)) }
+
+// ChangeToken replaces the admin token. It returns the path of a file, which
+// each node needs in its directory of credentials to take the new one.
+func (a *Authority) ChangeToken() (hashPath string, err error) {
+	a.token, hashPath = []byte(rand.Text()), filepath.Join(a.dir, tokenHashFile)
+	if err := pki.WriteSecret(filepath.Join(a.dir, tokenFile), fmt.Appendf(nil, "%s\n", a.token)); err != nil {
+		return "", err
+	}
+	return hashPath, pki.WriteSecret(hashPath, a.tokenHash())
 }
 
 // MakeSigner adds the authority's key to a directory that [Authority.Issue] wrote.
@@ -135,13 +148,12 @@ func (a *Authority) ClientConfig(endpoints []Endpoint) ClientConfig {
 // Node is what [Authority.Issue] gave to one machine.
 type Node struct {
 	*pki.Credentials
-	Dir    string
-	Shared Shared
+	Dir string
 	// SecretsKey is the same at all nodes, and encrypts services' secrets.
 	SecretsKey []byte
 	// Signer is nil unless the machine holds the authority's key.
 	Signer    *pki.Authority
-	tokenHash []byte
+	tokenHash atomic.Pointer[[]byte]
 }
 
 // LoadNode reads a directory that [Authority.Issue] wrote.
@@ -150,27 +162,48 @@ func LoadNode(dir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared := Shared{}
-	for _, name := range sharedFiles {
-		if shared[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
-			return nil, fmt.Errorf("load credentials: %w", err)
-		}
+	n := &Node{Credentials: issued, Dir: dir}
+	shared, err := n.Shared()
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	hash, err := hex.DecodeString(string(bytes.TrimSpace(shared[tokenHashFile])))
-	if err != nil || len(hash) != sha256.Size {
+	if n.SecretsKey = bytes.TrimSpace(shared[secretsKeyFile]); !n.reloadTokenHash() {
 		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", filepath.Join(dir, tokenHashFile))
 	}
-	signer, err := pki.LoadAuthority(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if n.Signer, err = pki.LoadAuthority(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &Node{Credentials: issued, Dir: dir, Shared: shared, SecretsKey: bytes.TrimSpace(shared[secretsKeyFile]), Signer: signer, tokenHash: hash}, nil
+	return n, nil
 }
 
-// Admits reports, in constant time, whether token is the admin token.
+// Shared reads what a machine that joins must be given.
+func (n *Node) Shared() (shared Shared, err error) {
+	shared = Shared{}
+	for _, name := range sharedFiles {
+		if shared[name], err = os.ReadFile(filepath.Join(n.Dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return shared, nil
+}
+
+// reloadTokenHash keeps the last one if the file is unusable.
+func (n *Node) reloadTokenHash() bool {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, tokenHashFile)) // none is not a hash
+	hash, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	if err != nil || len(hash) != sha256.Size {
+		return false
+	}
+	n.tokenHash.Store(&hash)
+	return true
+}
+
+// Admits reports, in constant time, whether token is the admin token. It reads
+// the hash anew, so that a token can be changed without a restart.
 func (n *Node) Admits(token string) bool {
+	n.reloadTokenHash()
 	hash := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(hash[:], n.tokenHash) == 1
+	return subtle.ConstantTimeCompare(hash[:], *n.tokenHash.Load()) == 1
 }
 
 // CatalogTLS configures a client of the cluster's own etcd.

@@ -38,6 +38,13 @@ func TestAReopenedAuthorityIssuesForTheSameCluster(t *testing.T) {
 	if !node.Admits(config.Token) || node.Admits("") || node.Admits(config.Token+"x") {
 		t.Error("the node does not admit exactly the cluster's token")
 	}
+	hashPath := must(must(credentials.LoadAuthority(dir)).ChangeToken())
+	if err := os.Rename(hashPath, filepath.Join(nodeDir, filepath.Base(hashPath))); err != nil {
+		t.Fatal(err)
+	}
+	if node.Admits(config.Token) || !node.Admits(must(credentials.LoadAuthority(dir)).ClientConfig(nil).Token) {
+		t.Error("a running node did not go over to the new token")
+	}
 	if _, err := credentials.OpenAuthority(nodeDir); err == nil {
 		t.Error("a node's directory was taken for an authority's")
 	}

@@ -198,6 +198,10 @@ func (d *Desk) sign(ctx context.Context, request Request) (Grant, error) {
 	if invitation == nil {
 		return Grant{Certificate: cert.Raw}, nil
 	}
+	shared, err := d.Credentials.Shared()
+	if err != nil {
+		return Grant{}, err
+	}
 	err = d.Catalog.Redeem(ctx, invitation.statement(), fmt.Sprintf("%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo)))
 	if errors.Is(err, catalog.ErrConflict) {
 		return Grant{}, refusal("another machine has used the token; if it was not yours, run `driftwell node revoke " + name + "`")
@@ -205,5 +209,5 @@ func (d *Desk) sign(ctx context.Context, request Request) (Grant, error) {
 		return Grant{}, err
 	}
 	d.Events.Record("", "node-joined", fmt.Sprintf("%s, at %s, showed an invitation", name, invitation.Site))
-	return Grant{Certificate: cert.Raw, Shared: d.Credentials.Shared, Settings: d.Settings}, nil
+	return Grant{Certificate: cert.Raw, Shared: shared, Settings: d.Settings}, nil
 }

@@ -34,7 +34,7 @@ func TestAnInvitationAdmitsOneMachine(t *testing.T) {
 	}
 	joined := newMachine(t, dir).start(t, etcd)
 	meet(t, signer, plain, joined)
-	if held := joined.Credentials; held.Signer != nil || !reflect.DeepEqual(held.Shared, plain.Credentials.Shared) {
+	if held := joined.Credentials; held.Signer != nil || !reflect.DeepEqual(must(held.Shared()), must(plain.Credentials.Shared())) {
 		t.Errorf("it was given the authority's key (%t), or not what all nodes share", held.Signer != nil)
 	}
 

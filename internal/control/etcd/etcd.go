@@ -51,9 +51,13 @@ type Config struct {
 	Listen, Peer string
 	// Cluster gives every member's peer address, this one's included, as the
 	// others dial it. It must be the same at all of them.
-	Cluster     map[string]string
-	Credentials *credentials.Node
-	Logger      *slog.Logger
+	Cluster map[string]string
+	// EnterThrough lists where other members listen for nodes. A member without data
+	// then takes a place in their catalog, in place of the one that Cluster no longer
+	// lists or that had its name. Otherwise it founds one with them.
+	EnterThrough []string
+	Credentials  *credentials.Node
+	Logger       *slog.Logger
 }
 
 // errReconfigure means that etcd must start again, with a shorter list of members.
@@ -67,6 +71,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if err := g.load(); err != nil {
 		config.Logger.Warn("the list of revocations is damaged, and will be refilled", "error", err)
+	}
+	if config.mustEnter() {
+		if err := config.enter(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
 	}
 	for {
 		if err := g.trust.Refuses(g.trust.Identity().Name); err != nil {
@@ -169,6 +178,9 @@ func (c Config) settings(trusted []string) (*embed.Config, error) {
 	s.ListenClientUrls, s.AdvertiseClientUrls = https(c.Listen), https(c.Listen)
 	s.ListenPeerUrls, s.AdvertisePeerUrls = https(c.Peer), https(advertised)
 	s.InitialCluster, s.InitialClusterToken = strings.Join(members, ","), "driftwell"
+	if c.mustEnter() {
+		s.ClusterState = embed.ClusterStateFlagExisting
+	}
 	s.ClientTLSInfo, s.PeerTLSInfo = security, security
 	// Where members are not named after their certificates, there is no telling
 	// them from other nodes.

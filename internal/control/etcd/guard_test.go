@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,4 +123,42 @@ func TestARevokedMemberIsShutOutOfConsensus(t *testing.T) {
 		})
 	}
 	await(t, "the other two go on", func() bool { return read(t, node) == nil })
+}
+
+func TestALostMemberIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, successor := range []string{"catalog2", "spare"} {
+		t.Run(successor, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.NewCluster(t, 3)
+			node := connect(t, c, "node")
+			_, err := node.Put(t.Context(), "key", "kept")
+			check(t, err)
+			c.Stop(2)
+
+			fresh := &c.Members[2]
+			fresh.Name, fresh.Dir, fresh.Peer, fresh.Credentials = successor, t.TempDir(), controltest.FreeAddr(t), c.Load(id.Node(successor))
+			fresh.EnterThrough = []string{c.Members[0].Listen, c.Members[1].Listen}
+			cluster := map[string]string{"catalog0": c.Members[0].Peer, "catalog1": c.Members[1].Peer, successor: fresh.Peer}
+			for i := range c.Members {
+				c.Stop(i)
+				c.Members[i].Cluster = cluster
+				c.Start(i)
+			}
+			await(t, "it has entered", func() bool {
+				list, err := node.MemberList(t.Context())
+				return err == nil && len(list.Members) == 3 && slices.ContainsFunc(list.Members, func(m *etcdserverpb.Member) bool {
+					return m.Name == successor && m.PeerURLs[0] == "https://"+fresh.Peer
+				})
+			})
+
+			c.Stop(2)
+			c.Start(2) // with the same flags, and now with data
+			c.Stop(1)
+			await(t, "it makes a quorum with the first", func() bool {
+				reply, err := node.Get(t.Context(), "key")
+				return err == nil && string(reply.Kvs[0].Value) == "kept"
+			})
+		})
+	}
 }
