@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,7 +31,7 @@ type operator struct {
 
 // asOperator makes a command's body out of one that signs something about a node.
 func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) error) {
-	dir := cmd.Flags().String("authority", "", "the `directory` of the cluster's authority (default: the one that --config names)")
+	dir := cmd.Flags().String("authority", "", "the `directory` of the cluster's authority (default: the one beside --config, or named in it)")
 	cmd.Args = exactArgs("NODE")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if err := spec.CheckName(args[0]); err != nil {
@@ -39,7 +41,7 @@ func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) 
 		if o.path, o.config, err = loadConfig(cmd); err != nil {
 			return err
 		}
-		if o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.config.Authority)); err != nil {
+		if o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.authorityPath())); err != nil {
 			return usagef("this needs the directory that `driftwell credentials` made as DIR/authority; pass --authority (%v)", err)
 		}
 		if o.authority.ClientConfig(nil).CA != o.config.CA {
@@ -47,6 +49,15 @@ func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) 
 		}
 		return run(cmd, o, id.Node(args[0]))
 	}
+}
+
+// authorityPath looks beside the configuration first, in case the two have moved together.
+func (o operator) authorityPath() string {
+	beside := filepath.Join(filepath.Dir(o.path), authorityDir)
+	if _, err := os.Stat(beside); err == nil {
+		return beside
+	}
+	return cmp.Or(o.config.Authority, beside)
 }
 
 func checkUnrevoked(config credentials.ClientConfig, node id.Node) error {

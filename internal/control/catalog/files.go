@@ -134,8 +134,8 @@ func tryLock(ctx context.Context, client *clientv3.Client, key, holder string) (
 	if err != nil {
 		return clientv3.NoLease, err
 	}
-	for _, stored := range reply.Kvs {
-		if string(stored.Value) == holder { // an earlier try whose answer was lost
+	if len(reply.Kvs) > 0 {
+		if stored := reply.Kvs[0]; string(stored.Value) == holder { // an earlier try whose answer was lost
 			return clientv3.LeaseID(stored.Lease), nil
 		}
 		return clientv3.NoLease, nil
