@@ -125,13 +125,6 @@ func (s *survey) leastGain(m *model, before cost) float64 {
 // rent is what a copy must save each second to be kept.
 func (s *survey) rent() float64 { return s.copyPrice() / s.keepFor().Seconds() / 4 }
 
-func (p *Planner) swinging(s *survey) bool {
-	return s.Now.Sub(p.Memory.Swung) < 2*settled || p.Memory.regrets(s.Now) > 0
-}
-
-// paced reports whether copies are already limited to one in each calm spell.
-func (p *Planner) paced(s *survey) bool { return p.swinging(s) && !p.Memory.LastCopy.IsZero() }
-
 // pace says why no copy may begin at a site yet, however much it would save.
 func (p *Planner) pace(s *survey, site int) string {
 	m := &p.Memory

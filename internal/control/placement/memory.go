@@ -20,15 +20,13 @@ type Memory struct {
 	// Busy is the heart of demand, since BusySince: the site that was then nearest to it.
 	Busy      id.Site   `json:"busy,omitempty"`
 	BusySince time.Time `json:"busy_since,omitzero"`
-	// Leaning is the same but follows smaller shifts, and Leaned is where it was before.
-	Leaning      id.Site   `json:"leaning,omitempty"`
-	LeaningSince time.Time `json:"leaning_since,omitzero"`
-	Leaned       id.Site   `json:"leaned,omitempty"`
-	// Swung is when a busy spell last ended before it had settled, or demand soon leaned back.
+	// Swung is when a busy spell last ended before it had settled.
 	Swung time.Time `json:"swung,omitzero"`
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
-	LastMove time.Time `json:"last_move,omitzero"`
+	// CopiedSwinging is set if demand was swinging when the last copy began.
+	CopiedSwinging bool      `json:"copied_swinging,omitempty"`
+	LastMove       time.Time `json:"last_move,omitzero"`
 	// Left is the site that the last move left, if it went to another region.
 	Left id.Site `json:"left,omitempty"`
 	// Regrets counts the moves that were soon undone, the last of them at Regretted.

@@ -216,7 +216,8 @@ func (p *Planner) Took(now time.Time, step Step) {
 		}
 		m.LastMove, m.MovedTo, m.Left, p.move = now, step.Site, step.leaves, wish{}
 	case AddCopy:
-		m.LastCopy, p.copy, p.next, p.roomFor = now, p.next, wish{}, ""
+		m.LastCopy, m.CopiedSwinging = now, m.swinging(now)
+		p.copy, p.next, p.roomFor = p.next, wish{}, ""
 	case DropCopy:
 		p.roomFor, p.roomAt = step.CopySite, now
 	}

@@ -207,16 +207,14 @@ func TestAPrimaryThatSoonReturnsShowsASwing(t *testing.T) {
 	}
 }
 
-func TestASwingWithinARegionIsSeenOnceItReturns(t *testing.T) {
-	w := newWorld(t, "a1", "b1")
-	w.planner.Memory.Orders.Paused = true
-	for turn, site := range []id.Site{"a1", "a2", "a1"} {
-		demand := map[id.Site]placement.Demand{"a1": {CopyReads: 250}, "a2": {CopyReads: 250}}
-		demand[site] = placement.Demand{CopyReads: 750}
-		w.run(demand, 2*time.Minute)
-		if swung := !w.planner.Memory.Swung.IsZero(); swung != (turn == 2) {
-			t.Errorf("after turn %d, the memory is %+v", turn, w.planner.Memory)
-		}
+func TestACopyBegunInASwingIsTheLastForTenMinutes(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	w.planner.Memory.Swung = w.Now
+	w.planner.Took(w.Now, w.expect(strongCrowd, placement.AddCopy, "b1"))
+	w.node("b1").Holds, w.Primary = placement.Ready, "b1"
+	first := w.Now
+	if step, _ := w.run(strongCrowd, time.Hour); step.Kind != placement.AddCopy || w.Now.Sub(first) < 10*time.Minute {
+		t.Errorf("%v came %v after it", step, w.Now.Sub(first))
 	}
 }
 
