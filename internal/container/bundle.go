@@ -9,56 +9,91 @@ import (
 	"slices"
 	"strconv"
 
-	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
-// bundle is the directory that holds all of one container's own files.
+const (
+	// bundlesDir is not under the node's own directory, because a container's root
+	// is nobody on the host, and must be able to walk the path to its bundle.
+	bundlesDir = "/run/driftwell"
+	// bytesPerTemporaryFile bounds empty files too, since each takes the kernel's memory.
+	bytesPerTemporaryFile = 4 << 10
+)
+
+// bundle is the directory in which a container's mounts are put together. It is
+// a tmpfs, which also holds what the app writes to its root. So that is bounded,
+// counts as the app's own memory, and needs nothing of a disk that may be full.
 type bundle string
 
 func (b bundle) path(name string) string { return filepath.Join(string(b), name) }
 func (b bundle) root() string            { return b.path("root") }
-func (b bundle) scratch(i int) string    { return b.path("scratch" + strconv.Itoa(i)) }
+func (b bundle) scratch(i int) string    { return b.path("scratch/" + strconv.Itoa(i)) }
 
-// create makes the bundle and mounts the container's root in it.
-func (b bundle) create(config Config) error {
-	if err := makeDir(string(b), 0o711); err != nil {
+// create makes the bundle, with the container's root and state mounted in it.
+func (b bundle) create(config Config, u users) error {
+	if err := os.Mkdir(string(b), 0o700); err != nil {
 		return err
 	}
-	for _, dir := range []string{b.root(), b.path("upper"), b.path("work")} {
-		if err := makeDir(dir, 0o755); err != nil {
+	size := config.Resources.temporaryBytes()
+	options := fmt.Sprintf("mode=700,uid=%d,gid=%[1]d,size=%d,nr_inodes=%d", u.onHost(0), size, size/bytesPerTemporaryFile)
+	if err := unix.Mount("driftwell", string(b), "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("mount a tmpfs at %s: %w", b, err)
+	}
+	for _, name := range []string{"root", "upper", "work", "scratch"} {
+		if err := errors.Join(makeDir(b.path(name), 0o755), u.give(b.path(name), 0, 0)); err != nil {
 			return err
 		}
 	}
+	for name, text := range config.etcFiles() {
+		if err := errors.Join(os.WriteFile(b.path(name), []byte(text), 0o644), os.Chmod(b.path(name), 0o644), u.give(b.path(name), 0, 0)); err != nil {
+			return err
+		}
+	}
+	if config.StateSource != "" {
+		if err := u.mountShifted(config.StateSource, b.path("state")); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(u.mountShifted(config.Image.Root, b.path("image")), b.provideTmp(config, u)); err != nil {
+		return err
+	}
+	options = fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", b.path("image"), b.path("upper"), b.path("work"))
+	if err := unix.Mount("overlay", b.root(), "overlay", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("mount an overlay on %s: %w", config.Image.Root, err)
+	}
+	return nil
+}
+
+// etcFiles returns the files that cover the image's own in /etc.
+func (c Config) etcFiles() map[string]string {
+	files := map[string]string{"hosts": fmt.Sprintf("127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n", c.hostname())}
+	if c.Outbound {
+		files["resolv.conf"] = outbound.ResolvConf
+	}
+	return files
+}
+
+// provideTmp serves images built from scratch, and those that lost /tmp's mode.
+func (b bundle) provideTmp(config Config, u users) error {
+	if info, err := os.Lstat(filepath.Join(config.Image.Root, "tmp")); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		return nil
+	}
+	return errors.Join(makeDir(b.path("upper/tmp"), 0o777|fs.ModeSticky), u.give(b.path("upper/tmp"), 0, 0))
+}
+
+// divideScratch makes the scratch directories, on the disk that has been mounted for them.
+func (b bundle) divideScratch(config Config, u users) error {
 	user := config.Image.User
 	for i := range config.Scratch {
 		// Open to all, since an app that starts as root may become anyone.
-		if err := errors.Join(makeDir(b.scratch(i), 0o777), os.Chown(b.scratch(i), user.UID, user.GID)); err != nil {
+		if err := errors.Join(makeDir(b.scratch(i), 0o777), u.give(b.scratch(i), user.UID, user.GID)); err != nil {
 			return err
 		}
 	}
-	hosts := fmt.Sprintf("127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n", config.hostname())
-	if err := errors.Join(os.WriteFile(b.path("hosts"), []byte(hosts), 0o644), os.Chmod(b.path("hosts"), 0o644)); err != nil {
-		return err
-	}
-	if err := mountOverlay(config.Image.Root, b.path("upper"), b.path("work"), b.root()); err != nil {
-		return err
-	}
-	return b.provideTmp()
-}
-
-// provideTmp serves images built from scratch. It is on disk rather than in
-// memory because uploads and database rebuilds put gigabytes there.
-func (b bundle) provideTmp() error {
-	tmp, err := securejoin.SecureJoin(b.root(), "tmp")
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(tmp, 0o755); err != nil {
-		return err
-	}
-	return os.Chmod(tmp, 0o777|fs.ModeSticky)
+	return nil
 }
 
 // makeDir ignores the umask.
@@ -67,26 +102,6 @@ func makeDir(path string, mode fs.FileMode) error {
 		return err
 	}
 	return os.Chmod(path, mode)
-}
-
-// mountOverlay names the directories by descriptor, so that their paths may be
-// long or hold commas. Without volatile, unmounting would wait for every dirty
-// page on the node's disk.
-func mountOverlay(lower, upper, work, target string) error {
-	var fds []any
-	for _, path := range []string{lower, upper, work} {
-		dir, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = dir.Close() }()
-		fds = append(fds, dir.Fd())
-	}
-	options := fmt.Sprintf("lowerdir=/proc/self/fd/%d,upperdir=/proc/self/fd/%d,workdir=/proc/self/fd/%d,volatile", fds...)
-	if err := unix.Mount("overlay", target, "overlay", unix.MS_NODEV, options); err != nil {
-		return fmt.Errorf("mount an overlay at %s (it needs a local filesystem such as ext4 or XFS): %w", target, err)
-	}
-	return nil
 }
 
 func (b bundle) mounts(config Config) []specs.Mount {
@@ -99,15 +114,17 @@ func (b bundle) mounts(config Config) []specs.Mount {
 	mounts := []specs.Mount{
 		special("proc", "/proc", "noexec", "nodev"),
 		special("tmpfs", "/dev", "mode=755", "size=1m"),
-		special("devpts", "/dev/pts", "noexec", "newinstance", "ptmxmode=0666", "mode=0620"),
+		special("devpts", "/dev/pts", "noexec", "newinstance", "ptmxmode=0666", "mode=0620", "max=64"),
 		special("tmpfs", "/dev/shm", "noexec", "nodev", "mode=1777", "size=256m"),
 		special("mqueue", "/dev/mqueue", "noexec", "nodev"),
 		special("sysfs", "/sys", "noexec", "nodev", "ro"),
 		special("cgroup", "/sys/fs/cgroup", "noexec", "nodev", "ro"), // language runtimes size themselves by it
-		bind(b.path("hosts"), "/etc/hosts"),
+	}
+	for name := range config.etcFiles() {
+		mounts = append(mounts, bind(b.path(name), "/etc/"+name))
 	}
 	if config.StateSource != "" {
-		mounts = append(mounts, bind(config.StateSource, config.StateTarget))
+		mounts = append(mounts, bind(b.path("state"), config.StateTarget))
 	}
 	for i, dir := range slices.Sorted(slices.Values(config.Scratch)) { // parents first
 		mounts = append(mounts, bind(b.scratch(i), filepath.Join(config.StateTarget, dir)))
@@ -115,18 +132,14 @@ func (b bundle) mounts(config Config) []specs.Mount {
 	return mounts
 }
 
-// unmount takes the root out of the node's mount table. A running container keeps its own.
-func (b bundle) unmount() error {
-	err := unix.Unmount(b.root(), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
-		return nil
-	}
-	return os.NewSyscallError("unmount", err)
-}
-
+// remove takes the bundle, with all that is mounted in it, out of the node's
+// mount table. A running container keeps its own mounts. It may be repeated.
 func (b bundle) remove() error {
-	if err := b.unmount(); err != nil {
-		return err
+	err := unix.Unmount(string(b), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	} else if err != nil && !errors.Is(err, unix.EINVAL) {
+		return os.NewSyscallError("unmount", err)
 	}
-	return os.RemoveAll(string(b))
+	return os.Remove(string(b))
 }

@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	defaultProcesses = 4096
 	defaultPath      = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	maxHostnameBytes = 63
-	cpuPeriodMicros  = 20_000 // short, so that a throttled app pauses for little
 )
 
 // capabilities are what entry points commonly need in order to hand files to an
@@ -41,23 +39,19 @@ type Config struct {
 	// Env adds to the image's environment and overrides it.
 	Env map[string]string
 	// StateSource, if set, is a directory of the node that appears at StateTarget.
-	// If it is a FUSE mount, it must allow other users.
+	// If it is a FUSE mount, it must allow other users and mapped IDs.
 	StateSource, StateTarget string
 	// Scratch lists directories, relative to StateTarget, that are covered by
-	// empty ones on the node's own disk. Missing mount points are created.
+	// empty ones on a disk of their own. Missing mount points are created.
 	Scratch   []string
 	Resources Resources
-	// Output gets stdout and stderr, from one goroutine. While it blocks, so may the app.
+	// Outbound lets the app reach what the runtime's policy allows.
+	Outbound bool
+	// Output gets stdout and stderr, from one goroutine, and with Outbound the
+	// reasons for failed connections, from others. While it blocks, so may the app.
 	Output io.Writer
 	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
 	RealSync bool
-}
-
-// Resources limits a container.
-type Resources struct {
-	CPUs        float64 // zero means no limit
-	MemoryBytes int64   // zero means no limit; past it the app is killed
-	Processes   int64   // threads included; zero means 4,096
 }
 
 func (c Config) check() error {
@@ -134,39 +128,32 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		},
 		ReadonlyPaths: []string{"/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"},
 	}
+	if c.users != 0 {
+		linux.Namespaces = append(linux.Namespaces, specs.LinuxNamespace{Type: specs.UserNamespace})
+		linux.UIDMappings, linux.GIDMappings = c.users.mappings(), c.users.mappings()
+	}
 	if c.runtime.limits {
-		linux.Resources = config.Resources.limits()
+		linux.Resources = config.Resources.cgroupLimits(c.runtime.cgroup.Parent("memory"))
 	}
 	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
 	granted := &specs.LinuxCapabilities{Bounding: capabilities}
 	if config.Image.User.UID == 0 {
 		granted.Effective, granted.Permitted = capabilities, capabilities
 	}
-	return specconv.CreateLibcontainerConfig(&specconv.CreateOpts{
+	converted, err := specconv.CreateLibcontainerConfig(&specconv.CreateOpts{
 		CgroupName:   c.name,
 		NoNewKeyring: true,
 		Spec: &specs.Spec{
 			Root:     &specs.Root{Path: c.bundle.root()},
 			Hostname: config.hostname(),
-			Process:  &specs.Process{NoNewPrivileges: true, Capabilities: granted},
+			Process:  &specs.Process{NoNewPrivileges: true, OOMScoreAdj: new(oomScore), Capabilities: granted},
 			Mounts:   c.bundle.mounts(config),
 			Linux:    linux,
 		},
 	})
-}
-
-func (r Resources) limits() *specs.LinuxResources {
-	if r.Processes == 0 {
-		r.Processes = defaultProcesses
+	if err != nil {
+		return nil, err
 	}
-	limits := &specs.LinuxResources{Pids: &specs.LinuxPids{Limit: &r.Processes}}
-	if r.MemoryBytes > 0 {
-		limits.Memory = &specs.LinuxMemory{Limit: &r.MemoryBytes}
-	}
-	if r.CPUs > 0 {
-		const leastQuotaMicros = 1000 // the kernel's
-		quota := max(int64(r.CPUs*cpuPeriodMicros), leastQuotaMicros)
-		limits.CPU = &specs.LinuxCPU{Quota: &quota, Period: new(uint64(cpuPeriodMicros))}
-	}
-	return limits
+	converted.Rlimits, err = config.Resources.processLimits()
+	return converted, err
 }

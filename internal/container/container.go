@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
 const (
@@ -30,10 +32,15 @@ type Container struct {
 	runtime *Runtime
 	name    string
 	bundle  bundle
+	users   users
 	cgroup  cgroup.Group
-	network *os.File // its namespace
-	abort   *os.File // see openAbort; nil unless the state is on FUSE
+	upper   *os.File        // what the app has written to its root
+	scratch *os.File        // the root of that disk; nil without scratch directories
+	relay   *outbound.Relay // nil without an outbound network
+	network *os.File        // its namespace
+	abort   *os.File        // see openAbort; nil unless the state is on FUSE
 	freezer freezer
+	tidying sync.WaitGroup
 
 	done chan struct{}
 	err  error // set before done closes
@@ -65,14 +72,14 @@ func (c *Container) start(config Config) error {
 	if c.abort, err = openAbort(config.StateSource); err != nil {
 		return err
 	}
-	if err := c.bundle.create(config); err != nil {
+	if err := c.assemble(config); err != nil {
 		return err
 	}
 	isolation, err := c.isolation(config)
 	if err != nil {
 		return err
 	}
-	inner, err := libcontainer.Create(string(c.bundle), "state", isolation)
+	inner, err := libcontainer.Create(string(c.bundle), "runc", isolation)
 	if err != nil {
 		return err
 	}
@@ -97,14 +104,28 @@ func (c *Container) start(config Config) error {
 		return err
 	}
 	go c.wait(process, output, config.Output)
-	if err := c.execute(inner, process); err != nil {
+	if err := c.execute(inner, process, config); err != nil {
 		return errors.Join(err, c.Kill())
 	}
 	return nil
 }
 
+// assemble puts the container's files together.
+func (c *Container) assemble(config Config) (err error) {
+	if err := c.bundle.create(config, c.users); err != nil {
+		return err
+	}
+	if c.upper, err = os.Open(c.bundle.path("upper")); err != nil || len(config.Scratch) == 0 {
+		return err
+	}
+	if c.scratch, err = c.runtime.scratch.mount(c.bundle.path("scratch"), config.Resources.ScratchBytes); err != nil {
+		return fmt.Errorf("make a disk for the scratch directories: %w", err)
+	}
+	return c.bundle.divideScratch(config, c.users)
+}
+
 // execute lets a container that has been set up run its command.
-func (c *Container) execute(inner *libcontainer.Container, process *libcontainer.Process) error {
+func (c *Container) execute(inner *libcontainer.Container, process *libcontainer.Process, config Config) error {
 	pid, err := process.Pid()
 	if err != nil {
 		return err
@@ -112,11 +133,22 @@ func (c *Container) execute(inner *libcontainer.Container, process *libcontainer
 	if c.network, err = os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)); err != nil {
 		return err
 	}
-	// Every later container would otherwise have to copy this mount and drop it again.
-	if err := c.bundle.unmount(); err != nil {
+	if config.Outbound {
+		err := inNetwork(c.network, func() (err error) {
+			c.relay, err = outbound.Open(c.runtime.Outbound, cmp.Or(config.Output, io.Discard))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("open the outbound network: %w", err)
+		}
+	}
+	if err := inner.Exec(); err != nil {
 		return err
 	}
-	return inner.Exec()
+	// Every later container would otherwise have to copy these mounts and drop them
+	// again. The app need not wait for the kernel's grace period.
+	c.tidying.Go(func() { _ = c.bundle.remove() }) // release tries again and reports
+	return nil
 }
 
 // wait relies on the kernel, which reports the death of a pid namespace's first
@@ -216,10 +248,22 @@ func (c *Container) Close() error {
 }
 
 func (c *Container) release() error {
-	c.runtime.forget(c)
-	_ = c.network.Close() // either may be nil, and neither holds unwritten data
+	defer c.runtime.forget(c)
+	c.tidying.Wait()
+	err := c.bundle.remove()
+	_ = c.network.Close() // any may be nil, and none holds data that is wanted
 	_ = c.abort.Close()
-	return errors.Join(c.cgroup.Destroy(abortAfter), c.bundle.remove())
+	_ = c.upper.Close()
+	// The kernel takes its time over these, and a successor may be waiting.
+	c.runtime.releasing.Go(func() {
+		if c.relay != nil {
+			_ = c.relay.Close()
+		}
+		if c.scratch != nil {
+			discardScratch(c.scratch)
+		}
+	})
+	return errors.Join(err, c.cgroup.Destroy(abortAfter))
 }
 
 func (c *Container) abortMount() {

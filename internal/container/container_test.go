@@ -88,8 +88,9 @@ func newRuntime(t testing.TB, dir string) *Runtime {
 		}
 		mounts, err := os.ReadFile("/proc/self/mounts")
 		check(t, err)
-		if left, _ := os.ReadDir(dir); len(left) > 0 || bytes.Contains(mounts, []byte(dir)) {
-			t.Errorf("files or mounts are left in %s: %v", dir, left)
+		bundles, _ := filepath.Glob(string(rt.bundle("*")))
+		if left, _ := os.ReadDir(dir); len(left)+len(bundles) > 0 || bytes.Contains(mounts, []byte(dir)) || bytes.Contains(mounts, []byte(rt.bundle(""))) {
+			t.Errorf("files or mounts are left in %s: %v %v", dir, left, bundles)
 		}
 	})
 	return rt
@@ -316,7 +317,7 @@ func TestKillWorksWhenTheStateMountIsStuck(t *testing.T) {
 	config := probe("write", "/data/file")
 	config.StateSource, config.StateTarget = t.TempDir(), "/data"
 	_, err := fs.Mount(config.StateSource, &stuckRoot{asked: sync.OnceFunc(func() { close(asked) }), release: t.Context().Done()},
-		&fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, Logger: log.New(io.Discard, "", 0)}})
+		&fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, IDMappedMount: true, Logger: log.New(io.Discard, "", 0)}})
 	check(t, err)
 	t.Cleanup(func() { check(t, unix.Unmount(config.StateSource, unix.MNT_FORCE|unix.MNT_DETACH)) })
 	c := start(t, config)

@@ -1,9 +1,10 @@
 // Package container runs an image as an isolated process.
 //
-// A container has its own pid, mount, network, IPC, UTS and cgroup namespaces,
-// a throw-away overlay on the image's root, few capabilities, and no way to
-// gain more. Its only network is its own loopback, which [Container.Dial]
-// reaches. When built with the tag seccomp, dangerous system calls are denied,
+// A container has its own user, pid, mount, network, IPC, UTS and cgroup
+// namespaces, a throw-away overlay on the image's root, few capabilities, no way
+// to gain more, and a bound on all that it can use up. Its only network is its own
+// loopback, which [Container.Dial] reaches, and package outbound if it asks.
+// When built with the tag seccomp, dangerous system calls are denied,
 // and the calls that wait for a disk return at once: durability is the log's job.
 //
 // Containers die with their node if the node is pid 1 of a pid namespace, which
@@ -23,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +36,7 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
 // ErrClosed is returned by a runtime that has been closed.
@@ -41,16 +44,21 @@ var ErrClosed = errors.New("the container runtime is closed")
 
 // Runtime starts a node's containers. It is safe for concurrent use.
 type Runtime struct {
-	dir        string
+	// Outbound says what containers may reach. It may be replaced before the first starts.
+	Outbound *outbound.Policy
+
+	scratch    scratchDisks
+	namespaced bool   // whether containers can have user namespaces
 	cgroupPath string // relative to the node's own
 	cgroup     cgroup.Group
 	limits     bool // whether the kernel lets us set any
 
-	starting   sync.WaitGroup
-	mu         sync.Mutex
-	closed     bool
-	started    uint64
-	containers map[*Container]struct{}
+	starting, releasing sync.WaitGroup
+	mu                  sync.Mutex
+	closed              bool
+	started             uint64
+	nextSlot            uint32
+	containers          map[*Container]struct{}
 }
 
 // primeCgroups makes the library look up, once, some file names that it keeps in a
@@ -75,7 +83,11 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 		return nil, err
 	}
 	hash := sha256.Sum256([]byte(dir))
-	rt := &Runtime{dir: dir, cgroupPath: fmt.Sprintf("driftwell-%x", hash[:8]), containers: map[*Container]struct{}{}}
+	rt := &Runtime{
+		Outbound: &outbound.Policy{}, scratch: scratchDisks{dir: dir, blanks: map[int64][]extent{}},
+		cgroupPath: fmt.Sprintf("driftwell-%x", hash[:8]), containers: map[*Container]struct{}{},
+		nextSlot: rand.Uint32(), // apart, most likely, from other nodes on the machine
+	}
 	if rt.limits, err = cgroup.Vacate(); err != nil {
 		return nil, fmt.Errorf("prepare control groups: %w", err)
 	}
@@ -84,6 +96,11 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	}
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
+	}
+	if err := checkUserNamespaces(dir); err != nil {
+		logger.Warn("containers have no user namespaces, so their root is the host's: do not run apps that you do not trust", "reason", err)
+	} else {
+		rt.namespaced = true
 	}
 	if !rt.limits {
 		logger.Warn("containers' resource limits are not enforced: run the node in a control group of its own, as systemd's Delegate=yes gives")
@@ -94,7 +111,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	return rt, nil
 }
 
-// realDir creates dir and returns its path without links, as libcontainer demands.
+// realDir creates dir and returns its one true path, by which a runtime knows its leftovers.
 func realDir(dir string) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -110,11 +127,18 @@ func (rt *Runtime) sweep() error {
 	if err := rt.cgroup.Destroy(killTimeout); err != nil {
 		return err
 	}
-	leftovers, err := os.ReadDir(rt.dir)
-	for _, entry := range leftovers {
-		err = errors.Join(err, bundle(filepath.Join(rt.dir, entry.Name())).remove())
+	if err := errors.Join(os.MkdirAll(bundlesDir, 0o711), os.Chmod(bundlesDir, 0o711)); err != nil {
+		return err
+	}
+	leftovers, err := filepath.Glob(string(rt.bundle("*")))
+	for _, path := range leftovers {
+		err = errors.Join(err, bundle(path).remove())
 	}
 	return err
+}
+
+func (rt *Runtime) bundle(name string) bundle {
+	return bundle(filepath.Join(bundlesDir, rt.cgroupPath+"-"+name))
 }
 
 // Start runs a container and returns once its command has been executed. The
@@ -146,12 +170,28 @@ func (rt *Runtime) admit() (*Container, error) {
 	c := &Container{
 		runtime: rt,
 		name:    name,
-		bundle:  bundle(filepath.Join(rt.dir, name)),
+		bundle:  rt.bundle(name),
+		users:   rt.freeUsers(),
 		cgroup:  rt.cgroup.Child(name),
 		done:    make(chan struct{}),
 	}
 	rt.containers[c] = struct{}{}
 	return c, nil
+}
+
+// freeUsers returns IDs that no other container has, unless all are taken. The caller holds mu.
+func (rt *Runtime) freeUsers() users {
+	if !rt.namespaced {
+		return 0
+	}
+	taken := make(map[users]bool, len(rt.containers))
+	for c := range rt.containers {
+		taken[c.users] = true
+	}
+	for rt.nextSlot++; len(taken) < slots && taken[usersOfSlot(rt.nextSlot)]; {
+		rt.nextSlot++
+	}
+	return usersOfSlot(rt.nextSlot)
 }
 
 func (rt *Runtime) forget(c *Container) {
@@ -176,5 +216,6 @@ func (rt *Runtime) Close() error {
 		closing.Go(func() { errs[i] = c.Close() })
 	}
 	closing.Wait()
+	rt.releasing.Wait()
 	return errors.Join(append(errs, rt.cgroup.Destroy(killTimeout))...)
 }

@@ -41,9 +41,9 @@ func syscallFilter(realSync bool) *specs.LinuxSeccomp {
 		// A user namespace would hand back every capability; the other kinds need one first.
 		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_NEWUSER, unix.CLONE_NEWUSER)),
 	}
-	for _, family := range []uint64{unix.AF_VSOCK, unix.AF_ALG} { // not confined by a network namespace
-		rules = append(rules, returning(unix.EAFNOSUPPORT, []string{"socket"}, argumentIs(0, 1<<32-1, family)))
-	}
+	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
+	rules = append(rules, returning(unix.EAFNOSUPPORT, []string{"socket", "socketpair"},
+		specs.LinuxSeccompArg{Index: 0, Op: specs.OpGreaterThan, Value: unix.AF_NETLINK}))
 	if !realSync {
 		rules = append(rules, returning(0, syncCalls),
 			returning(0, []string{"msync"}, argumentIs(2, unix.MS_SYNC, unix.MS_SYNC)))

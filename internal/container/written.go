@@ -2,6 +2,7 @@ package container
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -11,7 +12,7 @@ import (
 // Written returns the files that the app has made or changed in its throw-away
 // root, with the time of each one's last change. Its state is not among them.
 func (c *Container) Written() (map[string]time.Time, error) {
-	upper, files := c.bundle.path("upper"), map[string]time.Time{}
+	upper, files := fmt.Sprintf("/proc/self/fd/%d/", c.upper.Fd()), map[string]time.Time{}
 	err := filepath.WalkDir(upper, func(path string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -21,7 +22,7 @@ func (c *Container) Written() (map[string]time.Time, error) {
 			return nil
 		}
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			files[strings.TrimPrefix(path, upper)] = info.ModTime()
+			files["/"+strings.TrimPrefix(path, upper)] = info.ModTime()
 		}
 		return err
 	})

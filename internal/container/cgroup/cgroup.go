@@ -6,6 +6,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -119,6 +120,11 @@ func (g Group) Child(name string) Group {
 		child[controller] = filepath.Join(dir, name)
 	}
 	return child
+}
+
+// Parent returns the directory of a controller's files for the group above g.
+func (g Group) Parent(controller string) string {
+	return filepath.Dir(cmp.Or(g[controller], g[unified]))
 }
 
 // Add moves a process into g, which it creates if need be.

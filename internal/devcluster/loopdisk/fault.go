@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
 // From linux/fs.h.
@@ -74,7 +76,7 @@ func (d Disk) Fill(leaveBytes int64) error {
 			return os.NewSyscallError("fstat", err)
 		}
 		size := stat.Size
-		for step := int64(1 << 30); step >= blockBytes; {
+		for step := int64(1 << 30); step >= loop.BlockBytes; {
 			switch err := unix.Fallocate(fd, 0, size, step); {
 			case err == nil:
 				size += step

@@ -11,17 +11,15 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
-const (
-	blockBytes     = 4096
-	releaseTimeout = 30 * time.Second
-)
+const releaseTimeout = 30 * time.Second
 
 // Disk is the directory that holds a disk's image and its mount point.
 type Disk string
@@ -37,19 +35,12 @@ func (d Disk) Format(sizeBytes int64) error {
 	if err := d.Unmount(); err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(d.image(), nil, 0o600), os.Truncate(d.image(), sizeBytes)); err != nil {
+	image, err := os.OpenFile(d.image(), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
 		return err
 	}
-	mkfs, err := exec.LookPath("mkfs.ext4")
-	if err != nil {
-		mkfs = "/sbin/mkfs.ext4"
-	}
-	// The image reads as zeros, so nothing needs clearing, now or after mounting.
-	// No blocks are kept back for root, which the node is.
-	output, err := exec.Command(mkfs, "-q", "-F", "-b", fmt.Sprint(blockBytes), "-m", "0", "-O", "sparse_super2,^resize_inode",
-		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0", d.image()).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("make a filesystem with mkfs.ext4, from e2fsprogs: %w: %s", err, output)
+	if err := errors.Join(loop.Format(image, sizeBytes), image.Close()); err != nil {
+		return err
 	}
 	return d.mount()
 }
@@ -72,44 +63,10 @@ func (d Disk) mount() error {
 	if err := unix.Flock(int(image.Fd()), unix.LOCK_EX); err != nil {
 		return os.NewSyscallError("flock", err)
 	}
-	device, err := attach(image)
-	if err != nil {
-		return fmt.Errorf("attach a loop device: %w", err)
-	}
-	defer func() { _ = device.Close() }()
 	if err := os.MkdirAll(d.Root(), 0o700); err != nil {
 		return err
 	}
-	if err := unix.Mount(device.Name(), d.Root(), "ext4", unix.MS_NOATIME, "discard,noinit_itable,errors=remount-ro"); err != nil {
-		return fmt.Errorf("mount %s: %w", d.image(), err)
-	}
-	return nil
-}
-
-func attach(image *os.File) (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = control.Close() }()
-	// Direct I/O keeps each block from being cached twice. The kernel drops the flag where it cannot be had.
-	config := unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockBytes}
-	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
-	var attached *os.File
-	err = retry(func() error {
-		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
-		if err != nil {
-			return err
-		}
-		if attached, err = os.OpenFile(fmt.Sprintf("/dev/loop%d", number), os.O_RDWR, 0); err != nil {
-			return err
-		}
-		if err := unix.IoctlLoopConfigure(int(attached.Fd()), &config); err != nil {
-			return errors.Join(err, attached.Close())
-		}
-		return nil
-	}, unix.EBUSY, unix.ENXIO) // someone else was offered the same one
-	return attached, err
+	return loop.Mount(image, d.Root(), 0)
 }
 
 // retry repeats try, within releaseTimeout, while it fails in a passing way.

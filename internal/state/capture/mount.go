@@ -131,6 +131,7 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 		EnableLocks:              fs.opts.Locks,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
+		IDMappedMount:            true,
 		DisableXAttrs:            true,
 		DisableReadDirPlus:       true,
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,

@@ -1,0 +1,204 @@
+// Package outbound lets a container reach the outside network, and nothing else.
+//
+// The container gets no interface. Inside its own network namespace, its TCP
+// connections and DNS queries are diverted to a [Relay] in the node, which asks
+// a [Policy] and then connects on its behalf. So no packet of an app's making
+// is ever on a wire, the host's routes and firewall are not touched, and if
+// anything here fails, the app is left with no network.
+//
+// A Relay owns its goroutines, which have ended when [Relay.Close] returns.
+package outbound
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/nftables"
+)
+
+const (
+	// Each connection takes two of the node's descriptors, and one of its ports.
+	maxConnections = 512
+	maxQueries     = 64
+
+	dialTimeout   = 30 * time.Second
+	queryTimeout  = 2 * time.Second
+	acceptPause   = 50 * time.Millisecond
+	maxQueryBytes = 4096
+)
+
+// Relay is one container's way out.
+type Relay struct {
+	policy *Policy
+	report io.Writer
+	tables *nftables.Conn
+
+	streams *net.TCPListener
+	queries *net.UDPConn
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Open makes a relay for the network namespace that the calling thread is in.
+// The reason for each connection that fails is written to report, as a line,
+// since the app sees only a reset.
+func Open(policy *Policy, report io.Writer) (_ *Relay, err error) {
+	r := &Relay{policy: policy, report: report}
+	if r.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(door)); err != nil {
+		return nil, err
+	}
+	if r.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(door)); err != nil {
+		return nil, errors.Join(err, r.streams.Close())
+	}
+	if r.tables, err = divert(); err != nil {
+		return nil, errors.Join(err, r.streams.Close(), r.queries.Close())
+	}
+	// New goroutines run on other threads, which are in the node's network.
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.running.Go(r.acceptStreams)
+	r.running.Go(r.acceptQueries)
+	return r, nil
+}
+
+// Close ends every connection.
+func (r *Relay) Close() error {
+	r.stop()
+	err := errors.Join(r.streams.Close(), r.queries.Close(), r.tables.CloseLasting())
+	r.running.Wait()
+	return err
+}
+
+func (r *Relay) acceptStreams() {
+	places := make(chan struct{}, maxConnections)
+	for r.ctx.Err() == nil {
+		app, err := r.streams.AcceptTCP()
+		if err != nil {
+			r.pause(err)
+			continue
+		}
+		select {
+		case places <- struct{}{}:
+			r.running.Go(func() {
+				defer func() { <-places }()
+				r.carry(app)
+			})
+		default:
+			r.refuse(app, fmt.Errorf("%d are open already", maxConnections))
+		}
+	}
+}
+
+// pause keeps a node that is out of descriptors from spinning.
+func (r *Relay) pause(err error) {
+	if !errors.Is(err, net.ErrClosed) {
+		time.Sleep(acceptPause)
+	}
+}
+
+func (r *Relay) refuse(app *net.TCPConn, why error) {
+	if r.ctx.Err() == nil {
+		_, _ = fmt.Fprintf(r.report, "driftwell: an outbound connection failed: %v\n", why)
+	}
+	reset(app)
+}
+
+// reset closes a connection so that its other end cannot take that for a clean end.
+func reset(conn *net.TCPConn) {
+	_ = conn.SetLinger(0) // either fails only if it is closed already
+	_ = conn.Close()
+}
+
+func (r *Relay) carry(app *net.TCPConn) {
+	far, err := r.connect(app)
+	if err != nil {
+		r.refuse(app, err)
+		return
+	}
+	abort := func() { reset(app); reset(far) }
+	defer context.AfterFunc(r.ctx, abort)()
+	pass := func(to, from *net.TCPConn) {
+		// Hiding the types keeps the copy from splice, which takes two more descriptors each way.
+		if _, err := io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}); err != nil {
+			abort()
+		}
+		_ = to.CloseWrite() // if it has gone, the other direction finds out
+	}
+	var back sync.WaitGroup
+	back.Go(func() { pass(app, far) })
+	pass(far, app)
+	back.Wait()
+	_, _ = app.Close(), far.Close()
+}
+
+func (r *Relay) connect(app *net.TCPConn) (*net.TCPConn, error) {
+	wanted, err := destination(app)
+	if err != nil {
+		return nil, err
+	}
+	targets := []netip.AddrPort{wanted}
+	if wanted == door {
+		targets = r.policy.resolvers()
+	} else if err := r.policy.Check(wanted.Addr()); err != nil {
+		return nil, fmt.Errorf("%s is forbidden: %w", wanted, err)
+	}
+	err = errors.New("the node has no resolver")
+	for _, target := range targets {
+		var far *net.TCPConn
+		if far, err = (&net.Dialer{Timeout: dialTimeout}).DialTCP(r.ctx, "tcp", netip.AddrPort{}, target); err == nil {
+			return far, nil
+		}
+	}
+	return nil, err
+}
+
+// acceptQueries drops what it has no room for, as any resolver would.
+func (r *Relay) acceptQueries() {
+	places, buffer := make(chan struct{}, maxQueries), make([]byte, maxQueryBytes)
+	for r.ctx.Err() == nil {
+		n, asker, err := r.queries.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			r.pause(err)
+			continue
+		}
+		select {
+		case places <- struct{}{}:
+			query := slices.Clone(buffer[:n])
+			r.running.Go(func() {
+				defer func() { <-places }()
+				for _, resolver := range r.policy.resolvers() {
+					if answer, err := r.ask(resolver, query); err == nil {
+						_, _ = r.queries.WriteToUDPAddrPort(answer, asker) // the app asks again
+						return
+					}
+				}
+			})
+		default:
+		}
+	}
+}
+
+// ask passes bytes on without reading them.
+func (r *Relay) ask(resolver netip.AddrPort, query []byte) ([]byte, error) {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(resolver))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, queryTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if _, err := conn.Write(query); err != nil {
+		return nil, err
+	}
+	answer := make([]byte, maxQueryBytes)
+	n, err := conn.Read(answer)
+	return answer[:n], err
+}

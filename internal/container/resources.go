@@ -1,0 +1,76 @@
+package container
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/opencontainers/runc/libcontainer/configs"
+	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultProcesses = 4096
+	defaultFiles     = 1 << 16
+	cpuPeriodMicros  = 20_000 // short, so that a throttled app pauses for little
+	// oomScore makes a machine that is out of memory kill an app, and not the node.
+	oomScore = 900
+)
+
+// Resources limits a container. No zero lets it take a machine from the others.
+type Resources struct {
+	// CPUs of zero means whatever is idle, and an equal share when nothing is.
+	CPUs float64
+	// MemoryBytes of zero means half of the machine's. Past it the app is killed.
+	// What it writes outside its state and scratch counts, and may fill half.
+	MemoryBytes int64
+	// ScratchBytes is for all scratch directories together. Zero means a quarter to
+	// a half of the disk that is free at the start.
+	ScratchBytes int64
+	// Processes includes threads. Zero means 4,096.
+	Processes int64
+	// Files is how many each process may have open. Zero means 65,536.
+	Files int64
+}
+
+var machineBytes = sync.OnceValue(func() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // it fails only for a bad pointer
+	return int64(info.Totalram) * int64(info.Unit)
+})
+
+func (r Resources) memoryBytes() int64 { return cmp.Or(r.MemoryBytes, machineBytes()/2) }
+
+func (r Resources) temporaryBytes() int64 { return r.memoryBytes() / 2 }
+
+// cgroupLimits takes the directory of the node's memory controller.
+func (r Resources) cgroupLimits(memoryDir string) *specs.LinuxResources {
+	limits := &specs.LinuxResources{
+		Pids:   &specs.LinuxPids{Limit: new(cmp.Or(r.Processes, defaultProcesses))},
+		Memory: &specs.LinuxMemory{Limit: new(r.memoryBytes())},
+	}
+	// Without this the limit would only move a hog to the swap that all share.
+	for _, name := range []string{"memory.memsw.limit_in_bytes", "memory.swap.max"} {
+		if _, err := os.Stat(filepath.Join(memoryDir, name)); err == nil {
+			limits.Memory.Swap = limits.Memory.Limit
+		}
+	}
+	if r.CPUs > 0 {
+		const leastQuotaMicros = 1000 // the kernel's
+		quota := max(int64(r.CPUs*cpuPeriodMicros), leastQuotaMicros)
+		limits.CPU = &specs.LinuxCPU{Quota: &quota, Period: new(uint64(cpuPeriodMicros))}
+	}
+	return limits
+}
+
+// processLimits allows no core dumps, which the host's handler would store.
+func (r Resources) processLimits() ([]configs.Rlimit, error) {
+	var own unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &own); err != nil {
+		return nil, os.NewSyscallError("getrlimit", err)
+	}
+	files := min(uint64(cmp.Or(r.Files, defaultFiles)), own.Max)
+	return []configs.Rlimit{{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE}}, nil
+}

@@ -1,0 +1,154 @@
+package container
+
+/*
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sched.h>
+#include <signal.h>
+
+static int leave(void *unused) { return 0; }
+
+// Returns a child that has ended in a new user namespace. It shares our memory,
+// whereas Go would copy the node's whole address space for it.
+static int zombie_in_new_namespace(void) {
+	char stack[4096] __attribute__((aligned(16)));
+	sigset_t all, usual;
+	sigfillset(&all);
+	pthread_sigmask(SIG_SETMASK, &all, &usual);
+	int pid = clone(leave, stack + sizeof stack, CLONE_NEWUSER | CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, 0);
+	int result = pid < 0 ? -errno : pid;
+	pthread_sigmask(SIG_SETMASK, &usual, 0);
+	return result;
+}
+*/
+import "C"
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
+)
+
+// Each container has a slot of the host's IDs to itself, for the accounts that
+// nearly all images keep to. Larger IDs, as from a company's directory, map into
+// one range that all containers share and no account of the host has.
+const (
+	slotIDs     = 1 << 16
+	firstSlotID = 1 << 30
+	firstWideID = 1 << 31
+	slots       = (firstWideID - firstSlotID) / slotIDs
+)
+
+// users is the host's ID of a container's root, which decides all its other IDs.
+// Zero means that it has no user namespace, and its IDs are the host's.
+type users uint32
+
+func usersOfSlot(slot uint32) users { return users(firstSlotID + slot%slots*slotIDs) }
+
+// mappings serve for both users and groups.
+func (u users) mappings() []specs.LinuxIDMapping {
+	if u == 0 {
+		return nil
+	}
+	return []specs.LinuxIDMapping{
+		{ContainerID: 0, HostID: uint32(u), Size: slotIDs},
+		{ContainerID: slotIDs, HostID: firstWideID, Size: firstWideID - slotIDs},
+	}
+}
+
+// onHost returns the host's ID for one of the container's.
+func (u users) onHost(id int) int {
+	if u != 0 && id >= slotIDs {
+		return firstWideID + id - slotIDs
+	}
+	return int(u) + id
+}
+
+// give makes a file that was made for the container belong to one of its accounts.
+func (u users) give(path string, uid, gid int) error {
+	return os.Lchown(path, u.onHost(uid), u.onHost(gid))
+}
+
+// namespace returns an empty user namespace with the container's mappings.
+func (u users) namespace() (*os.File, error) {
+	pid := int(C.zombie_in_new_namespace())
+	if pid < 0 {
+		return nil, fmt.Errorf("make a user namespace: %w", unix.Errno(-pid))
+	}
+	defer func() {
+		for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+			_, err = unix.Wait4(pid, nil, 0, nil)
+		}
+	}()
+	var table []byte
+	for _, m := range u.mappings() {
+		table = fmt.Appendf(table, "%d %d %d\n", m.ContainerID, m.HostID, m.Size)
+	}
+	for _, name := range []string{"uid_map", "gid_map"} {
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", pid, name), table, 0); err != nil {
+			return nil, err
+		}
+	}
+	return os.Open(fmt.Sprintf("/proc/%d/ns/user", pid))
+}
+
+// shifted returns a mount of dir, attached nowhere, through which the container
+// sees each file's owner as it is stored. So neither an image nor a state ever
+// holds the IDs of a host, and neither is copied or changed for a container.
+func (u users) shifted(dir string) (*os.File, error) {
+	fd, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return nil, &os.PathError{Op: "open_tree", Path: dir, Err: err}
+	}
+	tree := os.NewFile(uintptr(fd), dir)
+	if u == 0 {
+		return tree, nil
+	}
+	namespace, err := u.namespace()
+	if err != nil {
+		return nil, errors.Join(err, tree.Close())
+	}
+	defer func() { _ = namespace.Close() }()
+	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(namespace.Fd())}
+	if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH, &attr); err != nil {
+		return nil, errors.Join(fmt.Errorf("map the owners of %s: %w", dir, err), tree.Close())
+	}
+	return tree, nil
+}
+
+// mountShifted attaches [users.shifted] at target, which it makes.
+func (u users) mountShifted(dir, target string) error {
+	tree, err := u.shifted(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tree.Close() }()
+	if err := os.Mkdir(target, 0o700); err != nil {
+		return err
+	}
+	return os.NewSyscallError("move_mount", unix.MoveMount(int(tree.Fd()), "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH))
+}
+
+// checkUserNamespaces returns why this machine cannot give containers user
+// namespaces, with their images on the filesystem of dir, or nil if it can.
+func checkUserNamespaces(dir string) error {
+	var system unix.Utsname
+	if err := unix.Uname(&system); err != nil {
+		return err
+	}
+	var major, minor int
+	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil {
+		return err
+	}
+	if major < 6 || major == 6 && minor < 12 {
+		return fmt.Errorf("mapping the owners of a FUSE mount needs Linux 6.12, and this is %d.%d", major, minor)
+	}
+	tree, err := usersOfSlot(0).shifted(dir)
+	if err != nil {
+		return err
+	}
+	return tree.Close()
+}
