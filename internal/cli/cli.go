@@ -92,7 +92,7 @@ func report(cmd *cobra.Command, err error) int {
 		return exitUsage
 	case admin.NotFound:
 		return exitNotFound
-	case admin.Unavailable, admin.Unauthorized:
+	case admin.Unavailable, admin.Unauthorized, admin.Forbidden:
 		return exitUnavailable
 	default:
 		return exitFailed
@@ -125,6 +125,7 @@ func newRootCommand() *cobra.Command {
 		newEventsCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	group("Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
+	group("Tenants:", newTenantCommand(), newTokenCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root
 }

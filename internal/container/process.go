@@ -21,11 +21,10 @@ const isolatedEnv = "_DRIFTWELL_ISOLATED"
 
 func startedAsContainer() bool { return os.Getenv("_LIBCONTAINER_INITPIPE") != "" }
 
-func init() {
-	if startedAsContainer() {
-		runtime.LockOSThread() // only now can main be kept on the first thread
-	}
-}
+// Only now can main be kept on the first thread. A container's start needs it there.
+// And in a node, libcontainer sends a thread into each container's mounts and leaves
+// it to die, which the first thread cannot: it would hold those mounts for good.
+func init() { runtime.LockOSThread() }
 
 // Init must be the first call in main, and in TestMain where containers run. A
 // container begins as a copy of this program; in that copy, Init never returns.

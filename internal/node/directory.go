@@ -81,3 +81,15 @@ func (d directory) gateways() (nodes []geodns.Node) {
 	}
 	return nodes
 }
+
+// clusterAddresses lists all that no app may connect to.
+func (n *node) clusterAddresses() []string {
+	addresses := slices.Clone(n.Catalog)
+	for _, node := range n.catalog.Nodes() {
+		addresses = append(addresses, node.Addr, node.Admin, node.Gateway)
+		if node.PublicIPv4.IsValid() {
+			addresses = append(addresses, node.PublicIPv4.String())
+		}
+	}
+	return addresses
+}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -69,6 +70,8 @@ type Config struct {
 	Domain string
 	// CertificateLifetime is that of the certificates that a signer gives other nodes.
 	CertificateLifetime time.Duration
+	// Outbound changes what apps may reach from here.
+	Outbound outbound.Rules
 	// PeerTimeout is how long a peer may be silent before it counts as down.
 	PeerTimeout time.Duration
 	// RequestDeadline is how long the gateway tries to get a request answered.
@@ -182,6 +185,7 @@ func (n *node) openHost() error {
 		return fmt.Errorf("prepare to run containers: %w", err)
 	}
 	n.closers = append(n.closers, runtime.Close)
+	runtime.Outbound = &outbound.Policy{Rules: n.Outbound, Cluster: n.clusterAddresses}
 	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}

@@ -37,6 +37,10 @@ const (
 	// The log to keep is changed only by more than one part in retainSteps.
 	retainSteps = 64
 
+	// A service gives way earlier by a quarter of its state, up to this much, so that
+	// the one that fills a disk is stopped while the small ones still have room.
+	maxHeadroomBytes = 512 << 20
+
 	nudgeInterval = 50 * time.Millisecond
 )
 
@@ -68,16 +72,23 @@ func (r *room) retainBytes(freeBytes int64) int64 {
 	return min(r.limitBytes(), max(0, freeBytes+r.logBytes()-2*writeReserveBytes)/4)
 }
 
-// forWrite returns why a write with such a body should be refused, or nil.
-func (r *room) forWrite(bodyBytes int64) error {
-	const copies = 2 // in the state and in the log
+// forWrite returns why a write that needs so much room should be refused, or nil.
+func (r *room) forWrite(neededBytes int64) error {
 	switch {
-	case r.freeBytes() < writeReserveBytes+copies*bodyBytes:
+	case r.freeBytes() < writeReserveBytes+neededBytes:
 		return errDiskFull
 	case r.logBytes() > r.fullLogBytes():
 		return errLogFull
 	}
 	return nil
+}
+
+func headroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
+
+// crowded reports whether an app must be told that the disk is full. Its writes
+// have been refused for a while by then, so this stops what no request stands behind.
+func (r *room) crowded(stateBytes int64) bool {
+	return r.freeBytes() < floorBytes+headroomBytes(stateBytes)
 }
 
 // forDelete is forWrite for a request that is likely to free space, and so may dip into the reserve.
@@ -118,11 +129,12 @@ func (r *room) exhausted() bool {
 
 // roomForWrite is [room.forWrite] for the primary. A full disk wakes the steward,
 // which may find another with more room.
-func (s *stay) roomForWrite(req *exchange.Request) error {
+func (s *stay) roomForWrite(req *exchange.Request, stateBytes int64) error {
 	if req.Method == http.MethodDelete {
 		return s.room.forDelete()
 	}
-	err := s.room.forWrite(req.Body.Len())
+	const copies = 2 // in the state and in the log
+	err := s.room.forWrite(copies*req.Body.Len() + headroomBytes(stateBytes))
 	if last := s.nudgedAt.Load(); errors.Is(err, errDiskFull) && (last == nil || time.Since(*last) >= nudgeInterval) {
 		s.nudgedAt.Store(new(time.Now()))
 		s.member.changed.Broadcast()

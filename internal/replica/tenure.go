@@ -295,6 +295,7 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	}
 	mount, err := capture.New(filepath.Join(t.member.host.mountsDir(t.member.id), "primary"), head, capture.Options{
 		Locks: launcher.Spec.Readers == spec.ReadersLive, Logger: t.member.logger,
+		OverdraftBytes: capture.UsualOverdraftBytes, Crowded: t.stay.room.crowded,
 	})
 	if err != nil {
 		return nil, nil, err

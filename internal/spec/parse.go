@@ -21,6 +21,9 @@ import (
 )
 
 const (
+	minProcesses, maxProcesses = 32, 1 << 15
+	minFiles, maxFiles         = 64, 1 << 20
+
 	// MaxFileBytes bounds a spec, which every node keeps in memory.
 	MaxFileBytes = 256 << 10
 	// maxHosts keeps a service's claims within one etcd transaction.
@@ -90,6 +93,7 @@ func (s *Spec) read(root value) {
 		"command":     list(&s.Command, anyText),
 		"env":         s.readEnv,
 		"health":      scalar(&s.Health, parseHealth),
+		"outbound":    scalar(&s.Outbound, parseBool),
 		"hosts":       set(&s.Hosts, parseHost),
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
@@ -146,9 +150,11 @@ func (s *Spec) readEnv(v value) {
 
 func (r *Resources) read(v value) {
 	v.mapping(fields{
-		"cpus":   scalar(&r.CPUs, parseCPUs),
-		"memory": size(&r.MemoryBytes),
-		"disk":   size(&r.DiskBytes),
+		"cpus":      scalar(&r.CPUs, parseCPUs),
+		"memory":    size(&r.MemoryBytes),
+		"disk":      size(&r.DiskBytes),
+		"processes": scalar(&r.Processes, between(minProcesses, maxProcesses)),
+		"files":     scalar(&r.Files, between(minFiles, maxFiles)),
 	})
 }
 
@@ -164,16 +170,25 @@ func (l *Limits) read(v value) {
 }
 
 func (i *Idempotency) read(v value) {
-	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": list(&i.Caller, parseHeaderName)})
+	var caller []string
+	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": list(&caller, parseCaller)})
+	if _, ok := given["caller"]; ok {
+		i.Caller = caller
+	}
 	if answers, ok := given["answers"]; ok && i.Answers > i.Keys {
 		answers.failf("an answer cannot be kept for longer than its key (%v)", i.Keys)
 	}
 	i.Answers = min(i.Answers, i.Keys)
 }
 
-func parseHeaderName(text string) (string, error) {
-	if !httpguts.ValidHeaderFieldName(text) {
-		return "", fmt.Errorf("%q is not the name of a header", text)
+func parseBool(text string) (bool, error) {
+	choice, err := oneOf(text, "a truth value", "true", "false")
+	return choice == "true", err
+}
+
+func parseCaller(text string) (string, error) {
+	if !httpguts.ValidHeaderFieldName(strings.TrimPrefix(text, CookiePrefix)) {
+		return "", fmt.Errorf("%q is not the name of a header, nor %sNAME", text, CookiePrefix)
 	}
 	return text, nil
 }

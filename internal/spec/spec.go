@@ -46,6 +46,8 @@ type Spec struct {
 	// Health is a path that answers once the app is ready. If it is empty, the
 	// app is ready when its port accepts connections.
 	Health string `json:"health,omitempty"`
+	// Outbound lets the primary, and never a reader, connect to the outside network.
+	Outbound bool `json:"outbound,omitempty"`
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
 	// Sites confines data and log. If it is empty, any site will do.
@@ -84,11 +86,14 @@ const (
 	PlacementManual Placement = "manual"
 )
 
-// Resources bounds each container and copy. Zero means no bound.
+// Resources bounds each container and copy. Zero leaves the bound to the node.
 type Resources struct {
 	CPUs        float64 `json:"cpus,omitempty"`
 	MemoryBytes int64   `json:"memory_bytes,omitempty"`
 	DiskBytes   int64   `json:"disk_bytes,omitempty"`
+	// Processes includes threads. Files is how many each process may have open.
+	Processes int `json:"processes,omitempty"`
+	Files     int `json:"files,omitempty"`
 }
 
 // Limits bounds what Driftwell spends on the service. All are positive.
@@ -112,8 +117,12 @@ type Idempotency struct {
 	Keys    time.Duration `json:"keys_ns"`
 	Answers time.Duration `json:"answers_ns"`
 	// Caller names the headers, besides Authorization, that say who sent a request.
+	// An item that begins with [CookiePrefix] names one cookie.
 	Caller []string `json:"caller,omitempty"`
 }
+
+// CookiePrefix marks a cookie's name in [Idempotency.Caller].
+const CookiePrefix = "cookie:"
 
 // Default returns a spec with every optional field at its default.
 func Default() Spec {
@@ -133,7 +142,7 @@ func Default() Spec {
 			LedgerBytes:      8 << 30,
 			SavedAnswerBytes: 1 << 20,
 		},
-		Idempotency: Idempotency{Keys: 24 * time.Hour, Answers: 15 * time.Minute},
+		Idempotency: Idempotency{Keys: 24 * time.Hour, Answers: 15 * time.Minute, Caller: []string{"Cookie", "X-Api-Key"}},
 	}
 }
 

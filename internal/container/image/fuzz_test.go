@@ -30,7 +30,7 @@ func FuzzPack(f *testing.F) {
 	f.Add(pack)
 	f.Fuzz(func(t *testing.T, pack []byte) {
 		root := t.TempDir()
-		if _, err := readPack(bytes.NewReader(pack), digest, root, fuzzLimits); err == nil {
+		if _, err := readPack(bytes.NewReader(pack), digest, fuzzLimits, (&unpacker{root: root, left: fuzzLimits}).addLayer); err == nil {
 			wantFiles(t, root, map[string]string{"app": "hello"})
 		}
 	})

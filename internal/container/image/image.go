@@ -15,6 +15,7 @@
 package image
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,7 +64,11 @@ func checkPlatform(config *v1.ConfigFile) error {
 	return nil
 }
 
-func describe(digest, root string, config *v1.ConfigFile) (*Image, error) {
+func describe(digest, root string, rawConfig []byte) (*Image, error) {
+	config, err := v1.ParseConfigFile(bytes.NewReader(rawConfig))
+	if err != nil {
+		return nil, invalid("configuration: %w", err)
+	}
 	account, err := user.GetExecUserPath(config.Config.User, &user.ExecUser{Home: "/"},
 		accountFile(root, "etc/passwd"), accountFile(root, "etc/group"))
 	if err != nil {

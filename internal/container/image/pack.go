@@ -153,9 +153,18 @@ func (b *budget) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// readPack checks the pack in r against digest, unpacks its layers into the
-// empty directory root, and returns its configuration.
-func readPack(r io.Reader, digest, root string, limits Limits) ([]byte, error) {
+// checkLayer reads a layer only to compare its hash.
+func checkLayer(r io.Reader, want v1.Hash) error {
+	got, _, err := v1.SHA256(r)
+	if err == nil && got != want {
+		return invalid("its hash is %s, not %s", got, want)
+	}
+	return err
+}
+
+// readPack checks the pack in r against digest, gives each layer to takeLayer
+// with the hash that it must have, and returns the configuration.
+func readPack(r io.Reader, digest string, limits Limits, takeLayer func(io.Reader, v1.Hash) error) ([]byte, error) {
 	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
 	if err != nil {
 		return nil, err
@@ -177,9 +186,8 @@ func readPack(r io.Reader, digest, root string, limits Limits) ([]byte, error) {
 	if err := checkPlatform(config); err != nil {
 		return nil, err
 	}
-	tree := &unpacker{root: root, left: limits}
 	for i, want := range config.RootFS.DiffIDs {
-		if err := tree.addLayer(&section{r: stream}, want); err != nil {
+		if err := takeLayer(&section{r: stream}, want); err != nil {
 			return nil, fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}
@@ -187,6 +195,5 @@ func readPack(r io.Reader, digest, root string, limits Limits) ([]byte, error) {
 	if _, err := io.Copy(io.Discard, &budget{r: plain}); err != nil {
 		return nil, fmt.Errorf("after the last layer: %w", err)
 	}
-	_, err = describe(digest, root, config)
-	return raw.Bytes(), err
+	return raw.Bytes(), nil
 }

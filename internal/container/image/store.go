@@ -95,8 +95,11 @@ func (s *Store) Put(digest string, r io.Reader) error {
 		return err
 	}
 	if s.Has(digest) {
-		_, err := io.Copy(io.Discard, &budget{left: s.limits.MaxBytes, r: r}) // the sender may be waiting to finish
-		return err
+		// Knowing an image's digest must not be enough to run it, for it may be another tenant's.
+		if _, err := readPack(&budget{left: s.limits.MaxBytes, r: r}, digest, s.limits, checkLayer); err != nil {
+			return fmt.Errorf("store image %s: %w", digest, err)
+		}
+		return nil
 	}
 	// The slot is not held while r is read, so a stalled sender blocks nobody.
 	err = s.withStaging(func(staged string) error {
@@ -212,8 +215,12 @@ func (s *Store) build(dir, digest string, r io.Reader) error {
 		return err
 	}
 	defer func() { _ = pack.Close() }() // syncfs below reports write errors
-	config, err := readPack(io.TeeReader(&budget{left: s.limits.MaxBytes, r: r}, pack), digest, root, s.limits)
+	tree := &unpacker{root: root, left: s.limits}
+	config, err := readPack(io.TeeReader(&budget{left: s.limits.MaxBytes, r: r}, pack), digest, s.limits, tree.addLayer)
 	if err != nil {
+		return err
+	}
+	if _, err := describe(digest, root, config); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(dir, configName), config, 0o600); err != nil {
@@ -282,11 +289,7 @@ func (s *slot) load() error {
 	if err != nil {
 		return err
 	}
-	config, err := v1.ParseConfigFile(bytes.NewReader(raw))
-	if err != nil {
-		return err
-	}
-	s.verified, err = describe(s.digest, filepath.Join(s.dir, rootName), config)
+	s.verified, err = describe(s.digest, filepath.Join(s.dir, rootName), raw)
 	return err
 }
 

@@ -24,7 +24,7 @@ type TokenRequest struct {
 // IssuedToken is a new token, with the secret that is shown only this once.
 type IssuedToken struct {
 	tenant.Token
-	Secret string `json:"secret"`
+	Secret string `json:"secret,omitempty"`
 }
 
 func unknownTenant(name id.Tenant) error {

@@ -44,13 +44,13 @@ type Terms struct {
 func DefaultTerms() Terms {
 	return Terms{
 		Services: 100, Copies: spec.Default().Copies,
-		Resources: spec.Resources{CPUs: 2, MemoryBytes: 2 << 30, DiskBytes: 10 << 30},
+		Resources: spec.Resources{CPUs: 2, MemoryBytes: 2 << 30, DiskBytes: 10 << 30, Processes: 1024, Files: 1 << 14},
 	}
 }
 
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
-	if r := t.Resources; t.Services < 0 || t.Copies < 1 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 {
+	if r := t.Resources; t.Services < 0 || t.Copies < 1 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}
 	for _, domain := range t.Domains {
@@ -75,14 +75,22 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 			excess = append(excess, fmt.Sprintf("%s is at most %s", field, spec.FormatSize(most)))
 		}
 	}
+	count := func(field string, asked *int, most int) {
+		if *asked = cmp.Or(*asked, most); *asked > most {
+			excess = append(excess, fmt.Sprintf("%s is at most %d", field, most))
+		}
+	}
 	if s.Resources.CPUs = cmp.Or(s.Resources.CPUs, t.Resources.CPUs); s.Resources.CPUs > t.Resources.CPUs {
 		excess = append(excess, fmt.Sprintf("resources.cpus is at most %g", t.Resources.CPUs))
 	}
 	size("resources.memory", &s.Resources.MemoryBytes, t.Resources.MemoryBytes)
 	size("resources.disk", &s.Resources.DiskBytes, t.Resources.DiskBytes)
-	if s.Copies > t.Copies {
-		excess = append(excess, fmt.Sprintf("copies is at most %d", t.Copies))
+	count("resources.processes", &s.Resources.Processes, t.Resources.Processes)
+	count("resources.files", &s.Resources.Files, t.Resources.Files)
+	if s.Copies == spec.Default().Copies { // which is what a silent spec says
+		s.Copies = max(min(s.Copies, t.Copies), s.F+1)
 	}
+	count("copies", &s.Copies, t.Copies)
 	// These cost the nodes disk too, so they may grow past their defaults only
 	// as far as the state may.
 	usual := spec.Default().Limits

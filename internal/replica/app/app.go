@@ -42,6 +42,8 @@ type Launcher struct {
 	Spool *exchange.Spool
 	// Output gets the app's stdout and stderr, a line in each write.
 	Output io.Writer
+	// Primary gives the app the outbound network, if its spec asks for that.
+	Primary bool
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
 	// A request's deadline does not count that time.
 	HeldFor func() time.Duration
@@ -60,11 +62,16 @@ func (l Launcher) Start(stateDir string) (*App, error) {
 	env, output := map[string]string{}, newLineWriter(l.Output, l.Secrets)
 	maps.Copy(env, l.Spec.Env)
 	maps.Copy(env, l.Secrets)
+	limits := l.Spec.Resources
 	c, err := l.Runtime.Start(container.Config{
 		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: env,
 		StateSource: stateDir, StateTarget: l.Spec.State, Scratch: l.Spec.Scratch,
-		Resources: container.Resources{CPUs: l.Spec.Resources.CPUs, MemoryBytes: l.Spec.Resources.MemoryBytes},
-		Output:    output,
+		Resources: container.Resources{
+			CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
+			Processes: int64(limits.Processes), Files: int64(limits.Files),
+		},
+		Outbound: l.Primary && l.Spec.Outbound,
+		Output:   output,
 	})
 	if err != nil {
 		return nil, err

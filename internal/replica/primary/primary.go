@@ -95,7 +95,7 @@ type Config struct {
 	Proven func() error
 	// RoomForWrite returns why the member cannot take a write, and
 	// RoomForEntry why its log cannot take such an entry now. They must be cheap.
-	RoomForWrite func(*exchange.Request) error
+	RoomForWrite func(req *exchange.Request, stateBytes int64) error
 	RoomForEntry func(entryBytes int) error
 	// Report tells the tenant of something that the primary did by itself.
 	Report func(kind, message string)

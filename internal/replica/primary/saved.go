@@ -7,21 +7,23 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
 // fingerprint sums up what a retry must repeat: method, URL, caller and body.
-func fingerprint(req *exchange.Request, callerHeaders []string) (ledger.Fingerprint, error) {
+func fingerprint(req *exchange.Request, caller []string) (ledger.Fingerprint, error) {
 	var w wire.Writer
 	w.Text(req.Key)
 	w.Text(req.Method)
 	w.Text(req.URI)
 	writeValues(&w, req.Header.Values("Authorization"))
-	for _, name := range callerHeaders {
-		writeValues(&w, req.Header.Values(name))
+	for _, name := range caller {
+		writeValues(&w, credentials(req.Header, name))
 	}
 	hash := sha256.New()
 	hash.Write(w)
@@ -29,6 +31,26 @@ func fingerprint(req *exchange.Request, callerHeaders []string) (ledger.Fingerpr
 		return ledger.Fingerprint{}, fmt.Errorf("read the request's body: %w", err)
 	}
 	return ledger.Fingerprint(hash.Sum(nil)), nil
+}
+
+// credentials returns what one item of the spec's idempotency.caller names.
+func credentials(header http.Header, name string) []string {
+	cookie, one := strings.CutPrefix(name, spec.CookiePrefix)
+	if !one && !strings.EqualFold(name, "Cookie") {
+		return header.Values(name)
+	}
+	// By hand, since net/http drops a cookie that it finds malformed and an app may not.
+	var pairs []string
+	for _, line := range header["Cookie"] {
+		for pair := range strings.SplitSeq(line, ";") {
+			name, _, _ := strings.Cut(pair, "=")
+			if !one || strings.TrimSpace(name) == cookie {
+				pairs = append(pairs, strings.TrimSpace(pair))
+			}
+		}
+	}
+	slices.Sort(pairs) // clients keep no order
+	return pairs
 }
 
 // encodeAnswer returns the form in which the ledger keeps an answer, unless it

@@ -124,18 +124,18 @@ func (p *Primary) room(req *exchange.Request) error {
 		p.batches.join(nil) // the ledger ages only in cuts
 		return errLedgerFull
 	}
-	if p.nearQuota(req.Body.Len()) && req.Method != http.MethodDelete {
+	used, quota, _ := p.cfg.Head.Usage()
+	if nearQuota(used+req.Body.Len(), quota) && req.Method != http.MethodDelete {
 		return errOverQuota
 	}
-	return p.cfg.RoomForWrite(req)
+	return p.cfg.RoomForWrite(req, used)
 }
 
-// nearQuota leaves a margin for the writes that are running. An app cannot be
-// told that it has passed its quota in the page cache, so that would fail the mount.
-func (p *Primary) nearQuota(bodyBytes int64) bool {
+// nearQuota leaves a margin for the writes that are running. A refusal has no
+// effect, whereas few apps leave their files whole when told that the disk is full.
+func nearQuota(used, quota int64) bool {
 	const maxMarginBytes = 128 << 20
-	used, quota, _ := p.cfg.Head.Usage()
-	return quota > 0 && used+bodyBytes > quota-min(quota/8, maxMarginBytes)
+	return quota > 0 && used > quota-min(quota/8, maxMarginBytes)
 }
 
 // refuseStale waits until what the ledger has forgotten is committed. The gateway will

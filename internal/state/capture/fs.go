@@ -31,9 +31,10 @@ const (
 // stops asking.
 type fileSystem struct {
 	fuse.RawFileSystem
-	view  *volume.View
-	opts  Options
-	nodes *nodeTable
+	view   *volume.View
+	opts   Options
+	nodes  *nodeTable
+	server *fuse.Server
 
 	gate      sync.RWMutex  // shared by each change to the view; a seal excludes them
 	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done
@@ -50,6 +51,7 @@ type fileSystem struct {
 	undo          undoList
 
 	bytesWritten atomic.Uint64
+	full         atomic.Bool // there was no room when last looked
 }
 
 func newFileSystem(view *volume.View, opts Options) *fileSystem {
@@ -170,9 +172,13 @@ func (fs *fileSystem) releaseNodes() {
 }
 
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	timeout, status := fs.refreshAnswer(in)
+	if !status.Ok() {
+		return status
+	}
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
 	out.Attr = fuseAttr(attr)
-	out.SetTimeout(cacheTime)
+	out.SetTimeout(timeout)
 	return fs.status(err)
 }
 

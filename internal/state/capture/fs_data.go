@@ -14,6 +14,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 		return fuse.OK
 	}
+	if fs.nodes.crowded() {
+		return errTooManyOpen
+	}
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
 	*out = fs.open(volume.Inode(in.NodeId), in.Flags)
@@ -61,7 +64,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		}
 		return err
 	})
-	fs.bytesWritten.Add(uint64(n))
+	if total := fs.bytesWritten.Add(uint64(n)); writeback && !fs.opts.Follow {
+		fs.watchRoom(inode, uint64(n), total)
+	}
 	return uint32(n), status
 }
 

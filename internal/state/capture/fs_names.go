@@ -39,6 +39,9 @@ func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.E
 }
 
 func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {
+	if fs.stillFull() {
+		return fuse.Status(syscall.ENOSPC)
+	}
 	file.UID, file.GID = in.Uid, in.Gid
 	return fs.change(func(now int64) error {
 		attr, err := fs.view.Create(volume.Inode(in.NodeId), name, file, now)
@@ -53,6 +56,9 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	if fs.nodes.crowded() {
+		return errTooManyOpen
+	}
 	status := fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
 	if status.Ok() {
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
@@ -133,6 +139,9 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 }
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.nodes.crowded() {
+		return errTooManyOpen
+	}
 	out.Fh = fs.nodes.open(volume.Inode(in.NodeId), false)
 	return fuse.OK
 }

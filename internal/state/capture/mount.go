@@ -36,8 +36,14 @@ type Options struct {
 	// the writeback cache the kernel would not hear of new sizes and times.
 	Follow bool
 	// Locks keeps track of the app's file locks. Live readers need it at both ends.
-	Locks  bool
-	Logger *slog.Logger
+	Locks bool
+	// OverdraftBytes is how far writes that were cached may pass the quota. With less
+	// than [UsualOverdraftBytes] the mount may fail before the app has been told.
+	OverdraftBytes int64
+	// Crowded, if set, reports whether the node has no room for a state of that size
+	// to grow. The app is then told ENOSPC, as it is at its quota.
+	Crowded func(stateBytes int64) bool
+	Logger  *slog.Logger
 }
 
 func (o Options) flusherMode() flusher.Mode {
@@ -99,6 +105,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 		m.watchLocks()
 	}
 	if !opts.Follow {
+		view.AllowOverdraft(opts.OverdraftBytes)
 		if err := limitDirtyPages(dir); err != nil {
 			opts.Logger.Warn("a flood of writes will make larger cuts, because the kernel's dirty pages cannot be limited", "error", err)
 		}

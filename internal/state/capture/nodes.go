@@ -2,9 +2,21 @@ package capture
 
 import (
 	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// An app's open files cost the node: each takes memory, and each that is tracked
+// takes a descriptor in the flusher, which all mounts share.
+const (
+	maxHandles = 1 << 18
+	maxTracked = 1 << 14
+
+	errTooManyOpen = fuse.Status(syscall.ENFILE)
 )
 
 // node is an inode that the kernel knows of. It is held in the view meanwhile,
@@ -125,6 +137,13 @@ func (t *nodeTable) orphan(inode volume.Inode) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.update(inode, func(n *node) { n.orphan = true })
+}
+
+// crowded reports whether the app may open no more.
+func (t *nodeTable) crowded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.handles) >= maxHandles || len(t.tracked) >= maxTracked
 }
 
 func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -15,6 +16,8 @@ import (
 // with a bare [syscall.Errno] was refused as POSIX would refuse it. Times are
 // Unix nanoseconds, and where now is zero the file's times stay as they are.
 type View struct {
+	overdraftBytes atomic.Int64
+
 	volume   *Volume
 	isWriter bool
 
@@ -111,10 +114,16 @@ func (w *View) Usage() (usedBytes, quotaBytes, inodes int64) {
 	return w.draft.usedBytes(RootInode), w.volume.quotaBytes.Load(), w.draft.fileCount[RootInode.tree()]
 }
 
+// AllowOverdraft lets [View.WriteAt] pass the quota by so much, for writes that
+// have been accepted already.
+func (w *View) AllowOverdraft(bytes int64) { w.overdraftBytes.Store(bytes) }
+
 // checkQuota returns whether the tree that holds ino may grow by so much.
-func (w *View) checkQuota(ino Inode, bytes int64) error {
+func (w *View) checkQuota(ino Inode, bytes int64) error { return w.checkOverdraft(ino, bytes, 0) }
+
+func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
 	quota := w.volume.quotaBytes.Load()
-	if quota > 0 && bytes > 0 && ino.tree() == RootInode.tree() && w.draft.usedBytes(RootInode)+bytes > quota {
+	if quota > 0 && bytes > 0 && ino.tree() == RootInode.tree() && w.draft.usedBytes(RootInode)+bytes-allowedBytes > quota {
 		return syscall.ENOSPC
 	}
 	return nil

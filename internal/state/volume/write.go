@@ -61,7 +61,7 @@ func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int6
 	refs := space[:len(data)/BlockSize]
 	grownBlocks, err := w.planBatch(ino, first, data, refs)
 	if err == nil {
-		err = w.checkQuota(ino, grownBlocks*BlockSize)
+		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.overdraftBytes.Load())
 	}
 	if err == nil {
 		err = w.volume.store.put(refs, data)

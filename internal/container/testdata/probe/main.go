@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -74,6 +75,20 @@ func run(verb, arg string) {
 			conn, err := listener.Accept()
 			check(err)
 			go func() { _, _ = io.Copy(conn, conn) }()
+		}
+	case "owner":
+		var stat syscall.Stat_t
+		check(syscall.Stat(arg, &stat))
+		fmt.Printf("%d:%d\n", stat.Uid, stat.Gid)
+	case "fill":
+		file, err := os.Create(arg)
+		for chunk := make([]byte, 1<<20); err == nil; {
+			_, err = file.Write(chunk)
+		}
+		fmt.Println(errors.Unwrap(err))
+	case "burn": // for so many milliseconds
+		for start := time.Now(); time.Since(start) < time.Duration(number)*time.Millisecond; {
+			continue
 		}
 	case "wait":
 		time.Sleep(time.Hour)

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+func newTenantCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "tenant",
+		Short: "Manage the customers who share the cluster",
+		Example: "  driftwell tenant create acme --memory 4GiB --domains acme.example\n" +
+			"  driftwell token create acme --output acme.yaml",
+	}
+	cmd.AddCommand(newTermsCommand(true), newTermsCommand(false), newTenantListCommand(), &cobra.Command{
+		Use:   "delete TENANT",
+		Short: "Remove a tenant that has no services, and revoke its tokens",
+		Args:  exactArgs("TENANT"),
+		RunE: withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			err := client.DeleteTenant(cmd.Context(), id.Tenant(args[0]))
+			if err == nil {
+				note(cmd, "%s is deleted.", args[0])
+			}
+			return err
+		}),
+	})
+	return cmd
+}
+
+// newTermsCommand makes `create` or `set`, which take the same flags.
+func newTermsCommand(create bool) *cobra.Command {
+	cmd := &cobra.Command{Use: "set TENANT", Short: "Change a tenant's limits, from each service's next deploy", Args: exactArgs("TENANT")}
+	if create {
+		cmd.Use, cmd.Short = "create TENANT", "Create a tenant"
+	}
+	asJSON, amend := addJSONFlag(cmd), addTermsFlags(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
+		name, record, store := id.Tenant(args[0]), tenant.Tenant{Terms: tenant.DefaultTerms()}, client.CreateTenant
+		if !create {
+			if record, err = client.Tenant(cmd.Context(), name); err != nil {
+				return err
+			}
+			store = client.SetTerms
+		}
+		if record, err = store(cmd.Context(), name, amend(record.Terms)); err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, record)
+		}
+		if create {
+			defer note(cmd, "To let it in: driftwell token create %s --output %[1]s.yaml", name)
+		}
+		return printTenants(cmd, record)
+	})
+	return cmd
+}
+
+// addTermsFlags returns a function that applies the flags that were given.
+func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
+	given, flags := tenant.DefaultTerms(), cmd.Flags()
+	size := func(into *int64, name, usage string) {
+		flags.Func(name, fmt.Sprintf("%s (default %s)", usage, spec.FormatSize(*into)), func(text string) (err error) {
+			*into, err = spec.ParseSize(text)
+			return err
+		})
+	}
+	flags.IntVar(&given.Services, "services", given.Services, "the most services at once")
+	flags.IntVar(&given.Copies, "copies", given.Copies, "the most full copies of a service")
+	flags.Float64Var(&given.Resources.CPUs, "cpus", given.Resources.CPUs, "the most CPUs for a container")
+	size(&given.Resources.MemoryBytes, "memory", "the largest `size` of a container's memory")
+	size(&given.Resources.DiskBytes, "disk", "the largest `size` of a service's state")
+	flags.IntVar(&given.Resources.Processes, "processes", given.Resources.Processes, "the most processes and threads in a container")
+	flags.IntVar(&given.Resources.Files, "files", given.Resources.Files, "the most open files for a process")
+	flags.StringSliceVar(&given.Domains, "domains", nil, "`domains` in which no other tenant may claim a host")
+	return func(t tenant.Terms) tenant.Terms {
+		for name, apply := range map[string]func(){
+			"services":  func() { t.Services = given.Services },
+			"copies":    func() { t.Copies = given.Copies },
+			"cpus":      func() { t.Resources.CPUs = given.Resources.CPUs },
+			"memory":    func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
+			"disk":      func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
+			"processes": func() { t.Resources.Processes = given.Resources.Processes },
+			"files":     func() { t.Resources.Files = given.Resources.Files },
+			"domains":   func() { t.Domains = given.Domains },
+		} {
+			if flags.Changed(name) {
+				apply()
+			}
+		}
+		return t
+	}
+}
+
+func newTenantListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the tenants and their limits", Args: exactArgs()}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		tenants, err := client.Tenants(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, tenants)
+		}
+		return printTenants(cmd, tenants...)
+	})
+	return cmd
+}
+
+func printTenants(cmd *cobra.Command, tenants ...tenant.Tenant) error {
+	var rows [][]string
+	for _, t := range tenants {
+		r := t.Resources
+		rows = append(rows, []string{
+			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
+			spec.FormatSize(r.DiskBytes), fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
+		})
+	}
+	return printTable(cmd, []string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "PROCESSES", "FILES", "DOMAINS"}, rows)
+}
+
+func newTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens"}
+	cmd.AddCommand(newTokenCreateCommand(), newTokenListCommand(), &cobra.Command{
+		Use:   "revoke TENANT ID",
+		Short: "Revoke a token at every node, and end the calls that use it",
+		Args:  exactArgs("TENANT", "ID"),
+		RunE: withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+			err := client.RevokeToken(cmd.Context(), id.Tenant(args[0]), args[1])
+			if err == nil {
+				note(cmd, "The token %s is revoked.", args[1])
+			}
+			return err
+		}),
+	})
+	return cmd
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create TENANT",
+		Short: "Create a token, and a configuration for the tenant's commands",
+		Long: "Create a token that reaches only the tenant's own services. The cluster keeps only its hash,\n" +
+			"so it cannot be shown again. With --output it goes into a file for the tenant's --config.",
+		Args: exactArgs("TENANT"),
+	}
+	var request admin.TokenRequest
+	cmd.Flags().StringVar(&request.Note, "note", "", "`text` that says what the token is for")
+	cmd.Flags().DurationVar(&request.Lifetime, "expires", 0, "how long the token lasts (default: until it is revoked)")
+	output := cmd.Flags().String("output", "", "write a configuration to this `file`, and do not print the token")
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		issued, config, err := client.CreateToken(cmd.Context(), id.Tenant(args[0]), request)
+		if err != nil {
+			return err
+		}
+		if *output != "" {
+			if err := config.Save(*output); err != nil {
+				return fmt.Errorf("the token %s was created but not saved, so revoke it: %w", issued.ID, err)
+			}
+			issued.Secret = ""
+			note(cmd, "The token %s is in %s. To use it: export %s=%[2]s", issued.ID, *output, configEnv)
+		}
+		switch {
+		case *asJSON:
+			return printJSON(cmd, issued)
+		case *output == "":
+			return printLine(cmd, "%s", issued.Secret)
+		}
+		return nil
+	})
+	return cmd
+}
+
+func newTokenListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list TENANT", Aliases: []string{"ls"}, Short: "List a tenant's tokens", Args: exactArgs("TENANT")}
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		record, err := client.Tenant(cmd.Context(), id.Tenant(args[0]))
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, append([]tenant.Token{}, record.Tokens...))
+		}
+		var rows [][]string
+		for _, token := range record.Tokens {
+			expires := "never"
+			if !token.Expires.IsZero() {
+				expires = token.Expires.Format(time.RFC3339)
+			}
+			rows = append(rows, []string{token.ID, token.Created.Format(time.RFC3339), expires, cmp.Or(token.Note, "-")})
+		}
+		return printTable(cmd, []string{"ID", "CREATED", "EXPIRES", "NOTE"}, rows)
+	})
+	return cmd
+}
