@@ -33,10 +33,11 @@ command: [/shop, serve, 1]
 env: {TZ: UTC, WORKERS: 4, EMPTY: ""}
 health: /healthz
 hosts: [Book.Example.]
+outbound: true
 sites: [london, frankfurt, paris]
-resources: {cpus: 0.5, memory: 1.5GiB, disk: 20 GB}
+resources: {cpus: 0.5, memory: 1.5GiB, disk: 20 GB, processes: 100, files: 200}
 limits: {body: 1MiB, request_timeout: 5s, start_timeout: 2m, log: 2GiB, ledger: 1GiB, saved_answer: 4KiB}
-idempotency: {keys: 7d, answers: 1h}
+idempotency: {keys: 7d, answers: 1h, caller: [X-User, "cookie:sid"]}
 `
 
 func parse(t *testing.T, text string) spec.Spec {
@@ -75,12 +76,13 @@ func TestEveryField(t *testing.T) {
 		Health:    "/healthz",
 		Hosts:     []string{"book.example"},
 		Sites:     []id.Site{"london", "frankfurt", "paris"},
-		Resources: spec.Resources{CPUs: 0.5, MemoryBytes: 3 << 29, DiskBytes: 20e9},
+		Resources: spec.Resources{CPUs: 0.5, MemoryBytes: 3 << 29, DiskBytes: 20e9, Processes: 100, Files: 200},
+		Outbound:  true,
 		Limits: spec.Limits{
 			BodyBytes: 1 << 20, RequestTimeout: 5 * time.Second, StartTimeout: 2 * time.Minute,
 			LogBytes: 2 << 30, LedgerBytes: 1 << 30, SavedAnswerBytes: 4 << 10,
 		},
-		Idempotency: spec.Idempotency{Keys: 7 * 24 * time.Hour, Answers: time.Hour},
+		Idempotency: spec.Idempotency{Keys: 7 * 24 * time.Hour, Answers: time.Hour, Caller: []string{"X-User", "cookie:sid"}},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("\n got %+v\nwant %+v", got, want)
