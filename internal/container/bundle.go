@@ -25,7 +25,7 @@ const (
 
 // bundle is the directory in which a container's mounts are put together. It is
 // a tmpfs, which also holds what the app writes to its root. So that is bounded,
-// counts as the app's own memory, and needs nothing of a disk that may be full.
+// counts as the app's own memory, and takes nothing from the node's disk.
 type bundle string
 
 func (b bundle) path(name string) string { return filepath.Join(string(b), name) }

@@ -133,7 +133,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		linux.UIDMappings, linux.GIDMappings = c.users.mappings(), c.users.mappings()
 	}
 	if c.runtime.limits {
-		linux.Resources = config.Resources.cgroupLimits(c.runtime.cgroup.Parent("memory"))
+		linux.Resources = config.Resources.cgroupLimits(filepath.Dir(c.runtime.cgroup.Dir("memory")))
 	}
 	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
 	granted := &specs.LinuxCapabilities{Bounding: capabilities}

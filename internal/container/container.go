@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -51,9 +52,10 @@ type Container struct {
 
 // ExitError says how a container's first process ended.
 type ExitError struct {
-	Code        int            // -1 after a signal
-	Signal      syscall.Signal // zero after an exit
-	OutOfMemory bool           // the kernel killed some process for want of memory
+	Code           int            // -1 after a signal
+	Signal         syscall.Signal // zero after an exit
+	OutOfMemory    bool           // the kernel killed some process for want of memory
+	OutOfProcesses bool           // it was refused a process or a thread
 }
 
 func (e *ExitError) Error() string {
@@ -63,6 +65,9 @@ func (e *ExitError) Error() string {
 	}
 	if e.OutOfMemory {
 		text += " after running out of memory"
+	}
+	if e.OutOfProcesses {
+		text += " after reaching its limit on processes"
 	}
 	return text
 }
@@ -79,7 +84,7 @@ func (c *Container) start(config Config) error {
 	if err != nil {
 		return err
 	}
-	inner, err := libcontainer.Create(string(c.bundle), "runc", isolation)
+	inner, err := libcontainer.Create(c.runtime.dir, c.name, isolation)
 	if err != nil {
 		return err
 	}
@@ -158,10 +163,7 @@ func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	copying.Go(func() {
-		if sink != nil {
-			_, _ = io.Copy(sink, output)
-		}
-		_, _ = io.Copy(io.Discard, output) // a failed log must not stop the app
+		copyOutput(sink, output)
 		_ = output.Close()
 	})
 	state, err := process.Wait()
@@ -169,7 +171,7 @@ func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io
 		c.err = fmt.Errorf("wait for the app: %w", err)
 		return
 	}
-	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: c.ranOutOfMemory()}
+	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: c.ranOutOfMemory(), OutOfProcesses: c.ranOutOfProcesses()}
 	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
 		exit.Signal = status.Signal()
 	}
@@ -183,6 +185,11 @@ func (c *Container) ranOutOfMemory() bool {
 	}
 	kills, err := fscommon.GetValueByKey(dir, file, "oom_kill")
 	return err == nil && kills > 0
+}
+
+func (c *Container) ranOutOfProcesses() bool {
+	refusals, err := fscommon.GetValueByKey(c.cgroup.Dir("pids"), "pids.events", "max")
+	return err == nil && refusals > 0
 }
 
 // Done is closed once every process is dead and all output has been written.
@@ -250,7 +257,7 @@ func (c *Container) Close() error {
 func (c *Container) release() error {
 	defer c.runtime.forget(c)
 	c.tidying.Wait()
-	err := c.bundle.remove()
+	err := errors.Join(c.bundle.remove(), os.RemoveAll(filepath.Join(c.runtime.dir, c.name)))
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
 	_ = c.abort.Close()
 	_ = c.upper.Close()

@@ -183,7 +183,7 @@ func TestLimitsAreEnforced(t *testing.T) {
 	}
 	config = probe("spawn", "100")
 	config.Resources.Processes = 50
-	if _, exit := run(t, config); exit.Code == 0 {
+	if _, exit := run(t, config); exit.Code == 0 || !exit.OutOfProcesses {
 		t.Error("100 processes were started under a limit of 50")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/opencontainers/cgroups"
 	"github.com/opencontainers/cgroups/fscommon"
 	"golang.org/x/sys/unix"
 )
@@ -79,9 +80,9 @@ func TestLimitsHaveSafeDefaults(t *testing.T) {
 	c := start(t, probe("wait", ""))
 	for file, want := range map[string]uint64{"pids.max": defaultProcesses, "memory.limit_in_bytes": uint64(machineBytes() / 2)} {
 		controller, _, _ := strings.Cut(file, ".")
-		dir := c.cgroup[controller]
-		if dir == "" {
-			dir, file = c.cgroup[""], strings.Replace(file, "limit_in_bytes", "max", 1)
+		dir := c.cgroup.Dir(controller)
+		if cgroups.IsCgroup2UnifiedMode() {
+			file = strings.Replace(file, "limit_in_bytes", "max", 1)
 		}
 		// Memory is rounded down to whole pages.
 		if got, err := fscommon.GetCgroupParamUint(dir, file); err != nil || got > want || got < want-want/1000 {
@@ -100,11 +101,7 @@ func TestLimitsOnCPUThrottle(t *testing.T) {
 	config.Resources.CPUs = 0.1
 	c := start(t, config)
 	<-c.Done()
-	dir := c.cgroup["cpu"]
-	if dir == "" {
-		dir = c.cgroup[""]
-	}
-	if times, err := fscommon.GetValueByKey(dir, "cpu.stat", "nr_throttled"); err != nil || times == 0 {
+	if times, err := fscommon.GetValueByKey(c.cgroup.Dir("cpu"), "cpu.stat", "nr_throttled"); err != nil || times == 0 {
 		t.Errorf("it was throttled %d times: %v", times, err)
 	}
 }

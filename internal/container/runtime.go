@@ -47,6 +47,7 @@ type Runtime struct {
 	// Outbound says what containers may reach. It may be replaced before the first starts.
 	Outbound *outbound.Policy
 
+	dir        string // for libcontainer's records and the scratch disks
 	scratch    scratchDisks
 	namespaced bool   // whether containers can have user namespaces
 	cgroupPath string // relative to the node's own
@@ -84,7 +85,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	}
 	hash := sha256.Sum256([]byte(dir))
 	rt := &Runtime{
-		Outbound: &outbound.Policy{}, scratch: scratchDisks{dir: dir, blanks: map[int64][]extent{}},
+		Outbound: &outbound.Policy{}, dir: dir, scratch: scratchDisks{dir: dir, blanks: map[int64][]extent{}},
 		cgroupPath: fmt.Sprintf("driftwell-%x", hash[:8]), containers: map[*Container]struct{}{},
 		nextSlot: rand.Uint32(), // apart, most likely, from other nodes on the machine
 	}
@@ -134,7 +135,11 @@ func (rt *Runtime) sweep() error {
 	for _, path := range leftovers {
 		err = errors.Join(err, bundle(path).remove())
 	}
-	return err
+	records, failure := os.ReadDir(rt.dir)
+	for _, record := range records {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(rt.dir, record.Name())))
+	}
+	return errors.Join(err, failure)
 }
 
 func (rt *Runtime) bundle(name string) bundle {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // Body is the whole body of a request or an answer, which any number of readers
@@ -20,7 +22,8 @@ type content struct {
 	data    []byte   // if in memory
 	file    *os.File // if on disk; already unlinked
 	size    int64
-	charged *budget // what size counts against, if anything
+	charged *fair.Pool // what size counts against, if anything
+	owner   string
 	holders atomic.Int32
 }
 
@@ -92,6 +95,6 @@ func (b *Body) Close() {
 		_ = b.content.file.Close() // nobody wants its bytes any more
 	}
 	if b.content.charged != nil {
-		b.content.charged.give(b.content.size)
+		b.content.charged.Give(b.content.owner, b.content.size)
 	}
 }

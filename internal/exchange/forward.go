@@ -41,7 +41,7 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 		return answer, err
 	}
 	// The request has run, so from here on nothing is a refusal.
-	if answer.Body, err = collect(ctx, mesh, spool, to, parked); err != nil {
+	if answer.Body, err = collect(ctx, mesh, spool.For(req.Service.Name), to, parked); err != nil {
 		return nil, &Unknown{Reason: "collect the answer's body: " + err.Error()}
 	}
 	return answer, nil

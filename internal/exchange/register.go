@@ -21,6 +21,7 @@ const parkFor = 15 * time.Second
 func Register(mesh *peer.Mesh, spool *Spool, server Server) {
 	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedBody{}}
 	mesh.Handle(serveMethod, e.serveCall)
+	mesh.ShareBy(serveMethod, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
 	mesh.HandleStream(serveMethod, e.serveUpload)
 	mesh.HandleStream(collectMethod, e.serveCollect)
 }
@@ -97,7 +98,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	req.Body, err = readExactly(spool, stream, lengths.Body)
+	req.Body, err = readExactly(spool.For(req.Service.Name), stream, lengths.Body)
 	return req, err
 }
 

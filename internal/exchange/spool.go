@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // smallBytes is the largest body that is kept in memory, and that travels
@@ -38,11 +38,13 @@ type SpoolConfig struct {
 	ReserveBytes int64
 }
 
-// Spool buffers all the bodies of one node. It is safe for concurrent use.
+// Spool buffers all the bodies of one node, and shares its room fairly between
+// services. It is safe for concurrent use.
 type Spool struct {
 	dir          string
 	reserveBytes int64
-	memory, disk budget
+	memory, disk *fair.Pool
+	owner        string
 }
 
 // SpoolStats is the room that open bodies take.
@@ -56,14 +58,21 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
 	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes}
-	s.memory.limit = cmp.Or(cfg.MemoryBytes, 256<<20)
-	s.disk.limit = cmp.Or(cfg.DiskBytes, 4<<30)
+	s.memory = fair.NewPool(cmp.Or(cfg.MemoryBytes, 256<<20))
+	s.disk = fair.NewPool(cmp.Or(cfg.DiskBytes, 4<<30))
 	return s, nil
+}
+
+// For returns the same spool, charging what it buffers to the service of that name.
+func (s *Spool) For(service string) *Spool {
+	charged := *s
+	charged.owner = service
+	return &charged
 }
 
 // Stats returns the room in use.
 func (s *Spool) Stats() SpoolStats {
-	return SpoolStats{MemoryBytes: s.memory.used.Load(), DiskBytes: s.disk.used.Load()}
+	return SpoolStats{MemoryBytes: s.memory.Used(), DiskBytes: s.disk.Used()}
 }
 
 // Read buffers r to its end. It fails with [ErrTooLarge] past limitBytes, with
@@ -71,11 +80,12 @@ func (s *Spool) Stats() SpoolStats {
 func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
 	// The buffer is charged as it grows, so that slow senders count too.
 	var data []byte
-	defer func() { s.memory.give(int64(cap(data))) }()
+	var kept int64
+	defer func() { s.memory.Give(s.owner, int64(cap(data))-kept) }()
 	for {
 		if len(data) == cap(data) {
 			size := min(max(512, 4*len(data)), smallBytes+1)
-			if len(data) > smallBytes || !s.memory.take(int64(size-len(data))) {
+			if len(data) > smallBytes || !s.memory.Take(s.owner, int64(size-len(data))) {
 				return s.spill(io.MultiReader(bytes.NewReader(data), r), limitBytes)
 			}
 			data = append(make([]byte, 0, size), data...)
@@ -86,6 +96,7 @@ func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
 		case int64(len(data)) > limitBytes:
 			return nil, ErrTooLarge
 		case err == io.EOF:
+			kept = int64(len(data))
 			return s.keep(data), nil
 		case err != nil:
 			return nil, err
@@ -96,8 +107,7 @@ func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
 func (s *Spool) keep(data []byte) *Body {
 	body := NewBody(data)
 	if body != nil {
-		s.memory.used.Add(body.Len())
-		body.content.charged = &s.memory
+		body.content.charged, body.content.owner = s.memory, s.owner
 	}
 	return body
 }
@@ -107,7 +117,7 @@ func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
 	}
-	c := &content{file: file, charged: &s.disk}
+	c := &content{file: file, charged: s.disk, owner: s.owner}
 	body := c.hold()
 	if err = os.Remove(file.Name()); err != nil {
 		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
@@ -132,7 +142,7 @@ func (w spillWriter) Write(p []byte) (int, error) {
 	if int64(len(p)) > w.limitBytes-w.content.size {
 		return 0, ErrTooLarge
 	}
-	if free, _ := (disk.OS{}).Free(w.spool.dir); free < w.spool.reserveBytes || !w.content.charged.take(int64(len(p))) {
+	if free, _ := (disk.OS{}).Free(w.spool.dir); !w.spool.disk.TakeFrom(w.spool.owner, int64(len(p)), free-w.spool.reserveBytes) {
 		return 0, ErrSpoolFull
 	}
 	w.content.size += int64(len(p))
@@ -142,19 +152,3 @@ func (w spillWriter) Write(p []byte) (int, error) {
 	}
 	return n, err
 }
-
-// budget counts bytes against a limit.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (b *budget) take(n int64) bool {
-	if b.used.Add(n) > b.limit {
-		b.give(n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(n int64) { b.used.Add(-n) }

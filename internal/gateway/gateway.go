@@ -34,12 +34,17 @@ import (
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // DefaultDeadline is the default of [Config.Deadline].
 const DefaultDeadline = 20 * time.Second
+
+// DefaultMaxNodeRequests is the default of [Config.MaxNodeRequests]. It is as many
+// calls as another node takes from this one.
+const DefaultMaxNodeRequests = 1 << 16
 
 // ErrUnknownService is a [Directory]'s word that no service has the host.
 var ErrUnknownService = errors.New("no such service")
@@ -99,6 +104,9 @@ type Config struct {
 	// should cover the rate of requests times the length of a failover. Default
 	// 16,384.
 	MaxRequests int64
+	// MaxNodeRequests bounds those of all services together, and is shared fairly.
+	// It must leave the listener room for new clients. Default 65,536.
+	MaxNodeRequests int64
 	// MaxBufferedBytes bounds the bodies of those requests and of their answers,
 	// though one body of the spec's largest size always fits. Default 1 GiB.
 	MaxBufferedBytes int64
@@ -129,6 +137,7 @@ type Observation struct {
 type Gateway struct {
 	cfg      Config
 	draining atomic.Bool
+	requests *fair.Pool
 
 	mu      sync.RWMutex
 	tenants map[string]*tenant
@@ -151,7 +160,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Clock == nil {
 		cfg.Clock = bootclock.Now
 	}
-	return &Gateway{cfg: cfg, tenants: map[string]*tenant{}}
+	return &Gateway{cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)), tenants: map[string]*tenant{}}
 }
 
 // Server returns an HTTP server for g, with limits fit for the open internet.
@@ -207,7 +216,7 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
-		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers)}
+		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers), load: load{service: svc.Name, node: g.requests}}
 		g.tenants[svc.Name] = t
 	}
 	return t
@@ -244,7 +253,7 @@ func (v *visit) serve() *problem {
 		return refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
 	}
 	defer share.release()
-	if req.Body, p = readBody(v.w, v.r, v.cfg.Spool, &share, limitBytes); p != nil {
+	if req.Body, p = readBody(v.w, v.r, v.cfg.Spool.For(v.svc.ID.Name), &share, limitBytes); p != nil {
 		return p
 	}
 	defer req.Body.Close()

@@ -1,10 +1,16 @@
 package gateway
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/fair"
+)
 
 // load is what one service's requests hold at this gateway. Bounding it keeps a
 // service that is down or flooded from taking the room of the others.
 type load struct {
+	service         string
+	node            *fair.Pool // all services' requests
 	requests, bytes atomic.Int64
 }
 
@@ -15,7 +21,7 @@ type share struct {
 }
 
 func (l *load) admit(maxRequests, maxBytes int64) (share, bool) {
-	if l.requests.Add(1) > maxRequests || l.bytes.Load() > maxBytes {
+	if l.requests.Add(1) > maxRequests || l.bytes.Load() > maxBytes || !l.node.Take(l.service, 1) {
 		l.requests.Add(-1)
 		return share{}, false
 	}
@@ -32,4 +38,5 @@ func (s *share) add(n int64) bool {
 func (s *share) release() {
 	s.load.bytes.Add(-s.bytes)
 	s.load.requests.Add(-1)
+	s.load.node.Give(s.load.service, 1)
 }

@@ -109,3 +109,17 @@ func HandleJSON[Request, Reply any](m *Mesh, method string, fn func(ctx context.
 		return json.Marshal(reply)
 	})
 }
+
+// ShareBy says on whose behalf each call of a method is made. When a link is
+// congested, calls and their replies get equal shares of it by what owner returns,
+// and otherwise by method. owner must be quick, and take any bytes.
+func (m *Mesh) ShareBy(method string, owner func(req []byte) string) {
+	m.server.owners.Store(method, owner)
+}
+
+func (s *server) flowOf(request callFrame) string {
+	if owner, ok := s.owners.Load(request.method); ok {
+		return owner.(func([]byte) string)(request.data)
+	}
+	return request.method
+}

@@ -52,20 +52,20 @@ func (c *callee) start(ctx context.Context, f callFrame) {
 	handle := c.server.callHandlers[f.method]
 	c.server.mu.RUnlock()
 	if handle == nil {
-		c.send(f.number, kindUnhandled, []byte("nothing there handles "+f.method))
+		c.send(f, kindUnhandled, []byte("nothing there handles "+f.method))
 		return
 	}
 	ctx, ok := c.admit(ctx, f.number)
 	if !ok {
-		c.send(f.number, kindUnhandled, []byte("too many calls are in progress"))
+		c.send(f, kindUnhandled, []byte("too many calls are in progress"))
 		return
 	}
 	go func() {
 		defer c.finish(f.number)
 		if reply, err := c.run(ctx, handle, f); err != nil {
-			c.send(f.number, kindFailed, []byte(err.Error()))
+			c.send(f, kindFailed, []byte(err.Error()))
 		} else {
-			c.send(f.number, kindReply, reply)
+			c.send(f, kindReply, reply)
 		}
 	}()
 }
@@ -104,7 +104,7 @@ func (c *callee) finish(number uint64) {
 	delete(c.running, number)
 }
 
-func (c *callee) send(number uint64, kind callKind, data []byte) {
+func (c *callee) send(request callFrame, kind callKind, data []byte) {
 	// The backlog goes when the connection does, and a failure ends that at both ends.
-	_ = callFrame{kind: kind, number: number, data: data}.sendTo(context.Background(), &c.writer)
+	_ = callFrame{kind: kind, number: request.number, data: data}.sendTo(context.Background(), &c.writer, c.server, request)
 }

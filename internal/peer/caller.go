@@ -42,9 +42,10 @@ func (f callFrame) appendHead(w wire.Writer) []byte {
 	return w
 }
 
-func (f callFrame) sendTo(ctx context.Context, w *frameWriter) error {
+// sendTo sends f as part of the call that request began.
+func (f callFrame) sendTo(ctx context.Context, w *frameWriter, s *server, request callFrame) error {
 	var head [64]byte
-	return w.send(ctx, f.appendHead(head[:0]), f.data)
+	return w.send(ctx, f.appendHead(head[:0]), f.data, func() string { return s.flowOf(request) })
 }
 
 func receiveCallFrame(r *bufio.Reader) (callFrame, error) {
@@ -134,7 +135,7 @@ func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 	if c.hasEnded() {
 		return c.err
 	}
-	return f.sendTo(ctx, &c.writer)
+	return f.sendTo(ctx, &c.writer, c.session.remote.mesh.server, f)
 }
 
 func (c *caller) call(ctx context.Context, method string, req []byte) ([]byte, error) {

@@ -11,9 +11,8 @@ func TestTopicsTakeTurns(t *testing.T) {
 		o.put("backlog", make([]byte, batchBytes))
 	}
 	o.put("commit", []byte("x"))
-	o.take()
 	if got := o.take()[0].topic; got != "commit" {
-		t.Errorf("the second batch begins with %q", got)
+		t.Errorf("the first batch begins with %q", got)
 	}
 }
 

@@ -2,13 +2,14 @@ package peer
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
 
-	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 const (
@@ -44,26 +45,30 @@ type frameWriter struct {
 	// hasRoom reports whether a small write would return at once.
 	hasRoom func() bool
 	// fail ends the connection, which is how senders hear of an error.
-	fail  func()
-	taken notify.Signal
+	fail func()
 
 	mu             sync.Mutex
 	pending, spare []byte
 	writing        bool
+	waiting        fair.Queue[*waiter] // empty unless pending is full
 }
 
-// send fails only if ctx ends first, and then nothing was sent.
-func (w *frameWriter) send(ctx context.Context, head, body []byte) error {
+// waiter is a frame for which there was no room.
+type waiter struct {
+	head, body []byte
+	taken      chan struct{}
+	settled    bool // it has been taken, or given up
+}
+
+// send fails only if ctx ends first, and then nothing was sent. When there is a
+// backlog, and only then, it asks whose frame this is, so that each gets its share.
+func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() string) error {
 	w.mu.Lock()
-	for len(w.pending) >= maxPendingBytes {
-		taken := w.taken.Wait()
+	if len(w.pending) >= maxPendingBytes {
+		waiting := &waiter{head: bytes.Clone(head), body: body, taken: make(chan struct{})}
+		w.waiting.Push(flow(), waiting, len(head)+len(body))
 		w.mu.Unlock()
-		select {
-		case <-taken:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		w.mu.Lock()
+		return w.await(ctx, waiting)
 	}
 	w.pending = appendFrame(w.pending, head, body)
 	if w.writing {
@@ -86,11 +91,33 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte) error {
 	return nil
 }
 
-// take empties pending. The caller holds mu.
+func (w *frameWriter) await(ctx context.Context, waiting *waiter) error {
+	select {
+	case <-waiting.taken:
+		return nil
+	case <-ctx.Done():
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if waiting.settled {
+		return nil
+	}
+	*waiting = waiter{settled: true}
+	return ctx.Err()
+}
+
+// take empties pending, and fills it again with frames that wait. The caller holds mu.
 func (w *frameWriter) take() (batch []byte) {
 	batch, w.pending, w.spare = w.pending, w.spare[:0], nil
-	if len(batch) >= maxPendingBytes {
-		w.taken.Broadcast()
+	for len(w.pending) < maxPendingBytes {
+		next, ok := w.waiting.Pop()
+		if !ok {
+			break
+		}
+		if !next.settled {
+			w.pending, next.settled = appendFrame(w.pending, next.head, next.body), true
+			close(next.taken)
+		}
 	}
 	return batch
 }

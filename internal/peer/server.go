@@ -26,6 +26,8 @@ type handler func(from id.Node, stream grpc.ServerStream) error
 
 // server is the accepting end of all connections.
 type server struct {
+	owners sync.Map // by method, what [Mesh.ShareBy] was given
+
 	listener  net.Listener
 	grpc      *grpc.Server
 	inbound   *inbound

@@ -22,7 +22,10 @@ const (
 
 // bareLauncher is a launcher that still lacks the release's image and secrets.
 func (m *member) bareLauncher(r release.Release, source string) app.Launcher {
-	return app.Launcher{Runtime: m.host.Runtime, Release: r.Number, Spec: r.Spec, Spool: m.host.Spool, Output: m.output.From(source)}
+	return app.Launcher{
+		Runtime: m.host.Runtime, Release: r.Number, Spec: r.Spec, Spool: m.host.Spool,
+		Output: m.output.From(source), Primary: source == sourcePrimary,
+	}
 }
 
 // launcher returns the means to start a release, and fetches its image if need be.

@@ -81,6 +81,10 @@ func Serve(name, dir, addr string) error {
 
 func start(name, dir string) (http.Handler, error) {
 	switch name {
+	case Neighbour:
+		return startNeighbour(dir)
+	case forkBomb:
+		multiply()
 	case CrashesAtStart:
 		return nil, errors.New("crashing at start, as asked")
 	case NeverListens:

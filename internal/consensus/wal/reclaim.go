@@ -19,9 +19,13 @@ const scanEntries = 4096
 func (w *WAL) Reclaim() error {
 	w.reclaiming.Lock()
 	defer w.reclaiming.Unlock()
-	stop, err := w.sealIfQuiet()
-	for err == nil {
-		end, due := w.oldestIsDue()
+	err := w.beginPurge()
+	var stop position
+	if err == nil {
+		stop, err = w.sealIfQuiet()
+	}
+	for first := true; err == nil; first = false {
+		end, due := w.oldestIsDue(first)
 		if !due || end > stop {
 			err = errors.Join(w.holdBallast(), w.prepareSpare())
 			break
@@ -50,14 +54,17 @@ func (w *WAL) sealIfQuiet() (position, error) {
 }
 
 // oldestIsDue returns the end of the oldest segment, and whether that segment is
-// either cheap to free or in the way of too much garbage.
-func (w *WAL) oldestIsDue() (end position, due bool) {
+// either cheap to free or in the way of too much garbage, or is to be purged.
+func (w *WAL) oldestIsDue(purging bool) (end position, due bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.segments) < 2 {
 		return 0, false
 	}
 	oldest, end := w.segments[0], w.segments[1].start
+	if purging && oldest.start < w.purge.before {
+		return end, true
+	}
 	garbage := w.streamBytes() - w.stats.LiveBytes
 	return end, oldest.liveBytes <= int64(end-oldest.start)/8 || garbage > w.stats.LiveBytes/2+w.options.SegmentBytes
 }

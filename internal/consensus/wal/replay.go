@@ -16,6 +16,7 @@ type replay struct {
 	logs     map[position]*history
 	lastLoss position // the end of the latest stretch whose records are unknown
 	damage   uint64
+	removals bool // some records of a removed log may remain
 }
 
 // span is the place of a frame in its segment.
@@ -124,6 +125,7 @@ func (r *replay) record(rec record, at position, state condition) {
 	}
 	if rec.kind == kindRemove {
 		delete(r.logs, rec.log)
+		r.removals = true
 		return
 	}
 	h := r.logs[rec.log]
@@ -177,7 +179,7 @@ func (h *history) survivors() []event {
 
 // restore gives w its logs, and writes down which of them are newly damaged.
 func (r *replay) restore(w *WAL) {
-	w.stats.Damage = r.damage
+	w.stats.Damage, w.purge.wanted = r.damage, r.removals
 	for _, key := range slices.Sorted(maps.Keys(r.logs)) {
 		h := r.logs[key]
 		if h.summaryAt == 0 || key == 0 {

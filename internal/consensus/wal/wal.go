@@ -77,18 +77,20 @@ type WAL struct {
 	reading    sync.RWMutex // keeps segments open while they are read without mu
 	mu         sync.Mutex   // guards what follows, and every Log; never held for I/O
 
-	flushed  sync.Cond
-	logs     map[string]*Log
-	segments []*segment // oldest first; the last one will hold the pending frame
-	durable  position   // the stream before this is on the disk
-	writing  []byte     // the frame at durable, while it is being synced
-	pending  []byte     // the frame after that, which changes are added to
-	idle     []byte     // a buffer for the next pending frame
-	sealed   bool       // the last durable frame is empty
-	quietAt  position   // durable, as the previous Reclaim saw it
-	hasSpare bool
-	err      error
-	stats    Stats
+	flushed    sync.Cond
+	logs       map[string]*Log
+	segments   []*segment // oldest first; the last one will hold the pending frame
+	durable    position   // the stream before this is on the disk
+	writing    []byte     // the frame at durable, while it is being synced
+	pending    []byte     // the frame after that, which changes are added to
+	idle       []byte     // a buffer for the next pending frame
+	sealed     bool       // the last durable frame is empty
+	quietAt    position   // durable, as the previous Reclaim saw it
+	hasSpare   bool
+	purge      purge
+	endSegment bool // with the next frame, however short that leaves it
+	err        error
+	stats      Stats
 }
 
 // Log returns the log of that name, which is empty if it has never been written.
@@ -111,11 +113,12 @@ func (w *WAL) Names() []string {
 }
 
 // Remove deletes a log, if it exists. Its [Log] fails from then on, and the name
-// is free for a new one.
+// is free for a new one. Later calls of [WAL.Reclaim] take its records off the disk.
 func (w *WAL) Remove(name string) error {
 	return w.change(func() error {
 		if l := w.logs[name]; l != nil {
 			l.remove()
+			w.purge.wanted = w.purge.wanted || l.key != 0
 			delete(w.logs, name)
 		}
 		return nil
@@ -168,7 +171,8 @@ func (w *WAL) flush() {
 	frame, at, target := w.pending, w.durable, w.segments[len(w.segments)-1]
 	putFrameHeader(frame, at, target.salt)
 	w.writing, w.pending = frame, nil
-	if int64(w.end()-target.start) >= w.options.SegmentBytes {
+	if w.endSegment || int64(w.end()-target.start) >= w.options.SegmentBytes {
+		w.endSegment = false
 		w.segments = append(w.segments, w.newSegment(w.end()))
 	}
 

@@ -312,3 +312,31 @@ func BenchmarkCommit(b *testing.B) {
 		})
 	}
 }
+
+func TestARemovedLogLeavesTheDisk(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		d := crashdisk.New(0)
+		w := open(t, d)
+		for range 40 { // the neighbour keeps every segment too full to be worth freeing
+			check(t, add(w.Log("neighbour"), make([]byte, 500)), add(w.Log("leaver"), []byte("secret")), w.Sync())
+		}
+		check(t, w.Remove("leaver"), w.Sync(), w.Reclaim())
+		if crashes {
+			d.Crash()
+			w = open(t, d)
+		}
+		for range 20 {
+			check(t, w.Reclaim())
+		}
+		d.Crash()
+		for _, path := range d.Files() {
+			if bytes.Contains(fileBytes(t, d, path), []byte("secret")) {
+				t.Errorf("%s still holds it", path)
+			}
+		}
+		neighbour := open(t, d).Log("neighbour")
+		if kept, err := neighbour.Entries(1, 41, math.MaxInt); len(kept) != 40 || neighbour.Damaged() != nil {
+			t.Errorf("the neighbour kept %d entries: %v", len(kept), errors.Join(err, neighbour.Damaged()))
+		}
+	}
+}

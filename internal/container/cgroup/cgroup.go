@@ -122,10 +122,8 @@ func (g Group) Child(name string) Group {
 	return child
 }
 
-// Parent returns the directory of a controller's files for the group above g.
-func (g Group) Parent(controller string) string {
-	return filepath.Dir(cmp.Or(g[controller], g[unified]))
-}
+// Dir returns the directory of a controller's files.
+func (g Group) Dir(controller string) string { return cmp.Or(g[controller], g[unified]) }
 
 // Add moves a process into g, which it creates if need be.
 func (g Group) Add(pid int) error {

@@ -77,7 +77,7 @@ func (l Launcher) Start(stateDir string) (*App, error) {
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, output: output, client: &client{dial: dial, spool: l.Spool, maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
+	return &App{Container: c, spec: l.Spec, output: output, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,

@@ -3,6 +3,7 @@ package app
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -14,6 +15,8 @@ import (
 const (
 	maxLines     = 1000
 	maxLineBytes = 2048
+	// maxLinesPerSecond bounds what one container's output costs its node.
+	maxLinesPerSecond = 20_000
 	// minMaskedBytes spares a log the masking of every "1" or "}" that is part of a secret.
 	minMaskedBytes = 4
 	mask           = "[secret]"
@@ -38,7 +41,7 @@ type Output struct {
 }
 
 // From returns a writer for a [Launcher], which takes each write as one line. It
-// never fails and never waits, so a flood cannot stall the app.
+// never fails and never waits.
 func (o *Output) From(source string) io.Writer { return sourceWriter{o, source} }
 
 type sourceWriter struct {
@@ -100,6 +103,8 @@ type lineWriter struct {
 
 	mu      sync.Mutex
 	partial []byte
+	second  time.Time // when the present one began
+	lines   int       // in that second
 }
 
 func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
@@ -128,6 +133,9 @@ func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
 func (w *lineWriter) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if now := time.Now(); now.Sub(w.second) >= time.Second {
+		w.second, w.lines = now, 0
+	}
 	for piece := range bytes.Lines(p) {
 		text, ended := bytes.CutSuffix(piece, []byte("\n"))
 		w.partial = append(w.partial, text[:min(len(text), w.keepBytes-len(w.partial))]...)
@@ -149,10 +157,15 @@ func (w *lineWriter) flush() {
 
 func (w *lineWriter) endLine() {
 	line := w.partial
-	if w.masker != nil {
+	w.partial = w.partial[:0]
+	switch w.lines++; {
+	case w.lines > maxLinesPerSecond+1:
+		return
+	case w.lines > maxLinesPerSecond:
+		line = fmt.Appendf(nil, "driftwell: the app prints more than %d lines a second, so some are dropped", maxLinesPerSecond)
+	case w.masker != nil:
 		line = []byte(w.masker.Replace(string(line)))
 		line = blanks.ReplaceAllLiteral(line[:min(len(line), maxLineBytes)], []byte(mask))
 	}
 	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app
-	w.partial = w.partial[:0]
 }

@@ -102,6 +102,8 @@ func TestRoundTrip(t *testing.T) {
 	check(Export(t.Context(), view, &exported))
 	check(UnpackDir(t.Context(), &exported, to))
 
+	// All comes back but a file's set-ID bits.
+	check(unix.Chmod(filepath.Join(from, "hard"), 0o750))
 	if got, want := describeDir(to), describeDir(from); !maps.Equal(got, want) {
 		t.Errorf("got\n%v\nwant\n%v", got, want)
 	}

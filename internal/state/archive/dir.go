@@ -129,7 +129,8 @@ func (f diskFile) nextData(offset int64) (start, end int64, err error) {
 }
 
 // UnpackDir writes a stream's files into a directory, which it makes if need be.
-// A user who may not give files away keeps them, without their set-ID bits.
+// A user who may not give files away keeps them. No file gets a set-ID bit: those
+// do nothing in a container, but here they would let a tenant run a program as root.
 func UnpackDir(ctx context.Context, r io.Reader, dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
@@ -219,7 +220,9 @@ func (t *diskTree) writeAt(p []byte, offset int64) error {
 func (t *diskTree) link(oldPath, newPath string) error { return t.root.Link(oldPath, newPath) }
 
 func (t *diskTree) setAttrs(e entry) error {
-	// The owner comes first, because changing it clears the set-ID bits.
+	if !e.is(syscall.S_IFDIR) {
+		e.mode &^= syscall.S_ISUID | syscall.S_ISGID
+	}
 	err := t.root.Lchown(e.path, int(e.uid), int(e.gid))
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EINVAL) {
 		e.mode &^= syscall.S_ISUID | syscall.S_ISGID
