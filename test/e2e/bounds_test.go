@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"database/sql"
 	"errors"
@@ -114,12 +115,12 @@ func (b *bounded) expectNoEvents(since time.Time, kinds ...string) {
 
 // write is one request that can be sent again, from any goroutine.
 type write struct {
-	gateway, request, key string
-	bodyBytes             int64
+	gateway, host, request, key string
+	bodyBytes                   int64
 }
 
 func (b *bounded) write(node, format string, args ...any) write {
-	return write{gateway: b.Cluster.Gateway(node), request: fmt.Sprintf(format, args...), key: fmt.Sprint("key-", b.keys.Add(1))}
+	return write{gateway: b.Cluster.Gateway(node), host: b.Name, request: fmt.Sprintf(format, args...), key: fmt.Sprint("key-", b.keys.Add(1))}
 }
 
 // body is the same random bytes each time.
@@ -134,7 +135,7 @@ func (w write) attempt(t *testing.T) rig.Answer {
 	if err != nil {
 		return rig.Answer{Body: err.Error()}
 	}
-	req.Host, req.Close = "blobs", true
+	req.Host, req.Close = cmp.Or(w.host, "blobs"), true
 	req.Header.Set("Idempotency-Key", w.key)
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
