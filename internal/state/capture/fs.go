@@ -34,7 +34,7 @@ type fileSystem struct {
 	view   *volume.View
 	opts   Options
 	nodes  *nodeTable
-	server *fuse.Server
+	server *fusedev.Device
 
 	gate      sync.RWMutex  // shared by each change to the view; a seal excludes them
 	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done

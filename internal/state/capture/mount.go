@@ -124,6 +124,7 @@ func (m *Mount) serve() (err error) {
 	if m.server, err = fusedev.Mount(m.dir, "allow_other,default_permissions", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME); err != nil {
 		return err
 	}
+	m.fs.server = m.server
 	go func() {
 		defer close(m.served)
 		m.server.Serve(m.fs, m.fs.mountOptions())
