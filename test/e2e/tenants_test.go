@@ -57,15 +57,20 @@ func (s street) neighbour() *rig.Service {
 	return s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(rig.Spec{"scratch": []string{"cache"}}), "--primary", "london")
 }
 
-// wentOn demands that the honest service works, and was never restarted or moved.
+// wentOn demands that the honest service works, and was never restarted.
 func (s street) wentOn() {
 	s.T.Helper()
 	s.clients.Writes(20)
 	s.clients.Check(check.Options{})
 	s.honest.Verify()
-	for _, e := range s.Events(s.honest.Name) {
+	s.expectUndisturbed(s.honest)
+}
+
+func (s street) expectUndisturbed(service *rig.Service) {
+	s.T.Helper()
+	for _, e := range s.Events(service.Name) {
 		if slices.Contains([]string{"member-failed", "primary-restarted", "app-failed", "copy-damaged"}, e.Kind) {
-			s.T.Errorf("the honest service had %s at %s: %s", e.Kind, e.Node, e.Message)
+			s.T.Errorf("%s had %s at %s: %s", service.Name, e.Kind, e.Node, e.Message)
 		}
 	}
 }
@@ -140,9 +145,7 @@ func TestAHostileAppHarmsOnlyItself(t *testing.T) {
 		s.clients.Writes(5)
 	}
 	n.Expect("200", streetNode, "POST /blobs/after?bytes=1000", "")
-	if failures("the app") {
-		t.Errorf("a full disk restarted the app: %+v", s.Events(n.Name))
-	}
+	s.expectUndisturbed(n)
 
 	n.Send(streetNode, "POST /mischief/log", "")
 	s.Eventually("word of the flood in the log", func() error {

@@ -285,8 +285,10 @@ func TestPutChecksWhatItIsGiven(t *testing.T) {
 	_, other := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "forged"))))
 	config, err := img.RawConfigFile()
 	check(t, err)
-	store := openStore(t, t.TempDir(), Limits{})
+	store, stocked := openStore(t, t.TempDir(), Limits{}), openStore(t, t.TempDir(), Limits{})
+	check(t, errors.Join(stocked.Put(digest, bytes.NewReader(pack)), stocked.Put(digest, bytes.NewReader(pack))))
 	for kind, bad := range map[string][]byte{
+		"nothing":         nil,
 		"another image":   other,
 		"a swapped layer": sections(t, config, tarOf(t, file("app", "forged"))),
 		"a missing layer": sections(t, config),
@@ -295,6 +297,9 @@ func TestPutChecksWhatItIsGiven(t *testing.T) {
 	} {
 		if err := store.Put(digest, bytes.NewReader(bad)); err == nil || store.Has(digest) {
 			t.Errorf("%s was accepted", kind)
+		}
+		if stocked.Put(digest, bytes.NewReader(bad)) == nil {
+			t.Errorf("%s passed for an image that another had sent", kind)
 		}
 	}
 	if _, err := store.Get("sha256:../.."); !errors.Is(err, ErrInvalid) {

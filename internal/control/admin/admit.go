@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
@@ -48,6 +49,12 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 func (s *Server) checkDomains(owner id.Tenant, declared spec.Spec) error {
 	if len(declared.Hosts) == 0 {
 		return nil
+	}
+	for _, host := range declared.Hosts {
+		// A deleted service holds no host, but its name is still its tenant's.
+		if !strings.Contains(strings.TrimSuffix(host, "."+spec.CanonicalHost(s.Domain)), ".") {
+			return errorf(Forbidden, "the host %q is of the kind that is kept for the names of services", host)
+		}
 	}
 	for _, other := range s.Catalog.Tenants() {
 		for _, host := range declared.Hosts {

@@ -1,0 +1,11 @@
+package admin
+
+// RoutesFor returns the patterns of the routes for operators alone, for a
+// service's owner, for one tenant, and for all.
+func RoutesFor() (operator, owner, tenant, all []string) {
+	lists := map[audience]*[]string{operators: &operator, owners: &owner, ownTenant: &tenant, allTenants: &all, public: &all}
+	for pattern, route := range (&Server{Config: Config{Host: struct{ Host }{}}}).routes() {
+		*lists[route.audience] = append(*lists[route.audience], pattern)
+	}
+	return operator, owner, tenant, all
+}
