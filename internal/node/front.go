@@ -42,10 +42,18 @@ type DNS struct {
 type front struct {
 	plain, secure, dnsTCP net.Listener
 	dnsUDP                net.PacketConn
+	maxClients            int // of each of the gateway's ports
 
 	certificates *certs.Source
 	servers      []*http.Server
 }
+
+// A port never fills up: requests may hold only so many of its connections, and
+// idle ones are shed before the rest are taken.
+func (f *front) maxRequests() int64 {
+	return min(int64(f.maxClients)*3/4, gateway.DefaultMaxNodeRequests)
+}
+func (f *front) crowdedAt() int { return f.maxClients * 7 / 8 }
 
 // listen opens a TCP port until the node ends.
 func (n *node) listen(what, address string) (net.Listener, error) {
@@ -73,7 +81,7 @@ func (n *node) claimFront() error {
 	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
 		return err
 	}
-	f.plain = limitClients(f.plain, clients)
+	f.plain, f.maxClients = limitClients(f.plain, clients), clients
 	if n.DNS.Listen == "" {
 		return nil
 	}
@@ -130,11 +138,13 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		secure.TLSConfig = f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
+		shedIdle(secure, f.crowdedAt())
 		f.servers = append(f.servers, secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(f.secure, "", "")) })
 	}
 	clients := explainRefusals(plain, f.plain)
+	shedIdle(plain, f.crowdedAt())
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{

@@ -215,7 +215,7 @@ func (n *node) openFrontDoors() {
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},
-		MaxNodeRequests: min(int64(n.maxClients)*3/4, gateway.DefaultMaxNodeRequests),
+		MaxNodeRequests: n.front.maxRequests(),
 		Deadline:        n.RequestDeadline, Logger: n.Logger,
 		Observe: func(o gateway.Observation) {
 			n.metrics.observe(o)

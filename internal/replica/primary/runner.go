@@ -3,10 +3,12 @@ package primary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
@@ -86,28 +88,31 @@ func (r *runner) run(ctx context.Context, g *gate) {
 	}
 }
 
-func (r *runner) runOnce(ctx context.Context, g *gate) error {
+func (r *runner) runOnce(ctx context.Context, g *gate) (err error) {
 	r.launching.Lock()
-	container, err := r.launch()
+	started, err := r.launch()
 	if err == nil {
-		r.container = container
+		r.container = started
 	}
 	r.launching.Unlock()
 	if err != nil {
 		return fmt.Errorf("the app could not be started: %w", err)
 	}
-	current := &run{App: container, restart: make(chan error, 1), dead: make(chan struct{})}
-	defer r.bury(current)
+	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
+	defer func() {
+		r.bury(current)
+		err = withLimits(err, started.Err())
+	}()
 
-	if err := container.WaitHealthy(ctx); err != nil {
+	if err := started.WaitHealthy(ctx); err != nil {
 		return err
 	}
 	r.setHealthy(current)
 	select {
 	case <-ctx.Done():
 		return nil
-	case <-container.Done():
-		return container.Err()
+	case <-started.Done():
+		return started.Err()
 	case why := <-current.restart:
 		r.setHealthy(nil)
 		grace, cancel := context.WithTimeout(ctx, restartGrace)
@@ -115,6 +120,15 @@ func (r *runner) runOnce(ctx context.Context, g *gate) error {
 		_ = g.waitAnswered(grace) // those that have not finished are left in doubt
 		return why
 	}
+}
+
+// withLimits adds how the container ended if it had reached a limit, since a write
+// that was running sees only its connection break.
+func withLimits(err, end error) error {
+	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses) && err != nil && !errors.Is(err, end) {
+		return fmt.Errorf("%w: %w", end, err)
+	}
+	return err
 }
 
 func (r *runner) bury(dying *run) {
