@@ -267,7 +267,7 @@ func (c *Container) release() error {
 			_ = c.relay.Close()
 		}
 		if c.scratch != nil {
-			discardScratch(c.scratch)
+			_ = c.scratch.Close() // the last hold on its disk
 		}
 	})
 	return errors.Join(err, c.cgroup.Destroy(abortAfter))

@@ -17,9 +17,6 @@ const (
 	mostScratchBytes  = 1 << 40
 	// maxBlankDisks bounds the sizes that are remembered.
 	maxBlankDisks = 16
-
-	ext4Shutdown = 0x8004587d // EXT4_IOC_SHUTDOWN
-	noFlush      = 2          // EXT4_GOING_FLAGS_NOLOGFLUSH
 )
 
 // scratchDisks makes the disks that bound containers' scratch directories. Each
@@ -37,7 +34,7 @@ type extent struct {
 	data   []byte
 }
 
-// mount mounts an empty disk at dir, and returns its root for [discardScratch].
+// mount mounts an empty disk at dir, and returns its root, which keeps it.
 // A size of zero means a quarter to a half of what is free.
 func (d *scratchDisks) mount(dir string, sizeBytes int64) (*os.File, error) {
 	if sizeBytes == 0 {
@@ -107,10 +104,4 @@ func readExtents(file *os.File) (extents []extent, err error) {
 			return nil, err
 		}
 	}
-}
-
-// discardScratch lets go of a disk without first writing out what it has cached.
-func discardScratch(root *os.File) {
-	_ = unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, noFlush) // failing that, it is only slower
-	_ = root.Close()
 }
