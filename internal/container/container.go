@@ -11,9 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/opencontainers/cgroups"
 	_ "github.com/opencontainers/cgroups/devices" // enforces the list of allowed devices
-	"github.com/opencontainers/cgroups/fscommon"
 	"github.com/opencontainers/runc/libcontainer"
 	"golang.org/x/sys/unix"
 
@@ -163,7 +161,7 @@ func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	copying.Go(func() {
-		copyOutput(sink, output)
+		c.copyOutput(cmp.Or(sink, io.Discard), output)
 		_ = output.Close()
 	})
 	state, err := process.Wait()
@@ -171,25 +169,12 @@ func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io
 		c.err = fmt.Errorf("wait for the app: %w", err)
 		return
 	}
-	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: c.ranOutOfMemory(), OutOfProcesses: c.ranOutOfProcesses()}
+	reached := c.limitsReached()
+	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: reached.killed > 0, OutOfProcesses: reached.refused > 0}
 	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
 		exit.Signal = status.Signal()
 	}
 	c.err = exit
-}
-
-func (c *Container) ranOutOfMemory() bool {
-	dir, file := c.cgroup["memory"], "memory.oom_control"
-	if cgroups.IsCgroup2UnifiedMode() {
-		dir, file = c.cgroup[""], "memory.events"
-	}
-	kills, err := fscommon.GetValueByKey(dir, file, "oom_kill")
-	return err == nil && kills > 0
-}
-
-func (c *Container) ranOutOfProcesses() bool {
-	refusals, err := fscommon.GetValueByKey(c.cgroup.Dir("pids"), "pids.events", "max")
-	return err == nil && refusals > 0
 }
 
 // Done is closed once every process is dead and all output has been written.

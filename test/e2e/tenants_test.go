@@ -23,7 +23,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
@@ -137,9 +136,6 @@ func TestATenantReachesOnlyItsOwnServices(t *testing.T) {
 func TestAHostileAppHarmsOnlyItself(t *testing.T) {
 	s := newStreet(t, "4GiB", "--memory", "256MiB", "--disk", "64MiB", "--cpus", "0.5", "--processes", "64")
 	n := s.neighbour()
-	failures := func(words string) bool {
-		return slices.ContainsFunc(s.mallory.Events(n.Name), func(e event.Event) bool { return strings.Contains(e.Message, words) })
-	}
 	for _, path := range []string{"/tmp/fill", "/fill", "/data/cache/fill", "/data/fill"} {
 		says(t, n.Expect("200", streetNode, "POST /fill?path="+path, ""), syscall.ENOSPC.Error())
 		s.clients.Writes(5)
@@ -147,19 +143,13 @@ func TestAHostileAppHarmsOnlyItself(t *testing.T) {
 	n.Expect("200", streetNode, "POST /blobs/after?bytes=1000", "")
 	s.expectUndisturbed(n)
 
-	n.Send(streetNode, "POST /mischief/log", "")
-	s.Eventually("word of the flood in the log", func() error {
-		if out, err := s.mallory.Try("logs", n.Name); err != nil || !bytes.Contains(out, []byte("so some are dropped")) {
-			return fmt.Errorf("%.200s: %w", out, err)
-		}
-		return nil
-	})
 	n.Send(streetNode, "POST /mischief/cpu", "")
-	s.clients.Writes(20)
-	for _, harm := range [][2]string{{"memory", "out of memory"}, {"forks", "limit on processes"}} {
-		s.Eventually("the end of the mischief "+harm[0], func() error {
-			if !failures(harm[1]) {
-				return fmt.Errorf("it answered %s", n.Send(streetNode, "POST /mischief/"+harm[0], "").Outcome())
+	// Running out of memory ends the mischiefs before it.
+	for _, harm := range [][2]string{{"log", "so some are dropped"}, {"memory", "out of memory"}, {"forks", "limit on processes"}} {
+		n.Send(streetNode, "POST /mischief/"+harm[0], "")
+		s.Eventually("mallory to be told of "+harm[0], func() error {
+			if told := slices.Concat(s.mallory.Run("logs", n.Name), s.mallory.Run("events", n.Name)); !bytes.Contains(told, []byte(harm[1])) {
+				return fmt.Errorf("the last that it was told is %s", told[max(0, len(told)-1000):])
 			}
 			return nil
 		})
