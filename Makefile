@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean
+.PHONY: bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean bench-fleet-simulated
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -86,7 +86,11 @@ bench-crowds: can-run
 
 ## bench-fleet: 5,000 tenants on 10 and on 70 nodes (40 minutes on 32 cores; for less, see docs/fleet.md)
 bench-fleet: can-run
-	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Fleet$$' -benchtime 1x -state-mib 256 $(BENCHFLAGS)
+	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench '^BenchmarkFleet$$' -benchtime 1x -state-mib 256 $(BENCHFLAGS)
+
+## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines and 50,000 services (3 minutes)
+bench-fleet-simulated: setup
+	go test $(TAGS) -count 1 -timeout 30m ./bench -run '^$$' -bench SimulatedFleet -benchtime 1x $(BENCHFLAGS)
 
 ## placesim: the planner on 70 simulated sites with 5,000 services
 placesim: setup
