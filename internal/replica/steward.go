@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,9 @@ const (
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after stepRetry, and so is the catalog.
 	stepRetry = time.Second
+	// Every node is told of each hint. So a sleeping service's may wait this long for each
+	// node, which spreads out the changes after the loss of a site, and merges some.
+	hintDelayPerNode = 50 * time.Millisecond
 	// undrainableFor is the pause after running writes have foiled every try at a handover.
 	undrainableFor = 30 * time.Second
 )
@@ -204,16 +208,25 @@ func (s *steward) publish(ctx context.Context) {
 	}
 }
 
-func (s *steward) publishOnce(ctx context.Context) error {
-	members := nodesOf(s.tenure.stay.group().Status())
+// hints returns the members, and whether the catalog has them or the primary wrong.
+func (s *steward) hints() (members []id.Node, stale bool) {
+	members = nodesOf(s.tenure.stay.group().Status())
 	slices.Sort(members)
 	record, _ := s.host.Catalog.Service(s.member.id.Name)
-	if record.Primary == s.host.Self && slices.Equal(record.Members, members) && record.Revision > 1 {
+	return members, record.Primary != s.host.Self || !slices.Equal(record.Members, members) || record.Revision <= 1
+}
+
+func (s *steward) publishOnce(ctx context.Context) error {
+	if _, stale := s.hints(); !stale {
 		return nil
 	}
+	s.published.Store(false)
+	if !s.member.wakefulness.awake.Load() {
+		sleep(ctx, rand.N(time.Duration(len(s.host.Catalog.Nodes())+1)*hintDelayPerNode))
+	}
+	members, _ := s.hints()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	s.published.Store(false)
 	// A deposed primary that has yet to hear of it must not argue with its successor.
 	if err := s.tenure.Confirm(ctx); err != nil {
 		return err

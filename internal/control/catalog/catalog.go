@@ -54,6 +54,7 @@ type Catalog struct {
 	config     Config
 	cache      *cache
 	cacheWhole bool
+	reached    bookmark // only the goroutine that follows etcd uses it
 
 	files          files
 	revocationCame notify.Signal

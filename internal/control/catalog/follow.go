@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -26,8 +28,9 @@ const (
 	// attemptTimeout bounds one try at one etcd member. It allows for a
 	// handshake and a quorum's round trip between continents.
 	attemptTimeout = 4 * time.Second
-	// loadTimeout bounds reading the whole catalog.
+	// loadTimeout bounds reading one page of the catalog.
 	loadTimeout = 30 * time.Second
+	pageRecords = 2048
 	// changeTimeout bounds all tries at a change. It allows for an election.
 	changeTimeout = 12 * time.Second
 	// minProbeInterval is how often a session is tested, since a watch on a member
@@ -167,19 +170,22 @@ func (c *Catalog) mirror(s *session) error {
 	defer probing.Wait()
 	defer c.endSession(s, nil)
 
-	revision, err := c.load(s)
-	if err != nil {
+	if err := c.load(s); err != nil {
 		return err
 	}
 	c.beginSession(s)
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
-	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithFilterDelete())
+	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	for changes := range watch {
 		if err := changes.Err(); err != nil {
+			if changes.CompactRevision != 0 {
+				c.reached = bookmark{}
+			}
 			return err
 		}
 		for _, change := range changes.Events {
 			c.take(change.Kv)
+			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
 		}
 	}
 	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
@@ -205,8 +211,28 @@ func (s *session) keepProbing(interval func() time.Duration) {
 	}
 }
 
-// load registers this node and reads all records. It returns their revision.
-func (c *Catalog) load(s *session) (int64, error) {
+// bookmark is how far a mirror has followed etcd. Without one, every node would read
+// the whole catalog whenever etcd faltered, which in a large fleet would finish it off.
+type bookmark struct {
+	revision int64
+	// last is the latest record by then. An etcd that was rebuilt or restored has another.
+	last *mvccpb.KeyValue
+}
+
+// holdsAt reports whether etcd has the history that b belongs to.
+func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (bool, error) {
+	if b.last == nil {
+		return false, nil
+	}
+	reply, err := kv.Get(ctx, string(b.last.Key), clientv3.WithRev(b.revision))
+	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
+		return false, nil
+	}
+	return err == nil && len(reply.Kvs) == 1 && reply.Kvs[0].ModRevision == b.last.ModRevision && bytes.Equal(reply.Kvs[0].Value, b.last.Value), err
+}
+
+// load registers this node, and reads all records unless the mirror can go on from its bookmark.
+func (c *Catalog) load(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
 	err := updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
@@ -216,18 +242,40 @@ func (c *Catalog) load(s *session) (int64, error) {
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	reply, err := s.client.Get(ctx, recordsPrefix, clientv3.WithPrefix())
-	if err != nil {
-		return 0, err
+	if holds, err := c.reached.holdsAt(ctx, s.client); holds || err != nil {
+		return err
 	}
-	for _, record := range reply.Kvs {
-		c.take(record)
+	var read bookmark
+	for from, more := recordsPrefix, true; more; {
+		if from, more, err = c.loadPage(s, from, &read); err != nil {
+			return err
+		}
 	}
+	c.reached = read
 	c.cache.touch(wholeKey)
 	c.setLoaded()
-	return reply.Header.Revision, nil
+	return nil
+}
+
+// loadPage reads records from a key on, at the revision of the first page.
+func (c *Catalog) loadPage(s *session, from string, read *bookmark) (next string, more bool, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	reply, err := s.client.Get(ctx, from,
+		clientv3.WithRange(clientv3.GetPrefixRangeEnd(recordsPrefix)), clientv3.WithRev(read.revision), clientv3.WithLimit(pageRecords))
+	if err != nil {
+		return "", false, err
+	}
+	read.revision = cmp.Or(read.revision, reply.Header.Revision)
+	for _, record := range reply.Kvs {
+		if c.take(record); read.last == nil || record.ModRevision > read.last.ModRevision {
+			read.last = record
+		}
+		next = string(record.Key) + "\x00"
+	}
+	return next, reply.More, nil
 }
 
 func (c *Catalog) take(record *mvccpb.KeyValue) {

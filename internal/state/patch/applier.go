@@ -100,8 +100,8 @@ func (a *Applier) begin(parent id.Version) error {
 }
 
 func (u *unfinished) add(part []byte) error {
-	ws := borrowWorkspace()
-	defer ws.giveBack()
+	ws := workspaces.Take()
+	defer workspaces.Put(ws)
 	base := u.builder.Base()
 	defer base.Close()
 	ws.source.Reset(baseOf(base))

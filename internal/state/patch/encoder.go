@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -171,36 +172,11 @@ type workspace struct {
 // maxIdleWorkspaces bounds what a node keeps of them. Each can grow to 4 MiB.
 const maxIdleWorkspaces = 16
 
-// idle is a stack, so that the workspace in use is the one in the processor's
-// cache. A sync.Pool would keep one for each CPU, however few are used at once.
-var idle struct {
-	sync.Mutex
-	workspaces []*workspace
-}
-
-func borrowWorkspace() *workspace {
-	idle.Lock()
-	defer idle.Unlock()
-	last := len(idle.workspaces) - 1
-	if last < 0 {
-		return new(workspace)
-	}
-	ws := idle.workspaces[last]
-	idle.workspaces = slices.Delete(idle.workspaces, last, last+1)
-	return ws
-}
-
-func (ws *workspace) giveBack() {
-	idle.Lock()
-	defer idle.Unlock()
-	if len(idle.workspaces) < maxIdleWorkspaces {
-		idle.workspaces = append(idle.workspaces, ws)
-	}
-}
+var workspaces = reuse.Stack[*workspace]{Max: maxIdleWorkspaces, New: func() *workspace { return new(workspace) }}
 
 func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, error) {
-	ws := borrowWorkspace()
-	defer ws.giveBack()
+	ws := workspaces.Take()
+	defer workspaces.Put(ws)
 	if err := ws.load(cut, j); err != nil {
 		return encoded{}, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -75,9 +76,15 @@ const zstdMagic = "\x28\xb5\x2f\xfd"
 
 // The options are constant and valid, so neither constructor can fail.
 var (
-	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(16))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(16))
+	compressors = reuse.Stack[*zstd.Encoder]{Max: maxIdleWorkspaces, New: func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
+		return compressor
+	}}
+	decompressors = reuse.Stack[*zstd.Decoder]{Max: maxIdleWorkspaces, New: func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(1))
+		return decompressor
+	}}
 )
 
 // pack returns the part with a header and a body that stands for so many bytes.
@@ -93,6 +100,8 @@ func pack(h Header, body []byte, blockBytes int) []byte {
 	}
 	// What is left after a good delta is short, and nearly random.
 	if len(body) > min(blockBytes/32, volume.BlockSize) {
+		compressor := compressors.Take()
+		defer compressors.Put(compressor)
 		if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
 			w[0] |= flagCompressed
 			body = frame
@@ -108,6 +117,8 @@ func unpack(w *delta.Window, part []byte, source *delta.Source) (meta []byte, er
 		return nil, err
 	}
 	if compressed {
+		decompressor := decompressors.Take()
+		defer decompressors.Put(decompressor)
 		if body, err = decompressor.DecodeAll(append([]byte(zstdMagic), body...), nil); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}

@@ -51,10 +51,7 @@ func (l *link) answer() (body []byte, wireBytes int, err error) {
 	case sayPlain:
 		return body, wireBytes, nil
 	case sayCompressed:
-		decoder, err := sharedDecoder()
-		if err == nil {
-			l.plain, err = decoder.DecodeAll(body, l.plain[:0])
-		}
+		l.plain, err = decompress(l.plain[:0], body)
 		return l.plain, wireBytes, err
 	case sayError:
 		// Only the text, so that the source's damage is never taken for our own.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -107,15 +107,35 @@ func decodeRequest(body []byte) (request, error) {
 	return q, r.Finish()
 }
 
-// All copies on a node share these, which bounds the cores and memory that they take.
+// codecConcurrency bounds the cores and memory that all copies on a node take.
 const codecConcurrency = 4
 
+// The options are constant and valid, so neither constructor can fail.
 var (
-	sharedEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(maxBodyBytes), zstd.WithEncoderConcurrency(codecConcurrency))
-	})
-	sharedDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(codecConcurrency))
-	})
+	codecTurns = make(chan struct{}, codecConcurrency)
+	encoders   = reuse.Stack[*zstd.Encoder]{Max: codecConcurrency, New: func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(maxBodyBytes), zstd.WithEncoderConcurrency(1))
+		return encoder
+	}}
+	decoders = reuse.Stack[*zstd.Decoder]{Max: codecConcurrency, New: func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(1))
+		return decoder
+	}}
 )
+
+func compress(dst, body []byte) []byte {
+	codecTurns <- struct{}{}
+	defer func() { <-codecTurns }()
+	encoder := encoders.Take()
+	defer encoders.Put(encoder)
+	return encoder.EncodeAll(body, dst)
+}
+
+func decompress(dst, body []byte) ([]byte, error) {
+	codecTurns <- struct{}{}
+	defer func() { <-codecTurns }()
+	decoder := decoders.Take()
+	defer decoders.Put(decoder)
+	return decoder.DecodeAll(body, dst)
+}

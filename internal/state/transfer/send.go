@@ -120,11 +120,7 @@ func (s *sender) answer(body []byte) error {
 		s.plainLeft--
 		return writeMessage(s.stream, &s.out, sayPlain, body)
 	}
-	encoder, err := sharedEncoder()
-	if err != nil {
-		return err
-	}
-	s.compressed = encoder.EncodeAll(body, s.compressed[:0])
+	s.compressed = compress(s.compressed[:0], body)
 	if len(s.compressed) < len(body)-len(body)/32 {
 		return writeMessage(s.stream, &s.out, sayCompressed, s.compressed)
 	}
