@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -50,7 +51,7 @@ type office struct {
 // newMachine returns a machine whose slow work is given up when ctx ends.
 func newMachine(ctx context.Context, s *stay) *machine {
 	m := &machine{stay: s}
-	m.shelf = shelf{machine: m, ctx: ctx, nudged: make(chan struct{}, 1), tired: make(chan struct{}, 1)}
+	m.shelf = shelf{machine: m, ctx: ctx, attendant: notify.NewWorker(m.shelf.attend)}
 	return m
 }
 
@@ -182,8 +183,10 @@ func (m *machine) Apply(committed driver.Entry) error {
 
 // foresee is the driver's [driver.Config.Foresee].
 func (m *machine) foresee(previous []byte, e driver.Entry) (bool, error) {
+	open := m.shelf.holdIfOpen()
+	defer m.shelf.release()
 	s := m.store.Load()
-	if s == nil {
+	if !open || s == nil {
 		return false, nil
 	}
 	return s.follower.Foresee(previous, e.Data, e.Mark)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -36,8 +37,9 @@ type shelf struct {
 
 	holds     atomic.Int64
 	idleTicks atomic.Int64
-	// nudged asks for the store to be opened, and tired for it to be shelved.
-	nudged, tired chan struct{}
+	// attendant opens the store if nudged is set, and otherwise shelves it.
+	attendant *notify.Worker
+	nudged    atomic.Bool
 }
 
 // label is what is known of a copy without opening it.
@@ -47,9 +49,15 @@ type label struct {
 	err   error
 }
 
+// holdIfOpen reports whether the hold is good without the store having to be opened.
+func (s *shelf) holdIfOpen() bool {
+	s.holds.Add(1)
+	return !s.closed.Load()
+}
+
 // hold opens the store if it is on the shelf. If that fails, so does the stay.
 func (s *shelf) hold() {
-	if s.holds.Add(1); !s.closed.Load() {
+	if s.holdIfOpen() {
 		return
 	}
 	s.turning.Lock()
@@ -87,38 +95,28 @@ func (s *shelf) release() {
 // nudge has the store opened soon, and kept open for a while. It never blocks.
 func (s *shelf) nudge() {
 	s.idleTicks.Store(0)
-	raise(s.nudged)
+	if s.closed.Load() {
+		s.nudged.Store(true)
+		s.attendant.Raise()
+	}
 }
 
 // tick tells the shelf that a sleeping member has slept on.
 func (s *shelf) tick() {
 	if s.machine.store.Load() != nil && s.idleTicks.Add(1) >= shelveAfterTicks {
-		raise(s.tired)
+		s.attendant.Raise()
 	}
 }
 
-func raise(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
+func (s *shelf) attend() {
+	if s.nudged.Swap(false) {
+		s.holdInTurn()
+		s.release()
+		return
 	}
-}
-
-// run does what nudge and tick ask for, until ctx ends.
-func (s *shelf) run(ctx context.Context) {
-	for {
-		select {
-		case <-s.nudged:
-			s.holdInTurn()
-			s.release()
-		case <-s.tired:
-			leave := s.machine.stay.member.host.turns.opens.enter(ctx, func() int64 { return -1 })
-			s.shelve()
-			leave()
-		case <-ctx.Done():
-			return
-		}
-	}
+	const afterAllOthers = -1
+	defer s.machine.stay.member.host.turns.opens.enter(s.ctx, func() int64 { return afterAllOthers })()
+	s.shelve()
 }
 
 // shelve closes the store, unless it has something left to do.

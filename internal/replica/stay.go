@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -101,12 +100,8 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 
 // run returns why the stay ended, once it has let go of everything.
 func (s *stay) run(ctx context.Context) error {
-	var shelving sync.WaitGroup
-	watched, stopShelving := context.WithCancel(ctx)
-	shelving.Go(func() { s.machine.shelf.run(watched) })
 	err := s.watch(ctx)
-	stopShelving()
-	shelving.Wait()
+	s.machine.shelf.attendant.Stop()
 
 	clean := errors.Is(err, errShutdown)
 	if clean {

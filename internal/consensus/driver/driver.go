@@ -1,10 +1,11 @@
 // Package driver runs a [group.Group]: it joins one to a log on disk, a network,
 // a clock and a [Machine]. All decisions are the group's.
 //
-// A Driver owns three goroutines, which end before [Driver.Stop] returns. One
-// feeds the group messages and time, one syncs the log, and one calls the
-// Machine. The last two hold no lock while they wait, so neither a slow disk nor a
-// slow Machine delays the group. A fourth runs while there are entries to foresee. All methods are safe for concurrent use.
+// A Driver owns three workers, which end before [Driver.Stop] returns, and which
+// have no goroutines while the group is idle. One feeds the group messages and
+// time, one syncs the log, and one calls the Machine. The last two hold no lock
+// while they wait, so neither a slow disk nor a slow Machine delays the group. A
+// fourth runs while there are entries to foresee. All methods are safe for concurrent use.
 package driver
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // These are the group's, named here so that a caller needs one import.
@@ -108,14 +110,14 @@ type Driver struct {
 
 	ctx       context.Context // ends when the Driver stops or fails
 	cancel    context.CancelFunc
-	workers   sync.WaitGroup
 	stopOnce  sync.Once
 	failed    chan struct{}
-	syncDue   signal
-	taskDue   signal
 	timer     *time.Timer
 	lease     atomic.Pointer[group.Lease]
 	wantLease atomic.Bool
+	wantTick  atomic.Bool
+
+	inputs, syncs, tasks *notify.Worker
 
 	mu           sync.Mutex
 	group        *group.Group
@@ -163,10 +165,11 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 		config.OnEvent = func(string, string) {}
 	}
 	d := &Driver{
-		config: config, log: config.WAL.Log(config.Service.String()), inbox: inbox{ready: newSignal()},
-		failed: make(chan struct{}), syncDue: newSignal(), taskDue: newSignal(),
-		timer: time.NewTimer(group.Never), timerAt: group.Never,
+		config: config, log: config.WAL.Log(config.Service.String()), failed: make(chan struct{}), timerAt: group.Never,
 	}
+	d.inputs, d.syncs, d.tasks = notify.NewWorker(d.takeInputs), notify.NewWorker(d.sync), notify.NewWorker(d.runTask)
+	d.timer = time.AfterFunc(group.Never, func() { d.wantTick.Store(true); d.inputs.Raise() })
+	d.timer.Stop()
 	g, err := open(group.Config{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
@@ -178,9 +181,6 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.lease.Store(&group.Lease{})
 	d.with(func(time.Duration) {})
-	d.workers.Go(d.runInputs)
-	d.workers.Go(d.runSyncs)
-	d.workers.Go(d.runMachine)
 	return d, nil
 }
 
@@ -206,10 +206,10 @@ func (d *Driver) flush() {
 	d.publish(g.Lease(), g.Standing())
 	d.send(g.Outbox())
 	if _, due := g.Unsynced(); due {
-		d.syncDue.raise()
+		d.syncs.Raise()
 	}
 	if g.HasTask() {
-		d.taskDue.raise()
+		d.tasks.Raise()
 	}
 	d.foreseeIfDue()
 	if d.cancelFetch != nil && !g.Fetching() {
@@ -275,7 +275,10 @@ func (d *Driver) Stop(clean bool) {
 			_ = d.await(context.Background(), func(time.Duration) (bool, error) { return d.group.Left(), nil })
 		}
 		d.fail(nil)
-		d.workers.Wait()
+		for _, worker := range []*notify.Worker{d.inputs, d.syncs, d.tasks} {
+			worker.Stop()
+		}
+		d.foresight.goroutine.Wait()
 	})
 }
 

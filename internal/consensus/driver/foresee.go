@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
@@ -9,8 +10,9 @@ import (
 
 // foresight is how far [Config.Foresee] has got. The Driver's mu guards it.
 type foresight struct {
-	running bool
-	through id.Index
+	running   bool
+	through   id.Index
+	goroutine sync.WaitGroup
 }
 
 // toForesee returns the next entries for [Config.Foresee], if any. d.mu is held.
@@ -24,7 +26,7 @@ func (d *Driver) toForesee() (from, through id.Index, ok bool) {
 func (d *Driver) foreseeIfDue() {
 	if _, _, ok := d.toForesee(); ok && !d.foresight.running {
 		d.foresight.running = true
-		d.workers.Go(d.runForesight)
+		d.foresight.goroutine.Go(d.runForesight)
 	}
 }
 

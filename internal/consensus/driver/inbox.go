@@ -22,8 +22,6 @@ type input struct {
 // inbox is a bounded queue that never blocks. A change of liveness is never
 // dropped, but one for each node is enough.
 type inbox struct {
-	ready signal
-
 	mu      sync.Mutex
 	queue   []input
 	bytes   int
@@ -52,7 +50,6 @@ func (b *inbox) put(in input) {
 		}
 	}
 	b.queue = append(b.queue, in)
-	b.ready.raise()
 }
 
 func (b *inbox) take() []input {
@@ -61,18 +58,6 @@ func (b *inbox) take() []input {
 	queue := b.queue
 	b.queue, b.bytes, b.changed = nil, 0, nil
 	return queue
-}
-
-// signal wakes one worker, now or when it next waits.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // broadcast wakes all that are waiting, and costs nothing when none is. Its user

@@ -90,7 +90,7 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 
 func (d *Driver) renewLease() {
 	if !d.wantLease.Swap(true) {
-		d.inbox.ready.raise()
+		d.inputs.Raise()
 	}
 }
 

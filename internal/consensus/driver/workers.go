@@ -14,31 +14,29 @@ import (
 func (d *Driver) Receive(from id.Node, msg []byte) {
 	if len(msg) > 0 {
 		d.inbox.put(input{from, msg})
+		d.inputs.Raise()
 	}
 }
 
 // LivenessChanged says that a node has gone down, come up or restarted. It never
 // blocks.
-func (d *Driver) LivenessChanged(node id.Node) { d.inbox.put(input{node: node}) }
+func (d *Driver) LivenessChanged(node id.Node) {
+	d.inbox.put(input{node: node})
+	d.inputs.Raise()
+}
 
-func (d *Driver) runInputs() {
-	for {
-		select {
-		case <-d.ctx.Done():
-			return
-		case <-d.timer.C:
-			d.with(func(now time.Duration) {
-				d.timerAt = group.Never
-				d.group.Tick(now)
-			})
-		case <-d.inbox.ready:
-			if d.wantLease.Swap(false) {
-				d.with(d.group.WantLease)
-			}
-			for _, in := range d.inbox.take() {
-				d.with(func(now time.Duration) { d.deliver(now, in) })
-			}
-		}
+func (d *Driver) takeInputs() {
+	if d.wantLease.Swap(false) {
+		d.with(d.group.WantLease)
+	}
+	for _, in := range d.inbox.take() {
+		d.with(func(now time.Duration) { d.deliver(now, in) })
+	}
+	if d.wantTick.Swap(false) {
+		d.with(func(now time.Duration) {
+			d.timerAt = group.Never
+			d.group.Tick(now)
+		})
 	}
 }
 
@@ -50,39 +48,34 @@ func (d *Driver) deliver(now time.Duration, in input) {
 	}
 }
 
-func (d *Driver) runSyncs() {
-	for d.wait(d.ctx, d.syncDue) == nil {
-		d.mu.Lock()
-		point, due := d.group.Unsynced()
-		d.mu.Unlock()
-		if !due {
-			continue
-		}
-		if err := d.config.WAL.Sync(); err != nil {
-			d.fail(fmt.Errorf("sync the log: %w", err))
-			return
-		}
-		d.with(func(now time.Duration) { d.group.Synced(now, point) })
+func (d *Driver) sync() {
+	d.mu.Lock()
+	point, due := d.group.Unsynced()
+	d.mu.Unlock()
+	if !due || d.ctx.Err() != nil {
+		return
 	}
+	if err := d.config.WAL.Sync(); err != nil {
+		d.fail(fmt.Errorf("sync the log: %w", err))
+		return
+	}
+	d.with(func(now time.Duration) { d.group.Synced(now, point) })
 }
 
-func (d *Driver) runMachine() {
-	for d.wait(d.ctx, d.taskDue) == nil {
-		var task group.Task
-		d.with(func(time.Duration) { task, _ = d.group.NextTask() })
-		switch task.Kind {
-		case group.Apply:
-			if err := d.apply(task); err != nil {
-				d.fail(err)
-				return
-			}
-		case group.Lead:
-			d.config.Machine.Lead(task.Term)
-		case group.Follow:
-			d.config.Machine.Follow()
-		case group.Fetch:
-			d.fetch(task.Sources)
+func (d *Driver) runTask() {
+	var task group.Task
+	d.with(func(time.Duration) { task, _ = d.group.NextTask() })
+	switch task.Kind {
+	case group.Apply:
+		if err := d.apply(task); err != nil {
+			d.fail(err)
 		}
+	case group.Lead:
+		d.config.Machine.Lead(task.Term)
+	case group.Follow:
+		d.config.Machine.Follow()
+	case group.Fetch:
+		d.fetch(task.Sources)
 	}
 }
 

@@ -1,0 +1,44 @@
+package notify
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The bubble would report a goroutine that outlived it.
+func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wanted, done atomic.Int64
+		w := NewWorker(func() { done.Store(wanted.Load()) })
+		// Raises come at the very moments at which the goroutine would retire.
+		for i := range 1000 {
+			wanted.Add(1)
+			w.Raise()
+			if synctest.Wait(); done.Load() != wanted.Load() {
+				t.Fatalf("raise %d was missed", wanted.Load())
+			}
+			time.Sleep(time.Duration(i%4) * workerLinger)
+		}
+		time.Sleep(3 * workerLinger)
+	})
+}
+
+func TestStopWaitsForTheLastCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		w := NewWorker(func() { time.Sleep(time.Minute); calls.Add(1) })
+		w.Raise()
+		synctest.Wait()
+		w.Raise()
+		w.Stop()
+		w.Raise()
+		if ended := calls.Load(); ended != 1 {
+			t.Errorf("%d calls had ended when Stop returned", ended)
+		}
+		if time.Sleep(time.Hour); calls.Load() != 1 {
+			t.Error("a call began after Stop")
+		}
+	})
+}
