@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
@@ -173,12 +174,18 @@ func (f *fleet) noteCrowd(name string, waits []time.Duration) {
 	f.table.AtMost(name+": unanswered", "%.0f", float64(spread.Unanswered), 0)
 }
 
-// harass deploys a hostile tenant at the main job's busiest site, and has it take all that it can.
+// harass deploys a hostile tenant at the main job's busiest site, and has it take all that it
+// can without killing itself: processor, output, state, memory, requests and uploads.
 func (f *fleet) harass() (stop func()) {
 	const floodClients, uploadClients = 32, 2
 	home := f.nodes[slices.IndexFunc(f.nodes, func(n admin.NodeStatus) bool { return string(n.Site) == Continents[0][0] })]
-	hostile, err := f.deployer(images.Hostile)(rig.Hostile("blobs").With(rig.Spec{"name": "hostile"}), home)
+	hostile, err := f.deployer(images.Hostile)(rig.Hostile(apps.Neighbour).With(rig.Spec{"resources": rig.Spec{"disk": "512MiB"}}), home)
 	must(f.b, err)
+	for _, mischief := range []string{"cpu", "log", "state", "tmp"} {
+		if !hostile.send(f.b.Context(), hostile.home, "POST /mischief/"+mischief, mischief, nil) {
+			f.b.Errorf("the hostile tenant did not begin on %s", mischief)
+		}
+	}
 	upload := make([]byte, 8*MiB)
 	_, _ = rand.Read(upload) // it cannot fail
 	ctx, cancel := context.WithCancel(f.b.Context())
