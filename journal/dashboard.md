@@ -38,8 +38,14 @@ The figures shown are then complete, and only the choice is approximate.
 | Walking the mirror in place | 24 ms | 7 MB |
 
 By its profile a refresh takes each gateway about 10 ms, or 0.5% of a core for each open tab, and the node that is asked
-about 18 ms more. The answer is 14 to 17 kB. **It has not been run against 70 real nodes**: the page was tested with 70
-sites from a stand-in, and the nodes' side with 5,000 services on four.
+about 18 ms more. The answer is 14 to 17 kB.
+
+One run by hand had a development cluster of 24 sites on 8 cores, with 140 services, one of them at 200 requests a second. A
+refresh was 18 kB and took 0.49 s, which is two round trips to the farthest site. All nodes together used 19.5, 20.8 and 20.1 s
+of CPU in the 20 s before, with and after a viewer. A sleeping service stayed asleep while its status was polled.
+
+**It has not been run against 70 real nodes.** A development cluster of 70 never became ready on those 8 cores, which allowed
+a process 20,000 open files. The page's own test has 70 sites from a stand-in.
 
 ## What looking at it found
 

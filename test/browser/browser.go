@@ -45,6 +45,10 @@ func Open(t testing.TB, url string) *Tab {
 		if t.Failed() {
 			tab.Keep("failure")
 		}
+		// A browser that is only killed leaves files behind.
+		closing, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_ = chromedp.Cancel(closing)
 		endTab()
 		endBrowser()
 		listening.Wait()
