@@ -75,23 +75,30 @@ func (f *file) startWriteback() {
 }
 
 const (
-	// A shorter trickleGap would send the pages that every write touches more often,
-	// and a longer one would leave more for the pass.
-	trickleGap, maxTrickles = 700 * time.Microsecond, 64
+	// Each round sends the pages that every write touches again, so rounds are
+	// far apart unless the last one found much to do, as its length shows.
+	trickleGap, busyTrickleGap = 1200 * time.Microsecond, 200 * time.Microsecond
+	busyRound                  = 100 * time.Microsecond
+	maxTrickles                = 64
 	// A small file cannot hold a pass up. It is often one that is mapped and always
 	// changing, and a store to a mapped page waits while the page is on its way.
 	minTrickledBytes = 1 << 20
 )
 
 func (m *mount) trickle(c conn) {
+	gap := trickleGap
 	for range maxTrickles {
-		if c.readable(trickleGap) {
+		if c.readable(gap) {
 			return
 		}
+		began := time.Now()
 		for _, f := range m.files.opened {
 			if f.writable && sizeOf(f.fd) >= minTrickledBytes {
 				f.startWriteback()
 			}
+		}
+		if gap = trickleGap; time.Since(began) > busyRound {
+			gap = busyTrickleGap
 		}
 	}
 }

@@ -6,9 +6,9 @@
 // a thread for each spends longer waking the next than writing. The goroutine
 // waits in the runtime's poller, so an idle mount holds no thread and no buffer.
 //
-// [Device.Serve] runs on its caller's goroutine, and starts one for each request
-// that may wait. The kernel bounds those: it sends one for each thread of the app,
-// and a fixed number in the background.
+// [Device.Serve] runs on its caller's goroutine. It starts two more to share a long
+// burst, and one for each request that may wait. The kernel bounds those: it sends
+// one for each thread of the app, and a fixed number in the background.
 package fusedev
 
 import (
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -80,46 +81,73 @@ func Mount(dir, options string, flags uintptr) (*Device, error) {
 // calls fs.OnUnmount, which must end all waits for locks, and returns when every request has.
 func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	options.MaxWrite = MaxDataBytes
-	protocol := fuse.NewProtocolServer(fs, &options)
-	var waiting sync.WaitGroup
-	defer waiting.Wait()
+	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options)}
+	defer s.goroutines.Wait()
 	defer fs.OnUnmount()
-
 	// Either kind of end is for good, and Connected tells of it.
-	_ = d.raw.Read(func(fd uintptr) (ended bool) {
-		in := buffers.Get().(*buffer)
-		defer buffers.Put(in)
-		for {
-			n, err := unix.Read(int(fd), in[:])
-			switch {
-			case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
-				continue
-			case err != nil:
-				return !errors.Is(err, unix.EAGAIN)
-			}
-			op := Op((*fuse.InHeader)(unsafe.Pointer(in)).Opcode)
-			if !fs.MayWait(op) {
-				d.answer(protocol, in[:n])
-				continue
-			}
-			request := bytes.Clone(in[:n])
-			waiting.Go(func() {
-				fs.AwaitTurn(op)
-				d.answer(protocol, request)
-			})
-		}
-	})
+	_ = d.raw.Read(func(fd uintptr) bool { return !errors.Is(s.drain(int(fd)), unix.EAGAIN) })
 }
 
-func (d *Device) answer(protocol *fuse.ProtocolServer, request []byte) {
+// A burst of more than longBurst requests is shared with up to maxHelpers more
+// goroutines. A write holds the view's lock for about a third of its time, so
+// more than that would only queue for it.
+const longBurst, maxHelpers = 24, 2
+
+type server struct {
+	*Device
+	fs         FileSystem
+	protocol   *fuse.ProtocolServer
+	goroutines sync.WaitGroup
+	helpers    atomic.Int32
+}
+
+// drain takes requests until there is none, or reading fails, and returns which.
+func (s *server) drain(fd int) error {
+	in := buffers.Get().(*buffer)
+	defer buffers.Put(in)
+	for taken := 1; ; taken++ {
+		n, err := unix.Read(fd, in[:])
+		switch {
+		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
+			continue
+		case err != nil:
+			return err
+		case taken%longBurst == 0:
+			s.addHelper()
+		}
+		op := Op(headerOf(in[:]).Opcode)
+		if !s.fs.MayWait(op) {
+			s.answer(in[:n])
+			continue
+		}
+		request := bytes.Clone(in[:n])
+		s.goroutines.Go(func() {
+			s.fs.AwaitTurn(op)
+			s.answer(request)
+		})
+	}
+}
+
+func (s *server) addHelper() {
+	if n := s.helpers.Load(); n < maxHelpers && s.helpers.CompareAndSwap(n, n+1) {
+		s.goroutines.Go(func() {
+			defer s.helpers.Add(-1)
+			_ = s.raw.Control(func(fd uintptr) { _ = s.drain(int(fd)) }) // Serve meets the same end
+		})
+	}
+}
+
+func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
+
+func (s *server) answer(request []byte) {
 	out := buffers.Get().(*buffer)
 	defer buffers.Put(out)
-	n, status := protocol.HandleRequest([][]byte{request}, [][]byte{out[:]})
+	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{out[:]})
 	// The kernel refuses an answer only if it no longer waits for one.
 	if !status.Ok() {
-		d.send(int32(-status), (*fuse.InHeader)(unsafe.Pointer(&request[0])).Unique)
+		s.send(int32(-status), headerOf(request).Unique)
 	} else if n > 0 {
-		d.write(out[:n])
+		s.write(out[:n])
 	}
 }
 
