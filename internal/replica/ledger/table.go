@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -64,9 +65,11 @@ type bucket struct {
 	data   [volume.BlockSize]byte
 }
 
+var buckets = sync.Pool{New: func() any { return new(bucket) }}
+
 func (b *bucket) read(dir directory, table *file, hash keyHash) error {
-	buckets := uint64(table.size / volume.BlockSize)
-	b.offset = int64(binary.LittleEndian.Uint64(hash[hashBytes-8:])%buckets) * volume.BlockSize
+	count := uint64(table.size / volume.BlockSize)
+	b.offset = int64(binary.LittleEndian.Uint64(hash[hashBytes-8:])%count) * volume.BlockSize
 	return dir.read(table.inode, b.data[:], b.offset)
 }
 
@@ -86,7 +89,8 @@ func (b *bucket) position(hash keyHash) (at int, found bool) {
 }
 
 func findSlot(dir directory, table *file, hash keyHash) (slot, bool, error) {
-	var b bucket
+	b := buckets.Get().(*bucket)
+	defer buckets.Put(b)
 	if err := b.read(dir, table, hash); err != nil {
 		return slot{}, false, err
 	}
@@ -99,7 +103,8 @@ func findSlot(dir directory, table *file, hash keyHash) (slot, bool, error) {
 
 // insert writes s into the newest of tables, starting another if need be.
 func (l *Ledger) insert(tables *series, s slot) error {
-	var b bucket
+	b := buckets.Get().(*bucket)
+	defer buckets.Put(b)
 	table, at := tables.writable(), -1
 	for {
 		if table != nil {
@@ -110,7 +115,8 @@ func (l *Ledger) insert(tables *series, s slot) error {
 		}
 		if at >= 0 {
 			table.records++
-			return l.dir.write(table.inode, s.encode(), b.offset+int64(at))
+			copy(b.data[at:], s.encode())
+			return l.dir.write(table.inode, b.data[:], b.offset)
 		}
 		var err error
 		if table, err = l.extend(tables, l.nextTableBytes(*tables), 0); err != nil {

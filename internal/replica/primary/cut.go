@@ -48,6 +48,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
+		p.backlogged.Store(p.gate.backlogged())
 		for opened := time.Now(); p.gate.backlogged() && time.Since(opened) < backlogInterval; {
 			time.Sleep(cutInterval)
 		}

@@ -14,9 +14,9 @@
 //   - A write that reached the app is running until it has a complete answer or
 //     the container is dead.
 //
-// A Primary lasts for at most one term, and any failure ends it. It owns three
-// goroutines: one keeps the app running, one takes cuts, and one encodes and
-// proposes them, so that many cuts are in flight at once.
+// A Primary lasts for at most one term, and any failure ends it. It owns four
+// goroutines: one keeps the app running, one takes cuts, one encodes and proposes
+// them, so that many are in flight at once, and one lets the encoder work ahead.
 package primary
 
 import (
@@ -60,6 +60,7 @@ type Mount interface {
 // Encoder turns a cut into the payloads of log entries.
 type Encoder interface {
 	Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error
+	WorkAhead(ctx context.Context, head *volume.View, wanted func() bool)
 }
 
 // App is one run of the service's container. See package app.
@@ -120,6 +121,8 @@ type Primary struct {
 	readSlots chan struct{}
 	// dequeued receives when the encoder has taken up a cut.
 	dequeued chan struct{}
+	// backlogged says that writes were queueing for the app before the last cut.
+	backlogged atomic.Bool
 
 	bytesWritten, bytesShipped, cuts, unquietCuts atomic.Uint64
 }
@@ -150,6 +153,8 @@ func Start(cfg Config) (*Primary, error) {
 	p.goroutines.Go(func() { p.runner.run(p.ctx, &p.gate) })
 	p.goroutines.Go(func() { defer close(sealed); p.fail(p.cutLoop(sealed)) })
 	p.goroutines.Go(func() { p.shipLoop(sealed) })
+	// Working ahead costs a little CPU to save time, and a backlog needs the CPU more.
+	p.goroutines.Go(func() { cfg.Encoder.WorkAhead(p.ctx, cfg.Head, func() bool { return !p.backlogged.Load() }) })
 	return p, nil
 }
 

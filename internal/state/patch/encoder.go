@@ -40,6 +40,7 @@ type Stats struct {
 type Encoder struct {
 	options Options
 	index   tracker
+	drafts  drafts
 
 	cuts, dirtyBytes, encodedBytes, fallbacks atomic.Uint64
 }
@@ -76,11 +77,18 @@ func (e *Encoder) Stats() Stats {
 // error. Emit owns each part, and may block to slow the encoder down. Cuts must
 // come one at a time, in order.
 func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error {
+	drafts := e.drafts.pause()
+	defer e.drafts.resume()
 	index := e.index.follow(cut.Parent())
-	jobs := plan(cut, e.options.Workers)
+	jobs := plan(cut, drafts, e.options.Workers)
 	var changes [][]delta.Change
 	err := inOrder(len(jobs), e.options.Workers,
-		func(i int) (encoded, error) { return e.encode(cut, jobs[i], index) },
+		func(i int) (encoded, error) {
+			if result, ok := jobs[i].draft.await(jobs[i].Header); ok {
+				return result, nil
+			}
+			return e.encode(cut, jobs[i], index)
+		},
 		func(i int, result encoded) error {
 			changes = append(changes, result.changes)
 			e.encodedBytes.Add(uint64(len(result.part)))
@@ -98,29 +106,37 @@ func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) erro
 // job is what one part is to hold.
 type job struct {
 	Header
-	meta     []byte
-	from, to int // of the cut's blocks
+	meta   []byte
+	blocks []int  // places among the cut's, in order
+	draft  *draft // of those blocks, if there is one
 }
 
 // minSharedBlocks is the fewest blocks worth a part of their own. Below it,
 // parts lose more in sources that they cannot share than they gain in time.
 const minSharedBlocks = 24
 
-func plan(cut *volume.Cut, workers int) []job {
-	blocks, meta := cut.Len(), cut.Meta()
-	count := max(1, min(workers, blocks/minSharedBlocks),
-		(blocks+delta.MaxBlocks-1)/delta.MaxBlocks, (len(meta)+metaPieceBytes-1)/metaPieceBytes)
-	jobs := make([]job, count)
-	for i := range jobs {
-		piece := max(0, len(meta)-(count-1-i)*metaPieceBytes) // as late as it fits
-		jobs[i] = job{
-			Header: Header{First: i == 0, Last: i == count-1, Parent: cut.Parent()},
-			meta:   meta[:piece],
-			from:   blocks * i / count, to: blocks * (i + 1) / count,
+// plan puts the drafts that still stand first, so that a block which has changed since is put again.
+func plan(cut *volume.Cut, drafts []*draft, workers int) (jobs []job) {
+	drafted := make([]bool, cut.Len())
+	for _, d := range drafts {
+		if places, outdated, ok := cut.Confirm(d.preview); ok {
+			jobs = append(jobs, job{blocks: places, draft: d})
+			for _, i := range places {
+				drafted[i] = !slices.Contains(outdated, i)
+			}
 		}
+	}
+	rest, meta := slices.DeleteFunc(upTo(cut.Len()), func(i int) bool { return drafted[i] }), cut.Meta()
+	count := max(1, min(workers, len(rest)/minSharedBlocks),
+		(len(rest)+delta.MaxBlocks-1)/delta.MaxBlocks, (len(meta)+metaPieceBytes-1)/metaPieceBytes)
+	for i := range count {
+		piece := max(0, len(meta)-(count-1-i)*metaPieceBytes) // as late as it fits
+		jobs = append(jobs, job{meta: meta[:piece], blocks: rest[len(rest)*i/count : len(rest)*(i+1)/count]})
 		meta = meta[piece:]
 	}
-	jobs[count-1].Sum = cut.Sum()
+	first, last := &jobs[0], &jobs[len(jobs)-1]
+	first.First, first.Parent = true, cut.Parent()
+	last.Last, last.Sum = true, cut.Sum()
 	return jobs
 }
 
@@ -174,7 +190,14 @@ const maxIdleWorkspaces = 16
 
 var workspaces = reuse.Stack[*workspace]{Max: maxIdleWorkspaces, New: func() *workspace { return new(workspace) }}
 
-func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, error) {
+// newBlocks is a cut, or a preview of one.
+type newBlocks interface {
+	At(i int) (ino volume.Inode, n int64)
+	Block(i int, p []byte) error
+	Base() volume.Loan
+}
+
+func (e *Encoder) encode(cut newBlocks, j job, index *delta.Index) (encoded, error) {
 	ws := workspaces.Take()
 	defer workspaces.Put(ws)
 	if err := ws.load(cut, j); err != nil {
@@ -185,13 +208,13 @@ func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, e
 	return e.encodeWindow(ws, j, baseOf(base), index)
 }
 
-func (ws *workspace) load(cut *volume.Cut, j job) error {
-	w, size := &ws.window, (j.to-j.from)*volume.BlockSize
+func (ws *workspace) load(cut newBlocks, j job) error {
+	w, size := &ws.window, len(j.blocks)*volume.BlockSize
 	w.Blocks, w.Data = w.Blocks[:0], slices.Grow(w.Data[:0], size)[:size]
-	for i := j.from; i < j.to; i++ {
-		ino, n := cut.At(i)
+	for i, place := range j.blocks {
+		ino, n := cut.At(place)
 		w.Blocks = append(w.Blocks, delta.Block{File: uint64(ino), Number: n})
-		if err := cut.Block(i, w.Data[(i-j.from)*volume.BlockSize:][:volume.BlockSize]); err != nil {
+		if err := cut.Block(place, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
 			return err
 		}
 	}
@@ -209,7 +232,7 @@ func (e *Encoder) encodeWindow(ws *workspace, j job, base delta.Base, index *del
 		return result, err
 	}
 	e.fallbacks.Add(1)
-	e.options.Logger.Error("sending blocks without a delta", "parent", j.Parent, "error", err)
+	e.options.Logger.Error("sending blocks without a delta", "blocks", len(ws.window.Blocks), "error", err)
 	result.part, err = ws.checkedPart(j, base, func(dst []byte) ([]byte, error) { return delta.Literal(dst, &ws.window) })
 	return result, err
 }

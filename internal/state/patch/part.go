@@ -2,14 +2,16 @@
 //
 // A cut becomes one or more parts of about 1 MiB at most. Each decodes from the
 // cut's parent version alone, so a backup needs no state but its volume, and the
-// parts of a large cut are made in parallel. The first names the parent (I6). The
+// parts of a large cut are made in parallel, some before it is sealed: a later part
+// may then replace a block of an earlier one. The first names the parent (I6). The
 // last carries the checksum that the volume took of the app's own bytes, so a
 // wrong delta cannot become a version (I5). Nor can it stop the backups: the
 // encoder decodes each part before it lets it go, and sends plain bytes instead
 // of one that comes back wrong.
 //
 // [Encoder.Encode] starts goroutines for a large cut, and ends them before it
-// returns. Nothing else does: the owner runs [Encoder.BuildIndex].
+// returns. Nothing else does: the owner runs [Encoder.BuildIndex] and
+// [Encoder.WorkAhead], which likewise ends its own.
 package patch
 
 import (
@@ -89,6 +91,19 @@ var (
 
 // pack returns the part with a header and a body that stands for so many bytes.
 func pack(h Header, body []byte, blockBytes int) []byte {
+	// What is left after a good delta is short, and nearly random.
+	if len(body) > min(blockBytes/32, volume.BlockSize) {
+		compressor := compressors.Take()
+		defer compressors.Put(compressor)
+		if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
+			return join(h, frame, true)
+		}
+	}
+	return join(h, body, false)
+}
+
+// join reverses split.
+func join(h Header, body []byte, compressed bool) []byte {
 	w := wire.Writer{0}
 	if h.First {
 		w[0] |= flagFirst
@@ -98,14 +113,8 @@ func pack(h Header, body []byte, blockBytes int) []byte {
 		w[0] |= flagLast
 		w.Fixed64(uint64(h.Sum))
 	}
-	// What is left after a good delta is short, and nearly random.
-	if len(body) > min(blockBytes/32, volume.BlockSize) {
-		compressor := compressors.Take()
-		defer compressors.Put(compressor)
-		if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
-			w[0] |= flagCompressed
-			body = frame
-		}
+	if compressed {
+		w[0] |= flagCompressed
 	}
 	return slices.Concat(w, body)
 }

@@ -46,6 +46,7 @@ func (w *View) Seal() (*Cut, error) {
 	// The cut takes over the view's pin on the parent.
 	cut := &Cut{parent: frozen{w.volume, w.base}, own: frozen{w.volume, w.volume.pin(sealed)}}
 	w.base = sealed
+	w.unsealed.reset()
 	return cut, nil
 }
 

@@ -83,10 +83,10 @@ func (d *draft) setEntry(dir Inode, name string, ino Inode) {
 }
 
 // setBlock replaces one block, and takes over its slot.
-func (d *draft) setBlock(ino Inode, n int64, r ref) {
+func (d *draft) setBlock(ino Inode, n int64, r ref) (changed bool) {
 	old := d.block(ino, n)
 	if old == r {
-		return
+		return false
 	}
 	f := d.edit(ino)
 	f.blocks.set(d.owner, uint64(n), r)
@@ -105,6 +105,7 @@ func (d *draft) setBlock(ino Inode, n int64, r ref) {
 	if d.store != nil && old.slot != 0 && old != d.base.block(ino, n) {
 		d.store.free(old.slot)
 	}
+	return true
 }
 
 // remove drops a file and all that is in it.

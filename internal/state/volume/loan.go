@@ -18,8 +18,9 @@ func (f frozen) lend() Loan {
 }
 
 // Close ends the loan, and with it the life of every block that it returned.
-func (l Loan) Close() {
-	s := l.volume.store
+func (l Loan) Close() { l.volume.store.endLoan() }
+
+func (s *store) endLoan() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.loans--; s.loans == 0 {
@@ -37,9 +38,9 @@ func (l Loan) Block(ino Inode, n int64, p []byte) ([]byte, error) {
 	if r.isHole() {
 		return zeroBlock[:], nil
 	}
-	s.mu.RLock()
+	s.mu.Lock()
 	cached := s.cache[r.slot]
-	s.mu.RUnlock()
+	s.mu.Unlock()
 
 	var err error
 	if cached != nil {

@@ -38,7 +38,9 @@ type store struct {
 	cacheSlots int
 	maySpill   func() bool // nil means yes
 
-	mu     sync.RWMutex
+	// mu is never held for a copy. It is no RWMutex, whose writers sleep at once
+	// where a Mutex spins, and waking one takes far longer than any holder does.
+	mu     sync.Mutex
 	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
 	last   slot                      // the highest slot ever handed out
 	used   int
@@ -72,8 +74,23 @@ func blockAt(data []byte, i int) []byte { return data[i*BlockSize : (i+1)*BlockS
 func (s *store) put(refs []ref, data []byte) error {
 	var space [batchBlocks]slot
 	fresh := space[:len(refs)]
-	cached, err := s.allocate(refs, fresh, data)
-	if err != nil || cached {
+	var copies [batchBlocks]*[BlockSize]byte
+	for i, r := range refs {
+		if !r.isHole() && r.slot == 0 {
+			copies[i] = blockPool.Get().(*[BlockSize]byte)
+			copy(copies[i][:], blockAt(data, i))
+		}
+	}
+	cached, err := s.allocate(refs, fresh, copies[:len(refs)])
+	if cached {
+		return nil
+	}
+	for _, block := range copies[:len(refs)] {
+		if block != nil {
+			blockPool.Put(block)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	for i := 0; i < len(fresh); {
@@ -89,9 +106,9 @@ func (s *store) put(refs []ref, data []byte) error {
 	return nil
 }
 
-// allocate gives slots to the refs that need one, noting them in fresh as well,
-// and keeps their bytes in the cache if there is room for all.
-func (s *store) allocate(refs []ref, fresh []slot, data []byte) (cached bool, err error) {
+// allocate gives slots to the refs that have copies, noting them in fresh as well,
+// and keeps the copies in the cache if there is room for all.
+func (s *store) allocate(refs []ref, fresh []slot, copies []*[BlockSize]byte) (cached bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last > math.MaxUint32-2*batchBlocks {
@@ -104,15 +121,13 @@ func (s *store) allocate(refs []ref, fresh []slot, data []byte) (cached bool, er
 	if cached && s.cache == nil {
 		s.cache = make(map[slot]*[BlockSize]byte)
 	}
-	for i := range refs {
-		if refs[i].isHole() || refs[i].slot != 0 {
+	for i, block := range copies {
+		if block == nil {
 			continue
 		}
 		fresh[i] = s.takeSlot()
 		refs[i].slot = fresh[i]
 		if cached {
-			block := blockPool.Get().(*[BlockSize]byte)
-			copy(block[:], blockAt(data, i))
 			s.cache[fresh[i]] = block
 		}
 	}
@@ -183,17 +198,12 @@ func (s *store) evict(x slot) {
 func (s *store) read(refs []ref, p []byte) error {
 	var space [batchBlocks]slot
 	onDisk := space[:len(refs)]
-	s.mu.RLock()
 	for i, r := range refs {
-		if r.isHole() {
+		if onDisk[i] = r.slot; r.isHole() {
 			clear(blockAt(p, i))
-		} else if block := s.cache[r.slot]; block != nil {
-			copy(blockAt(p, i), block[:])
-		} else {
-			onDisk[i] = r.slot
 		}
 	}
-	s.mu.RUnlock()
+	s.copyCached(onDisk, p)
 
 	for i := 0; i < len(onDisk); {
 		n := runLength(onDisk[i:])
@@ -243,8 +253,9 @@ func (s *store) persist(slots []slot) error {
 	burstSlots := max(minBurstSlots, int(s.usage().cached)/maxBursts)
 	for unsynced := 0; len(slots) > 0; {
 		run := slots[:runLength(slots[:min(len(slots), batchBlocks)])]
-		n := s.copyCached(run, buffer[:])
+		n := s.cachedRun(run)
 		if n > 0 {
+			s.copyCached(slices.Clone(run[:n]), buffer[:])
 			if _, err := s.file.WriteAt(buffer[:n*BlockSize], run[0].offset()); err != nil {
 				return fmt.Errorf("write blocks: %w", err)
 			}
@@ -261,19 +272,33 @@ func (s *store) persist(slots []slot) error {
 	return nil
 }
 
-// copyCached copies slots into p until it meets one that is not in the cache,
-// and returns how many it copied.
-func (s *store) copyCached(slots []slot, p []byte) int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+// copyCached copies into p those of at most batchBlocks slots that are in the
+// cache, and replaces them with zeros.
+func (s *store) copyCached(slots []slot, p []byte) {
+	var blocks [batchBlocks]*[BlockSize]byte
+	s.mu.Lock()
 	for i, x := range slots {
-		block := s.cache[x]
-		if block == nil {
-			return i
-		}
-		copy(blockAt(p, i), block[:])
+		blocks[i] = s.cache[x]
 	}
-	return len(slots)
+	s.loans++
+	s.mu.Unlock()
+	defer s.endLoan()
+	for i, block := range blocks[:len(slots)] {
+		if block != nil {
+			copy(blockAt(p, i), block[:])
+			slots[i] = 0
+		}
+	}
+}
+
+// cachedRun returns how many slots at the start are in the cache.
+func (s *store) cachedRun(slots []slot) (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for n < len(slots) && s.cache[slots[n]] != nil {
+		n++
+	}
+	return n
 }
 
 func (s *store) forget(slots []slot) {
@@ -313,8 +338,8 @@ func (s *store) trim() {
 type usage struct{ used, cached, spare, excess int64 }
 
 func (s *store) usage() usage {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return usage{int64(s.used), int64(len(s.cache)), int64(s.spare.count), int64(s.excessSlots())}
 }
 

@@ -33,6 +33,8 @@ type View struct {
 	holds         map[Inode]int
 	privateSerial uint64
 	closed        bool
+
+	unsealed unsealed // guarded by mu alone
 }
 
 // newView pins base. The caller holds v.mu.

@@ -74,7 +74,9 @@ func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int6
 	defer w.mu.Unlock()
 	before := w.draft.writtenBytes
 	for i, r := range refs {
-		w.draft.setBlock(ino, first+int64(i), r)
+		if w.draft.setBlock(ino, first+int64(i), r) {
+			w.unsealed.add(position{ino, first + int64(i)})
+		}
 	}
 	if m := w.draft.file(ino).meta; minSize > m.size || w.draft.writtenBytes != before {
 		m.size = max(m.size, minSize)
