@@ -48,10 +48,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			return err
 		}
 		time.Sleep(time.Until(last.Add(cutInterval)))
-		p.backlogged.Store(p.gate.backlogged())
-		for opened := time.Now(); p.gate.backlogged() && time.Since(opened) < backlogInterval; {
-			time.Sleep(cutInterval)
-		}
+		p.waitOutBacklog()
 		p.waitForEncoder(sealed)
 		last = time.Now()
 		if err := p.cut(sealed); err != nil {
@@ -65,6 +62,15 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 				return context.Cause(p.ctx)
 			}
 		}
+	}
+}
+
+// waitOutBacklog keeps the gate open for a while if writes are queueing for the app.
+func (p *Primary) waitOutBacklog() {
+	waiting, brisk := p.gate.backlog()
+	p.backlogged.Store(waiting)
+	for began := time.Now(); brisk && time.Since(began) < backlogInterval; _, brisk = p.gate.backlog() {
+		time.Sleep(cutInterval)
 	}
 }
 

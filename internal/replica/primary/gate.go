@@ -147,11 +147,13 @@ func (g *gate) waitAnswered(ctx context.Context) error {
 	})
 }
 
-// backlogged reports whether writes are waiting although the gate is open.
-func (g *gate) backlogged() bool {
+// backlog reports whether writes are waiting although the gate is open, and
+// whether the app is getting through them well before any turns slow.
+func (g *gate) backlog() (waiting, brisk bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.shuts == 0 && len(g.waiting) > 0
+	waiting = g.shuts == 0 && len(g.waiting) > 0 && len(g.running) > 0
+	return waiting, waiting && time.Since(g.running[0].admittedAt) < patience*3/4
 }
 
 // settle returns when every running write is slow, and calls meanwhile whenever

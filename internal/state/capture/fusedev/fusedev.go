@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -44,6 +45,8 @@ const (
 	OpReadDir Op = 28
 	OpSetLk   Op = 32
 	OpSetLkw  Op = 33
+
+	opUnlink, opRename, opCreate Op = 10, 12, 35
 )
 
 // FileSystem answers requests.
@@ -85,7 +88,7 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	defer s.goroutines.Wait()
 	defer fs.OnUnmount()
 	// Either kind of end is for good, and Connected tells of it.
-	_ = d.raw.Read(func(fd uintptr) bool { return !errors.Is(s.drain(int(fd)), unix.EAGAIN) })
+	_ = d.raw.Read(func(fd uintptr) bool { return !errors.Is(s.converse(int(fd)), unix.EAGAIN) })
 }
 
 // A burst of more than longBurst requests is shared with up to maxHelpers more
@@ -93,29 +96,56 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 // more than that would only queue for it.
 const longBurst, maxHelpers = 24, 2
 
+var epoch = time.Now()
+
 type server struct {
 	*Device
 	fs         FileSystem
 	protocol   *fuse.ProtocolServer
 	goroutines sync.WaitGroup
 	helpers    atomic.Int32
+	renamedAt  atomic.Int64 // when a name last changed, since the epoch
+}
+
+// An app that makes or removes a file waits for some ten answers in a row, each
+// of which takes less time than going to sleep and being woken. So for
+// conversationTime after a name has changed, the next request is waited for awake.
+const conversationTime, maxAwakeTime = 2 * time.Millisecond, 150 * time.Microsecond
+
+// converse is drain, but does not give up at once if another request is likely.
+func (s *server) converse(fd int) error {
+	for heardAt := time.Since(epoch); ; {
+		taken, err := s.drain(fd)
+		now := time.Since(epoch)
+		if taken > 0 {
+			heardAt = now
+		}
+		if !errors.Is(err, unix.EAGAIN) || now-heardAt > maxAwakeTime || now-time.Duration(s.renamedAt.Load()) > conversationTime {
+			return err
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the app may have been woken on this CPU
+	}
 }
 
 // drain takes requests until there is none, or reading fails, and returns which.
-func (s *server) drain(fd int) error {
+func (s *server) drain(fd int) (taken int, _ error) {
 	in := buffers.Get().(*buffer)
 	defer buffers.Put(in)
-	for taken := 1; ; taken++ {
+	for {
 		n, err := unix.Read(fd, in[:])
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
 			continue
 		case err != nil:
-			return err
-		case taken%longBurst == 0:
+			return taken, err
+		}
+		if taken++; taken%longBurst == 0 {
 			s.addHelper()
 		}
 		op := Op(headerOf(in[:]).Opcode)
+		if op == opUnlink || op == opRename || op == opCreate {
+			s.renamedAt.Store(int64(time.Since(epoch)))
+		}
 		if !s.fs.MayWait(op) {
 			s.answer(in[:n])
 			continue
@@ -132,7 +162,7 @@ func (s *server) addHelper() {
 	if n := s.helpers.Load(); n < maxHelpers && s.helpers.CompareAndSwap(n, n+1) {
 		s.goroutines.Go(func() {
 			defer s.helpers.Add(-1)
-			_ = s.raw.Control(func(fd uintptr) { _ = s.drain(int(fd)) }) // Serve meets the same end
+			_ = s.raw.Control(func(fd uintptr) { _, _ = s.drain(int(fd)) }) // Serve meets the same end
 		})
 	}
 }
