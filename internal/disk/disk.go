@@ -32,6 +32,10 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadOnceAt is ReadAt, but leaves in the cache only what was there.
+	ReadOnceAt(p []byte, offset int64) (int, error)
+	// Uncache advises that a range need not be kept in memory.
+	Uncache(offset, length int64)
 	Size() (int64, error)
 	Truncate(size int64) error
 	// Allocate reserves space for a range and extends the file to cover it.

@@ -77,6 +77,22 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// ReadOnceAt is plain ReadAt before Linux 6.14, on some filesystems, and to report a failure.
+func (f osFile) ReadOnceAt(p []byte, offset int64) (n int, err error) {
+	err = f.control("preadv2", func(fd int) (err error) {
+		n, err = unix.Preadv2(fd, [][]byte{p}, offset, unix.RWF_DONTCACHE)
+		return err
+	})
+	if err != nil || n < len(p) {
+		return f.ReadAt(p, offset)
+	}
+	return n, nil
+}
+
+func (f osFile) Uncache(offset, length int64) {
+	_ = f.control("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) }) // only advice
+}
+
 // Sync leaves out the file's times, which would cost a journal commit.
 func (f osFile) Sync() error { return f.control("fdatasync", unix.Fdatasync) }
 

@@ -26,6 +26,10 @@ func (f *file) do(op string, run func() error) error {
 	return pathError(op, f.path, run())
 }
 
+func (f *file) ReadOnceAt(b []byte, offset int64) (int, error) { return f.ReadAt(b, offset) }
+
+func (f *file) Uncache(_, _ int64) {}
+
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 	err = f.do("read", func() error {
 		if offset < 0 {

@@ -28,6 +28,7 @@ type node struct {
 	handles int // the app's, not the flusher's
 	writers int
 	orphan  bool
+	scan    scan
 }
 
 // handle is an open file or directory.
@@ -111,6 +112,15 @@ func (t *nodeTable) get(inode volume.Inode) (node, bool) {
 		return *n, true
 	}
 	return node{}, false
+}
+
+// withNode calls use on a node that the kernel knows.
+func (t *nodeTable) withNode(inode volume.Inode, use func(*node)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.nodes[inode]; n != nil {
+		use(n)
+	}
 }
 
 // update changes a node that the kernel knows. The caller holds mu.

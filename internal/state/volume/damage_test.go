@@ -181,7 +181,7 @@ func copyFiles(from, to *crashdisk.Disk) {
 	check(makeDir(to, testDir))
 	for _, name := range []string{blocksName, indexName} {
 		data, file := make([]byte, fileSize(from, name)), must(to.Create(path.Join(testDir, name)))
-		check(readFull(must(from.Open(path.Join(testDir, name))), data, 0))
+		check(readFull(must(from.Open(path.Join(testDir, name))).ReadAt, data, 0))
 		must(file.WriteAt(data, 0))
 		check(errors.Join(file.Sync(), to.SyncDir(testDir)))
 	}

@@ -66,7 +66,7 @@ func FuzzIndex(f *testing.F) {
 	d, v, _ := sampleVolume(f)
 	name := path.Join(testDir, indexName)
 	whole := make([]byte, fileSize(d, indexName))
-	check(readFull(must(d.Open(name)), whole, 0))
+	check(readFull(must(d.Open(name)).ReadAt, whole, 0))
 	f.Add(whole, false)
 	check(encodeState(&state{}, v.committed.state, 1, nil, withSlots, func(frame []byte) error {
 		f.Add(append([]byte{}, frame...), true)

@@ -139,7 +139,7 @@ func writeHeader(file disk.File, floor int64) error {
 
 func readHeader(file disk.File) (floor int64, err error) {
 	var header [24]byte
-	if err := readFull(file, header[:], 0); err != nil {
+	if err := readFull(file.ReadAt, header[:], 0); err != nil {
 		return 0, err
 	}
 	if string(header[:8]) != indexMagic {
@@ -176,7 +176,7 @@ func readFrames(file disk.File, visit func(frame []byte, end int64) error) error
 	}
 	buffer := make([]byte, frameHeaderBytes)
 	for offset := int64(headerBytes); offset+frameHeaderBytes <= size; offset += int64(len(buffer)) {
-		if err := readFull(file, buffer[:frameHeaderBytes], offset); err != nil {
+		if err := readFull(file.ReadAt, buffer[:frameHeaderBytes], offset); err != nil {
 			return err
 		}
 		length := int(binary.LittleEndian.Uint32(buffer[8:]))
@@ -184,7 +184,7 @@ func readFrames(file disk.File, visit func(frame []byte, end int64) error) error
 			return nil
 		}
 		buffer = slices.Grow(buffer[:frameHeaderBytes], length)[:frameHeaderBytes+length]
-		if err := readFull(file, buffer[frameHeaderBytes:], offset+frameHeaderBytes); err != nil {
+		if err := readFull(file.ReadAt, buffer[frameHeaderBytes:], offset+frameHeaderBytes); err != nil {
 			return err
 		}
 		if xxh3.HashSeed(buffer[8:], uint64(offset)) != binary.LittleEndian.Uint64(buffer) {
@@ -242,7 +242,7 @@ func (x *index) settle(file disk.File, floor int64) error {
 	buffer := make([]byte, min(x.size-floor, frameBytes))
 	for offset := floor; offset < x.size; offset += frameBytes {
 		part := buffer[:min(x.size-offset, frameBytes)]
-		if err := readFull(file, part, offset); err != nil {
+		if err := readFull(file.ReadAt, part, offset); err != nil {
 			return err
 		}
 		if _, err := file.WriteAt(part, offset); err != nil {

@@ -45,7 +45,7 @@ func (l Loan) Block(ino Inode, n int64, p []byte) ([]byte, error) {
 	var err error
 	if cached != nil {
 		p = cached[:]
-	} else if err = readFull(s.file, p, r.slot.offset()); err != nil {
+	} else if err = readFull(s.file.ReadAt, p, r.slot.offset()); err != nil {
 		err = fmt.Errorf("read slot %d: %w", r.slot, err)
 	}
 	if err == nil {

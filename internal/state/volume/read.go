@@ -1,6 +1,9 @@
 package volume
 
-import "syscall"
+import (
+	"slices"
+	"syscall"
+)
 
 // regular returns an ordinary file in which the range of bytes could lie. The
 // caller holds either lock.
@@ -114,6 +117,24 @@ func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 		return w.volume.failRead(ino, first, err)
 	}
 	return nil
+}
+
+// Uncache advises that the kernel need not keep an extent in the block file's cache.
+func (w *View) Uncache(e Extent) {
+	refs := make([]ref, e.Count)
+	w.mu.RLock()
+	w.draft.locate(e.Inode, e.First, refs)
+	w.mu.RUnlock()
+	slots := make([]slot, len(refs))
+	for i, r := range refs {
+		slots[i] = r.slot
+	}
+	slices.Sort(slots)
+	for n := 0; len(slots) > 0; slots = slots[n:] {
+		if n = runLength(slots); slots[0] != 0 {
+			w.volume.store.file.Uncache(slots[0].offset(), int64(n)*BlockSize)
+		}
+	}
 }
 
 // NextData returns the first run of stored bytes at or after offset; the rest of

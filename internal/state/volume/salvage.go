@@ -45,7 +45,7 @@ func findSalvage(ctx context.Context, file disk.File, synced *slotSet) (*salvage
 			return nil, err
 		}
 		first, data := done+1, buffer[:min(last-done, salvageBlocks)*BlockSize]
-		if readFull(file, data, first.offset()) != nil {
+		if readFull(file.ReadAt, data, first.offset()) != nil {
 			clear(data) // These blocks will be fetched instead.
 		}
 		doubtful := slices.DeleteFunc(s.add(first, data), synced.has)

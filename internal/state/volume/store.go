@@ -195,7 +195,12 @@ func (s *store) evict(x slot) {
 
 // read fills p with the blocks of at most batchBlocks refs, and verifies them.
 // It is safe, though it fails with ErrDamaged, if a slot is freed meanwhile.
-func (s *store) read(refs []ref, p []byte) error {
+func (s *store) read(refs []ref, p []byte) error { return s.readWith(s.file.ReadAt, refs, p) }
+
+// readAt is one of a file's ways of reading.
+type readAt func(p []byte, offset int64) (int, error)
+
+func (s *store) readWith(read readAt, refs []ref, p []byte) error {
 	var space [batchBlocks]slot
 	onDisk := space[:len(refs)]
 	for i, r := range refs {
@@ -208,7 +213,7 @@ func (s *store) read(refs []ref, p []byte) error {
 	for i := 0; i < len(onDisk); {
 		n := runLength(onDisk[i:])
 		if onDisk[i] != 0 {
-			if err := readFull(s.file, p[i*BlockSize:(i+n)*BlockSize], onDisk[i].offset()); err != nil {
+			if err := readFull(read, p[i*BlockSize:(i+n)*BlockSize], onDisk[i].offset()); err != nil {
 				return fmt.Errorf("read slot %d: %w", onDisk[i], err)
 			}
 		}
@@ -230,8 +235,8 @@ func (r ref) verify(block []byte) error {
 }
 
 // readFull fills p from a file that should be long enough.
-func readFull(file disk.File, p []byte, offset int64) error {
-	n, err := file.ReadAt(p, offset)
+func readFull(read readAt, p []byte, offset int64) error {
+	n, err := read(p, offset)
 	switch {
 	case n == len(p):
 		return nil

@@ -71,7 +71,11 @@ func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
 	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
 	defer batchPool.Put(buffer)
 	for e := range view.base.extents(v.scrubbed.Inode, v.scrubbed.First+v.scrubbed.Count) {
-		if err := view.ReadExtent(e, buffer[:]); err != nil {
+		var refs [batchBlocks]ref
+		view.base.locate(e.Inode, e.First, refs[:e.Count])
+		// Or the scrub would in time bring all of the state into memory.
+		err := v.store.readWith(v.store.file.ReadOnceAt, refs[:e.Count], buffer[:])
+		if err = (frozen{v, view.base}).judge(e.Inode, e.First, err); err != nil {
 			return false, fmt.Errorf("scrub: %w", err)
 		}
 		v.scrubbed = e

@@ -1,0 +1,44 @@
+package capture
+
+import "github.com/driftwell/driftwell/internal/state/volume"
+
+// What an app reads is cached twice: for the mount, and for the volume's block
+// file. That is worth it for the pages that it picks out, because it will change
+// some, and the encoder needs their old bytes. So only a scan is dropped behind.
+const (
+	// A scan is reads of at least minScanReadBytes, each within maxScanGapBytes of the last.
+	minScanReadBytes = 64 << 10
+	maxScanGapBytes  = 1 << 20
+	// The kernel caches up to maxFolioBytes as one, and drops only those that a range covers.
+	dropStepBytes, maxFolioBytes = 16 << 20, 2 << 20
+)
+
+// scan is the stretch of a file that has been read in order, and not yet dropped.
+type scan struct{ start, end int64 }
+
+// extend notes a read, and returns what is now worth dropping, if anything.
+func (s *scan) extend(offset, length int64) (behind scan, due bool) {
+	if offset < s.end-maxScanGapBytes || offset > s.end+maxScanGapBytes {
+		*s = scan{offset, offset}
+	}
+	if s.end = max(s.end, offset+length); s.end-s.start < dropStepBytes {
+		return scan{}, false
+	}
+	behind, s.start = *s, s.end-maxFolioBytes
+	return behind, true
+}
+
+func (fs *fileSystem) dropBehind(inode volume.Inode, offset, length int64) {
+	// A reader comes and goes, and the next would have to wait for the disk.
+	if fs.opts.Follow || length < minScanReadBytes {
+		return
+	}
+	var behind scan
+	var due bool
+	fs.nodes.withNode(inode, func(n *node) { behind, due = n.scan.extend(offset, length) })
+	if due {
+		fs.view.Uncache(volume.Extent{Inode: inode, Range: volume.Range{
+			First: behind.start / volume.BlockSize, Count: (behind.end - behind.start) / volume.BlockSize,
+		}})
+	}
+}
