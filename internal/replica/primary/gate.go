@@ -38,11 +38,7 @@ type gate struct {
 	running []*write // oldest first
 	left    notify.Signal
 	leftAt  time.Time
-	// usual is a moving average of how long writes run.
-	usual time.Duration
-	// settlingSince is when a cut began to wait for the running writes, while it does.
-	settlingSince time.Time
-	retry         *time.Timer // set while waiting for a write to turn slow
+	retry   *time.Timer // set while waiting for a write to turn slow
 }
 
 // enter returns nil once w counts as running, and the caller must then call leave.
@@ -79,14 +75,13 @@ func (g *gate) leave(w *write) (listedIn *batch) {
 	defer g.mu.Unlock()
 	i := slices.Index(g.running, w)
 	g.running, g.leftAt = slices.Delete(g.running, i, i+1), time.Now()
-	g.usual += (min(g.leftAt.Sub(w.admittedAt), patience) - g.usual) / 16
 	g.left.Broadcast()
 	g.admit()
 	return w.listedIn
 }
 
 func (g *gate) admit() {
-	for len(g.waiting) > 0 && (g.shuts == 0 || g.heldUp()) && len(g.running) < maxRunningWrites {
+	for g.shuts == 0 && len(g.waiting) > 0 && len(g.running) < maxRunningWrites {
 		now := time.Now()
 		if i := len(g.running) - maxPromptWrites; i >= 0 {
 			if wait := g.running[i].admittedAt.Add(patience).Sub(now); wait > 0 {
@@ -105,16 +100,6 @@ func (g *gate) admit() {
 		default:
 		}
 	}
-}
-
-// heldUp reports whether the gate is shut only for a cut that one unusually long
-// write is holding up. Others may as well use the time, and share that cut.
-func (g *gate) heldUp() bool {
-	if g.shuts > 1 || len(g.running) == 0 || !g.running[0].admittedAt.Before(g.settlingSince) {
-		return false
-	}
-	age := time.Since(g.running[0].admittedAt)
-	return 3*g.usual < age && age < patience
 }
 
 func (g *gate) admitAfter(wait time.Duration) {
@@ -174,16 +159,13 @@ func (g *gate) backlog() (waiting, brisk bool) {
 // settle returns when every running write is slow, and calls meanwhile whenever
 // it is about to wait. The gate must be shut.
 func (g *gate) settle(meanwhile func() error) error {
-	for began := time.Now(); ; {
+	for {
 		g.mu.Lock()
 		slowAt, left := g.slowAt(), g.left.Wait()
+		g.mu.Unlock()
 		if time.Until(slowAt) <= 0 {
-			g.settlingSince = time.Time{}
-			g.mu.Unlock()
 			return nil
 		}
-		g.settlingSince = began
-		g.mu.Unlock()
 		if err := meanwhile(); err != nil {
 			return err
 		}
