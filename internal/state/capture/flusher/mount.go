@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -72,42 +71,6 @@ func (m *mount) flush() error {
 
 func (f *file) startWriteback() {
 	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
-}
-
-const (
-	// Each round sends the pages that every write touches again, so rounds are
-	// far apart unless the last one found much to do, as its length shows.
-	trickleGap, busyTrickleGap = 1200 * time.Microsecond, 200 * time.Microsecond
-	busyRound                  = 100 * time.Microsecond
-	maxTrickles                = 64
-	// A small file cannot hold a pass up. It is often one that is mapped and always
-	// changing, and a store to a mapped page waits while the page is on its way.
-	minTrickledBytes = 1 << 20
-)
-
-func (m *mount) trickle(c conn) {
-	gap := trickleGap
-	for range maxTrickles {
-		if c.readable(gap) {
-			return
-		}
-		began := time.Now()
-		for _, f := range m.files.opened {
-			if f.writable && sizeOf(f.fd) >= minTrickledBytes {
-				f.startWriteback()
-			}
-		}
-		if gap = trickleGap; time.Since(began) > busyRound {
-			gap = busyTrickleGap
-		}
-	}
-}
-
-// sizeOf asks the server nothing, and returns zero on failure.
-func sizeOf(fd int) uint64 {
-	var stat unix.Statx_t
-	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
-	return stat.Size
 }
 
 // prefetch works on a goroutine of its own, because the kernel takes only so many

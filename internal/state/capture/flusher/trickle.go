@@ -1,0 +1,50 @@
+package flusher
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Each round sends the pages that every write touches again, so rounds are
+	// far apart unless the last one found much to do, as its length shows.
+	trickleGap, busyTrickleGap = 1200 * time.Microsecond, 200 * time.Microsecond
+	busyRound                  = 100 * time.Microsecond
+	maxTrickles                = 64
+	// A small file cannot hold a pass up. It is often one that is mapped and always
+	// changing, and a store to a mapped page waits while the page is on its way.
+	minTrickledBytes = 1 << 20
+)
+
+// trickle starts the writeback of large files again and again, until c has a request.
+func (m *mount) trickle(c conn) {
+	if c.readable(trickleGap) {
+		return
+	}
+	var large []*file
+	for _, f := range m.files.opened {
+		if f.writable && sizeOf(f.fd) >= minTrickledBytes {
+			large = append(large, f)
+		}
+	}
+	for round := 0; round < maxTrickles && len(large) > 0; round++ {
+		began, gap := time.Now(), trickleGap
+		for _, f := range large {
+			f.startWriteback()
+		}
+		if time.Since(began) > busyRound {
+			gap = busyTrickleGap
+		}
+		if c.readable(gap) {
+			return
+		}
+	}
+}
+
+// sizeOf asks the server nothing, and returns zero on failure.
+func sizeOf(fd int) uint64 {
+	var stat unix.Statx_t
+	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	return stat.Size
+}
