@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -58,6 +59,8 @@ func Supervise(ctx context.Context, dir string, logger *slog.Logger) error {
 	if err := s.wire(); err != nil {
 		return err
 	}
+	// The network is many tiny steps. With threads to spare, waking them for each took two fifths of its time.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+len(s.machines)/16))
 	s.serve(ctx, listener)
 	// Waiting for the children here leaves no zombies for init to find.
 	err = inParallel(s.machines, (*machine).halt)
