@@ -216,7 +216,11 @@ func (r *Reader) install(in *instance) {
 	}
 	now := time.Now()
 	r.pace.started(now, now.Sub(in.born))
-	if old := r.current; old != nil {
+	if old := r.current; old != nil && old.live && in.live && r.spare == nil {
+		r.spare, r.starting = in, nil
+		r.poke()
+		return
+	} else if old != nil {
 		r.pace.replaced(now, old.useful)
 		r.retire(old)
 	}
@@ -228,7 +232,9 @@ func (r *Reader) install(in *instance) {
 // retire lets a container finish its reads, and then stops it.
 func (r *Reader) retire(in *instance) {
 	if r.current == in {
-		r.current = nil
+		r.current, r.spare = r.spare, nil
+	} else if r.spare == in {
+		r.spare = nil
 	}
 	if r.starting == in {
 		r.starting = nil
