@@ -216,11 +216,7 @@ func (r *Reader) install(in *instance) {
 	}
 	now := time.Now()
 	r.pace.started(now, now.Sub(in.born))
-	if old := r.current; old != nil && old.live && in.live && r.spare == nil {
-		r.spare, r.starting = in, nil
-		r.poke()
-		return
-	} else if old != nil {
+	if old := r.current; old != nil {
 		r.pace.replaced(now, old.useful)
 		r.retire(old)
 	}
@@ -232,9 +228,7 @@ func (r *Reader) install(in *instance) {
 // retire lets a container finish its reads, and then stops it.
 func (r *Reader) retire(in *instance) {
 	if r.current == in {
-		r.current, r.spare = r.spare, nil
-	} else if r.spare == in {
-		r.spare = nil
+		r.current = nil
 	}
 	if r.starting == in {
 		r.starting = nil

@@ -63,7 +63,7 @@ func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
 	if due := l.since.Add(lockoutLimit); now.Before(due) {
 		return due
 	}
-	for _, in := range []*instance{r.current, r.spare, r.starting} {
+	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil && in.live {
 			r.retire(in)
 		}

@@ -100,7 +100,6 @@ type Reader struct {
 	lockout   lockout
 
 	current, starting *instance // either may be nil
-	spare             *instance // a second live container, which moves while the current one answers
 	alive             int       // those two, and the ones that are finishing their reads
 	waiters           []*waiter
 	lastRead          time.Time
@@ -167,7 +166,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 		return
 	}
 	r.setNewest(&point{view: view, version: version, held: held})
-	for _, in := range []*instance{r.current, r.spare, r.starting} {
+	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil {
 			in.taken.Merge(r.unshown)
 		}

@@ -162,7 +162,7 @@ func (r *Reader) finish(rd *read, appErr error) error {
 	}
 	if len(in.reads) == 0 && in.retired {
 		in.stop()
-	} else if (in.paused || len(r.waiters) > 0) && len(in.reads) == 0 || !in.stuck.IsZero() {
+	} else if in.paused && len(in.reads) == 0 || !in.stuck.IsZero() {
 		r.poke()
 	}
 	return err

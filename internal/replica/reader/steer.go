@@ -96,7 +96,6 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 		if wanted = !in.stuck.IsZero() && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
 			due = in.stuck.Add(stuckLimit)
 		}
-		wanted = wanted || r.spare == nil && r.newest != nil
 	} else if !waiting && due.Before(r.pace.thriftUntil) {
 		due = r.pace.thriftUntil
 	}
@@ -127,14 +126,6 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 	}
 	if wanted, _ := r.wanted(); !wanted && !in.paused && now.Before(in.moved.Add(liveRefresh)) {
 		return in.moved.Add(liveRefresh)
-	}
-	if spare := r.spare; spare != nil && len(spare.reads) == 0 {
-		r.advance(spare)
-		if spare.paused = false; r.spare == spare && r.current == in {
-			r.current, r.spare = spare, in
-		}
-		resume()
-		return time.Now()
 	}
 	if len(in.reads) == 0 {
 		r.advance(in)

@@ -9,7 +9,7 @@ import "github.com/driftwell/driftwell/internal/replica/app"
 func (r *Reader) Switch(launcher app.Launcher) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, in := range []*instance{r.current, r.spare, r.starting} {
+	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil {
 			r.retire(in)
 		}
