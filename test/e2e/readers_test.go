@@ -57,7 +57,7 @@ func TestSnapshotReadersFollowDemand(t *testing.T) {
 		}
 		return nil
 	})
-	clients.Writes(max(0, 100-clients.Run.Writes()))
+	clients.Writes(max(0, 101-clients.Run.Writes())) // the checker does not count the opening write
 	clients.Check(check.Options{})
 	record, err := load.ReadFile(clients.Path)
 	c.Must(err)

@@ -43,14 +43,15 @@ type instance struct {
 	moved time.Time     // when it came there
 	taken locks.History // the primary's write locks from at to the newest point
 
-	reads   map[*read]struct{}
-	useful  bool      // it has been given a read
-	answers int       // that were fit to use
-	paused  bool      // it admits none, so that it can move
-	stuck   time.Time // since when slow reads have kept it from moving, if they do
-	retired bool      // it will admit none again
-	cause   error     // of an untimely end
-	heir    *instance // that takes over its mount, if any
+	reads     map[*read]struct{}
+	useful    bool      // it has been given a read
+	answers   int       // that were fit to use
+	paused    bool      // it admits none, so that it can move
+	stuck     time.Time // since when slow reads have kept it from moving, if they do
+	retired   bool      // it will admit none again
+	cause     error     // of an untimely end
+	inherited bool      // its own mount was another's
+	heir      *instance // that takes over its mount, if any
 }
 
 func (in *instance) admits(atLeast id.Version) bool {
@@ -96,9 +97,14 @@ func (r *Reader) prepare(now time.Time) *instance {
 
 // restart replaces the container of a live reader that rule 5 has ended, but not its mount.
 // That befalls every reader when the primary changes, and a new mount's cache would be empty.
+// It may well be only just started, so only one restart in a row is spared the rest.
 func (r *Reader) restart(now time.Time, in *instance) {
-	if r.starting == nil && r.newest != nil && r.kind(now) == spec.ReadersLive && !now.Before(r.pace.restUntil) && in.mount.Err() == nil {
-		in.heir = r.prepare(now)
+	resting := in.inherited && now.Before(r.pace.restUntil)
+	if resting || r.starting != nil || r.newest == nil || r.kind(now) != spec.ReadersLive || in.mount.Err() != nil {
+		return
+	}
+	if in.heir = r.prepare(now); in.heir != nil {
+		in.heir.inherited = true
 	}
 }
 
