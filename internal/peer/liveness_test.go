@@ -125,6 +125,7 @@ func TestSilenceEndsWhatIsInFlightAtBothEnds(t *testing.T) {
 	}
 	peertest.Until(t, "both handlers to end", func() bool { return left.Load() == 2 })
 
+	c.Await("a", "b", false) // its calls fail a moment before it says so
 	c.Heal()
 	c.Await("a", "b", true)
 	b.Handle("echo", echo)
