@@ -79,6 +79,7 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 	flags.Float64Var(&given.Resources.CPUs, "cpus", given.Resources.CPUs, "the most CPUs for a container")
 	size(&given.Resources.MemoryBytes, "memory", "the largest `size` of a container's memory")
 	size(&given.Resources.DiskBytes, "disk", "the largest `size` of a service's state")
+	size(&given.ImageBytes, "image", "the largest `size` of an unpacked image")
 	flags.IntVar(&given.Resources.Processes, "processes", given.Resources.Processes, "the most processes and threads in a container")
 	flags.IntVar(&given.Resources.Files, "files", given.Resources.Files, "the most open files for a process")
 	flags.StringSliceVar(&given.Domains, "domains", nil, "`domains` in which no other tenant may claim a host")
@@ -89,6 +90,7 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 			"cpus":      func() { t.Resources.CPUs = given.Resources.CPUs },
 			"memory":    func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
 			"disk":      func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
+			"image":     func() { t.ImageBytes = given.ImageBytes },
 			"processes": func() { t.Resources.Processes = given.Resources.Processes },
 			"files":     func() { t.Resources.Files = given.Resources.Files },
 			"domains":   func() { t.Domains = given.Domains },
@@ -123,10 +125,10 @@ func printTenants(cmd *cobra.Command, tenants ...tenant.Tenant) error {
 		r := t.Resources
 		rows = append(rows, []string{
 			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
-			spec.FormatSize(r.DiskBytes), fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
+			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
 		})
 	}
-	return printTable(cmd, []string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "PROCESSES", "FILES", "DOMAINS"}, rows)
+	return printTable(cmd, []string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "PROCESSES", "FILES", "DOMAINS"}, rows)
 }
 
 func newTokenCommand() *cobra.Command {

@@ -131,6 +131,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 	if c.users != 0 {
 		linux.Namespaces = append(linux.Namespaces, specs.LinuxNamespace{Type: specs.UserNamespace})
 		linux.UIDMappings, linux.GIDMappings = c.users.mappings(), c.users.mappings()
+		maps.Copy(linux.Sysctl, userLimits())
 	}
 	if c.runtime.limits {
 		linux.Resources = config.Resources.cgroupLimits(filepath.Dir(c.runtime.cgroup.Dir("memory")))

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/opencontainers/runc/libcontainer/configs"
@@ -12,9 +14,10 @@ import (
 )
 
 const (
-	defaultProcesses = 4096
-	defaultFiles     = 1 << 16
-	cpuPeriodMicros  = 20_000 // short, so that a throttled app pauses for little
+	defaultProcesses  = 4096
+	defaultFiles      = 1 << 16
+	cpuPeriodMicros   = 20_000 // short, so that a throttled app pauses for little
+	maxPendingSignals = 4096
 	// oomScore makes a machine that is out of memory kill an app, and not the node.
 	oomScore = 900
 )
@@ -72,5 +75,22 @@ func (r Resources) processLimits() ([]configs.Rlimit, error) {
 		return nil, os.NewSyscallError("getrlimit", err)
 	}
 	files := min(uint64(cmp.Or(r.Files, defaultFiles)), own.Max)
-	return []configs.Rlimit{{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE}}, nil
+	return []configs.Rlimit{
+		{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE},
+		{Type: unix.RLIMIT_SIGPENDING, Soft: maxPendingSignals, Hard: maxPendingSignals},
+	}, nil
 }
+
+// userLimits are the sysctls of a container's user namespace. The kernel charges
+// all containers' inotify to the host's root, so each may have only a part of that.
+var userLimits = sync.OnceValue(func() map[string]string {
+	const part = 4
+	limits := map[string]string{"user.max_user_namespaces": "0"}
+	for _, name := range []string{"max_inotify_instances", "max_inotify_watches"} {
+		text, _ := os.ReadFile("/proc/sys/user/" + name) // a kernel may lack inotify
+		if whole, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+			limits["user."+name] = strconv.Itoa(whole / part)
+		}
+	}
+	return limits
+})

@@ -98,7 +98,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
 	}
-	if err := checkUserNamespaces(dir); err != nil {
+	if err := CheckUserNamespaces(dir); err != nil {
 		logger.Warn("containers have no user namespaces, so their root is the host's: do not run apps that you do not trust", "reason", err)
 	} else {
 		rt.namespaced = true

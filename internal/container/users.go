@@ -132,9 +132,9 @@ func (u users) mountShifted(dir, target string) error {
 	return os.NewSyscallError("move_mount", unix.MoveMount(int(tree.Fd()), "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH))
 }
 
-// checkUserNamespaces returns why this machine cannot give containers user
+// CheckUserNamespaces returns why this machine cannot give containers user
 // namespaces, with their images on the filesystem of dir, or nil if it can.
-func checkUserNamespaces(dir string) error {
+func CheckUserNamespaces(dir string) error {
 	var system unix.Utsname
 	if err := unix.Uname(&system); err != nil {
 		return err

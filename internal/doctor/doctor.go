@@ -49,6 +49,7 @@ func Examine(ctx context.Context, c Config) (findings []Finding) {
 		{"root", checkRoot}, {"fuse", checkFUSE}, {"cgroups", checkCgroups}, {"seccomp", checkSeccomp},
 		{"lock tracing", checkLockTracing}, {"open files", checkOpenFiles},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)}, {"overlays", c.inScratch(checkOverlays)},
+		{"user namespaces", c.inScratch(checkUserNamespaces)}, {"scratch disks", checkScratchDisks},
 		{"free space", c.inScratch(checkSpace)}, {"disk syncs", c.inScratch(checkSyncs)},
 		{"ports", c.checkPorts}, {"credentials", c.checkCredentials}, {"catalog", func() Finding { return c.checkCatalog(ctx) }},
 	} {

@@ -10,6 +10,8 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/disk/loop"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -56,6 +58,20 @@ func checkSeccomp() Finding {
 		return failure(err, "use a kernel with CONFIG_SECCOMP_FILTER")
 	}
 	return okf("containers' system calls are filtered")
+}
+
+func checkUserNamespaces(dir string) Finding {
+	if err := container.CheckUserNamespaces(dir); err != nil {
+		return warning(fmt.Sprint("root in a container will be this machine's root: ", err), "use Linux 6.12 or later, on ext4, XFS or Btrfs, or run only apps that you trust")
+	}
+	return okf("root in a container is nobody on this machine")
+}
+
+func checkScratchDisks() Finding {
+	if err := loop.Check(); err != nil {
+		return warning(fmt.Sprint("services with scratch directories cannot run: ", err), "install e2fsprogs, and run `modprobe loop`")
+	}
+	return okf("mkfs.ext4 and loop devices are there")
 }
 
 func checkLockTracing() Finding {

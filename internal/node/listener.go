@@ -8,6 +8,9 @@ import (
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
+// maxAdminClients keeps strangers from taking descriptors through the admin port.
+const maxAdminClients = 4096
+
 // maxClients leaves half of the node's descriptors for its logs, volumes, peers
 // and apps. Without that, a crowd of clients would stop every member on the node.
 func maxClients() (int, error) {

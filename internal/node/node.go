@@ -186,7 +186,7 @@ func (n *node) openHost() error {
 	}
 	n.closers = append(n.closers, runtime.Close)
 	runtime.Outbound = &outbound.Policy{Rules: n.Outbound, Cluster: n.clusterAddresses}
-	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{}); err != nil {
+	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: replica.ImageReserveBytes}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}
 	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: replica.SpoolReserveBytes}); err != nil {
@@ -240,6 +240,7 @@ func (n *node) serve(stop context.Context) error {
 	members, stopMembers := context.WithCancel(cluster)
 	defer stopMembers()
 	back := n.admin.HTTPServer()
+	shedIdle(back, maxAdminClients*7/8)
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
@@ -248,7 +249,9 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	n.serveFront(members, parts)
-	parts.Go(func() error { return untilClosed(back.ServeTLS(n.adminListener, "", "")) })
+	parts.Go(func() error {
+		return untilClosed(back.ServeTLS(limitClients(n.adminListener, maxAdminClients), "", ""))
+	})
 	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.front.plain.Addr()))
 
 	select {

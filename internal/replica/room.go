@@ -47,6 +47,9 @@ const (
 // SpoolReserveBytes is the free disk that a node's buffered bodies must leave.
 const SpoolReserveBytes = writeReserveBytes
 
+// ImageReserveBytes is the same for images, which stay, and so must leave more.
+const ImageReserveBytes = writeReserveBytes + floorBytes
+
 var (
 	errDiskFull = errors.New("the node's disk is full")
 	errLogFull  = errors.New("the log is full, because too few full copies are keeping up with it")

@@ -195,12 +195,12 @@ func imageWith(c *rig.Cluster, content []byte, headers ...tar.Header) string {
 }
 
 func TestBadInputIsRefusedAndTheNeighboursGoOn(t *testing.T) {
-	s := newStreet(t, "4GiB")
+	s := newStreet(t, "4GiB", "--image", "256MiB")
 	spec, outside := rig.Hostile(apps.Neighbour).With(rig.Spec{"limits": rig.Spec{"body": "1MiB"}}), t.TempDir()
 	for words, headers := range map[string][]tar.Header{
 		`".." element`:   {{Name: "../../escaped"}},
 		"no such file":   {{Typeflag: tar.TypeSymlink, Name: "l", Linkname: "/etc"}, {Typeflag: tar.TypeLink, Name: "h", Linkname: "l/shadow"}},
-		"than the limit": {{Name: "endless", Size: 1 << 50}},
+		"than the limit": {{Name: "endless", Size: 257 * mebibyte}},
 	} {
 		refused(s.mallory, words, "deploy", s.WriteSpec(spec.With(rig.Spec{"image": imageWith(s.Cluster, nil, headers...)})))
 	}

@@ -347,3 +347,11 @@ func TestImagesPassBetweenStoresAndArePruned(t *testing.T) {
 		t.Errorf("kept: %t; pruned: %t", to.Has(digest), !from.Has(digest))
 	}
 }
+
+func TestAnImageLeavesTheDisksReserveAlone(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "honest"))))
+	store := openStore(t, t.TempDir(), Limits{ReserveBytes: 1 << 60})
+	if err := store.Put(digest, bytes.NewReader(pack)); err == nil || !strings.Contains(err.Error(), "no room") || store.Has(digest) {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -10,6 +10,8 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // A pack is one zstd stream of sections: the configuration, then each layer as
@@ -151,6 +153,20 @@ func (b *budget) Read(p []byte) (int, error) {
 		return 0, invalid("it is larger than the limit")
 	}
 	return n, err
+}
+
+// sparing is a reader of what is to be written in dir. It fails before that disk is full.
+type sparing struct {
+	r            io.Reader
+	dir          string
+	reserveBytes int64
+}
+
+func (s sparing) Read(p []byte) (int, error) {
+	if free, err := (disk.OS{}).Free(s.dir); err == nil && free < s.reserveBytes {
+		return 0, errors.New("the node's disk has no room for the image")
+	}
+	return s.r.Read(p)
 }
 
 // checkLayer reads a layer only to compare its hash.

@@ -36,6 +36,8 @@ const (
 type Limits struct {
 	MaxBytes int64 // zero means 32 GiB
 	MaxFiles int64 // zero means about a million
+	// ReserveBytes of the disk are left free, whatever the others allow.
+	ReserveBytes int64
 }
 
 // Store holds a node's images. It is safe for concurrent use, and work on one
@@ -89,21 +91,28 @@ func (s *Store) slot(digest string) (*slot, error) {
 }
 
 // Put verifies and unpacks the pack in r. The image is durable when it returns.
-func (s *Store) Put(digest string, r io.Reader) error {
+func (s *Store) Put(digest string, r io.Reader) error { return s.PutWithin(digest, r, 0) }
+
+// PutWithin is [Store.Put] with a limit of its own, where that is lower and not zero.
+func (s *Store) PutWithin(digest string, r io.Reader, maxBytes int64) error {
+	limits := s.limits
+	if maxBytes > 0 {
+		limits.MaxBytes = min(limits.MaxBytes, maxBytes)
+	}
 	slot, err := s.slot(digest)
 	if err != nil {
 		return err
 	}
 	if s.Has(digest) {
 		// Knowing an image's digest must not be enough to run it, for it may be another tenant's.
-		if _, err := readPack(&budget{left: s.limits.MaxBytes, r: r}, digest, s.limits, checkLayer); err != nil {
+		if _, err := readPack(&budget{left: limits.MaxBytes, r: r}, digest, limits, checkLayer); err != nil {
 			return fmt.Errorf("store image %s: %w", digest, err)
 		}
 		return nil
 	}
 	// The slot is not held while r is read, so a stalled sender blocks nobody.
 	err = s.withStaging(func(staged string) error {
-		if err := s.build(staged, digest, r); err != nil {
+		if err := build(staged, digest, r, limits); err != nil {
 			return err
 		}
 		slot.Lock()
@@ -205,7 +214,7 @@ func (s *Store) withStaging(work func(path string) error) error {
 }
 
 // build makes a whole, durable image directory at dir.
-func (s *Store) build(dir, digest string, r io.Reader) error {
+func build(dir, digest string, r io.Reader, limits Limits) error {
 	root := filepath.Join(dir, rootName)
 	if err := errors.Join(os.MkdirAll(root, 0o755), os.Chmod(root, 0o755)); err != nil {
 		return err
@@ -215,8 +224,8 @@ func (s *Store) build(dir, digest string, r io.Reader) error {
 		return err
 	}
 	defer func() { _ = pack.Close() }() // syncfs below reports write errors
-	tree := &unpacker{root: root, left: s.limits}
-	config, err := readPack(io.TeeReader(&budget{left: s.limits.MaxBytes, r: r}, pack), digest, s.limits, tree.addLayer)
+	tree := &unpacker{root: root, left: limits}
+	config, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits.ReserveBytes}, pack), digest, limits, tree.addLayer)
 	if err != nil {
 		return err
 	}
@@ -261,7 +270,7 @@ func (s *Store) repair(slot *slot) error {
 	}
 	defer func() { _ = pack.Close() }()
 	return s.withStaging(func(staged string) error {
-		if err := s.build(staged, slot.digest, pack); err != nil {
+		if err := build(staged, slot.digest, pack, s.limits); err != nil {
 			return err
 		}
 		return s.install(slot, staged)

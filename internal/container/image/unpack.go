@@ -172,7 +172,7 @@ func (u *unpacker) create(path string, header *tar.Header, content io.Reader) er
 	case tar.TypeDir:
 		err = os.Mkdir(path, 0o700)
 	case tar.TypeReg, tar.TypeGNUSparse:
-		err = createFile(path, content)
+		err = createFile(path, sparing{content, u.root, u.left.ReserveBytes})
 	case tar.TypeSymlink:
 		err = os.Symlink(header.Linkname, path)
 	case tar.TypeFifo:

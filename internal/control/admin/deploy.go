@@ -78,7 +78,7 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
 		return err
 	}
-	if err := s.receiveImage(request, payload); err != nil {
+	if err := s.receiveImage(service, request, payload); err != nil {
 		return err
 	}
 	founding := replica.Founding{First: first}

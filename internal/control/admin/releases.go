@@ -85,7 +85,7 @@ func (s *Server) redeploy(r *http.Request, progress func(replica.Progress)) (Dep
 	}
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {
-		err = s.receiveImage(request, payload)
+		err = s.receiveImage(service, request, payload)
 	} else if !slices.Contains(imagesOf(service), request.ImageDigest) {
 		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
 	}
@@ -218,12 +218,13 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 	return service, unaware
 }
 
-func (s *Server) receiveImage(request Deployment, payload io.Reader) error {
+func (s *Server) receiveImage(service catalog.Service, request Deployment, payload io.Reader) error {
+	owner, _ := s.Catalog.Tenant(service.Tenant) // an operator has no limit but the store's
 	packed := io.LimitReader(payload, request.ImageBytes)
-	if err := s.Images.Put(request.ImageDigest, packed); err != nil {
+	if err := s.Images.PutWithin(request.ImageDigest, packed, owner.ImageBytes); err != nil {
 		return fmt.Errorf("store the image: %w", err)
 	}
-	if _, err := io.Copy(io.Discard, packed); err != nil { // the store may have had it already
+	if _, err := io.Copy(io.Discard, packed); err != nil {
 		return fmt.Errorf("receive the image: %w", err)
 	}
 	return nil

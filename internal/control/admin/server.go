@@ -45,7 +45,7 @@ type Host interface {
 
 // Images is a node's store of images.
 type Images interface {
-	Put(digest string, packed io.Reader) error
+	PutWithin(digest string, packed io.Reader, maxBytes int64) error
 	Prune(keep func(digest string) bool) error
 }
 

@@ -36,6 +36,8 @@ type Terms struct {
 	Resources spec.Resources `json:"resources"`
 	// Copies is the most full copies that one service may ask for.
 	Copies int `json:"copies"`
+	// ImageBytes is the most that one image may unpack to.
+	ImageBytes int64 `json:"image_bytes"`
 	// Domains are reserved: no other tenant may claim a host in or under them.
 	Domains []string `json:"domains,omitempty"`
 }
@@ -43,14 +45,14 @@ type Terms struct {
 // DefaultTerms suit a small customer.
 func DefaultTerms() Terms {
 	return Terms{
-		Services: 100, Copies: spec.Default().Copies,
+		Services: 100, Copies: spec.Default().Copies, ImageBytes: 4 << 30,
 		Resources: spec.Resources{CPUs: 2, MemoryBytes: 2 << 30, DiskBytes: 10 << 30, Processes: 1024, Files: 1 << 14},
 	}
 }
 
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
-	if r := t.Resources; t.Services < 0 || t.Copies < 1 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
+	if r := t.Resources; t.Services < 0 || t.Copies < 1 || t.ImageBytes <= 0 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}
 	for _, domain := range t.Domains {

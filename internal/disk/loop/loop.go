@@ -2,6 +2,7 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -15,8 +16,21 @@ import (
 const (
 	// BlockBytes is the size of a block, of both the device and the filesystem.
 	BlockBytes    = 4096
+	controlDevice = "/dev/loop-control"
 	attachTimeout = 30 * time.Second
 )
+
+// Check returns why this machine cannot make such disks, or nil.
+func Check() error {
+	_, noProgram := os.Stat(mkfs())
+	_, noDevices := os.Stat(controlDevice)
+	return cmp.Or(noProgram, noDevices)
+}
+
+func mkfs() string {
+	path, _ := exec.LookPath("mkfs.ext4") // PATH often lacks the sbin directories
+	return cmp.Or(path, "/sbin/mkfs.ext4")
+}
 
 // Format makes a filesystem in an empty file, which stays sparse. options are
 // further arguments for mkfs.ext4.
@@ -24,13 +38,9 @@ func Format(image *os.File, sizeBytes int64, options ...string) error {
 	if err := image.Truncate(sizeBytes); err != nil {
 		return err
 	}
-	mkfs, err := exec.LookPath("mkfs.ext4")
-	if err != nil {
-		mkfs = "/sbin/mkfs.ext4"
-	}
 	// The image reads as zeros, so nothing needs clearing, now or after mounting.
 	// No blocks are kept back for root.
-	cmd := exec.Command(mkfs, slices.Concat([]string{
+	cmd := exec.Command(mkfs(), slices.Concat([]string{
 		"-q", "-F", "-b", fmt.Sprint(BlockBytes), "-m", "0", "-O", "sparse_super2,^resize_inode",
 		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0",
 	}, options, []string{"/proc/self/fd/3"})...)
@@ -56,7 +66,7 @@ func Mount(image *os.File, dir string, flags uintptr) error {
 }
 
 func attach(image *os.File) (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	control, err := os.OpenFile(controlDevice, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -158,7 +158,9 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		if entries, err = fs.list(volume.Inode(in.NodeId)); err != nil {
 			return fs.status(err)
 		}
-		fs.nodes.withHandle(in.Fh, func(h *handle) { h.entries = entries })
+		if !fs.nodes.keepListing(in.Fh, entries) {
+			return errTooManyOpen
+		}
 	}
 	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
 		if !out.AddDirEntry(fuse.DirEntry{Name: e.Name, Ino: uint64(e.Inode), Mode: e.Mode}) {

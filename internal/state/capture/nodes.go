@@ -15,6 +15,8 @@ import (
 const (
 	maxHandles = 1 << 18
 	maxTracked = 1 << 14
+	// maxListed bounds the entries that open directories hold, beyond the latest listing.
+	maxListed = 1 << 21
 
 	errTooManyOpen = fuse.Status(syscall.ENFILE)
 )
@@ -48,6 +50,7 @@ type nodeTable struct {
 	nodes      map[volume.Inode]*node
 	handles    map[uint64]*handle
 	lastHandle uint64
+	listed     int                   // the entries in all handles
 	tracked    map[volume.Inode]bool // the files for the flusher; true if they can have dirty pages
 	changed    bool                  // tracked has, since takeTracked
 }
@@ -178,12 +181,23 @@ func (t *nodeTable) release(id uint64) {
 		return
 	}
 	delete(t.handles, id)
+	t.listed -= len(h.entries)
 	t.update(h.inode, func(n *node) {
 		n.handles--
 		if h.writable {
 			n.writers--
 		}
 	})
+}
+
+// keepListing gives a directory's handle its entries, unless too many are kept.
+func (t *nodeTable) keepListing(id uint64, entries []volume.Entry) (kept bool) {
+	t.withHandle(id, func(h *handle) {
+		if others := t.listed - len(h.entries); others <= maxListed {
+			h.entries, t.listed, kept = entries, others+len(entries), true
+		}
+	})
+	return kept
 }
 
 // withHandle calls use on a handle that is still open.

@@ -50,3 +50,16 @@ func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 		t.Errorf("%d files are tracked", nodes.countTracked())
 	}
 }
+
+func TestOpenDirectoriesCannotUseUpTheNodesMemory(t *testing.T) {
+	nodes, listing := newNodeTable(false), make([]volume.Entry, maxListed/4+1)
+	var handles []uint64
+	for kept := true; kept; kept = nodes.keepListing(handles[len(handles)-1], listing) {
+		if handles = append(handles, nodes.open(volume.RootInode, false)); len(handles) > 5 {
+			t.Fatal("there is no end to it")
+		}
+	}
+	if nodes.release(handles[0]); !nodes.keepListing(handles[len(handles)-1], listing) {
+		t.Error("closing one made no room")
+	}
+}

@@ -98,8 +98,8 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 // Images remembers which images it was given.
 type Images struct{ digests sync.Map }
 
-// Put reads only a little, as a store that has the image already may.
-func (i *Images) Put(digest string, packed io.Reader) error {
+// PutWithin reads only a little, and leaves the rest to its caller.
+func (i *Images) PutWithin(digest string, packed io.Reader, _ int64) error {
 	i.digests.Store(digest, true)
 	_, err := packed.Read(make([]byte, 1))
 	return err
