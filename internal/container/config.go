@@ -128,11 +128,6 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		},
 		ReadonlyPaths: []string{"/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"},
 	}
-	if c.users != 0 {
-		linux.Namespaces = append(linux.Namespaces, specs.LinuxNamespace{Type: specs.UserNamespace})
-		linux.UIDMappings, linux.GIDMappings = c.users.mappings(), c.users.mappings()
-		maps.Copy(linux.Sysctl, userLimits())
-	}
 	if c.runtime.limits {
 		linux.Resources = config.Resources.cgroupLimits(filepath.Dir(c.runtime.cgroup.Dir("memory")))
 	}
@@ -154,6 +149,12 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	// Given the mappings, specconv would write them into devices that all containers share.
+	if c.users != 0 {
+		converted.Namespaces.Add(configs.NEWUSER, "")
+		converted.UIDMappings, converted.GIDMappings = c.users.mappings(), c.users.mappings()
+		maps.Copy(converted.Sysctl, userLimits())
 	}
 	converted.Rlimits, err = config.Resources.processLimits()
 	return converted, err

@@ -28,7 +28,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/opencontainers/runtime-spec/specs-go"
+	"github.com/opencontainers/runc/libcontainer/configs"
 	"golang.org/x/sys/unix"
 )
 
@@ -49,12 +49,9 @@ type users uint32
 func usersOfSlot(slot uint32) users { return users(firstSlotID + slot%slots*slotIDs) }
 
 // mappings serve for both users and groups.
-func (u users) mappings() []specs.LinuxIDMapping {
-	if u == 0 {
-		return nil
-	}
-	return []specs.LinuxIDMapping{
-		{ContainerID: 0, HostID: uint32(u), Size: slotIDs},
+func (u users) mappings() []configs.IDMap {
+	return []configs.IDMap{
+		{ContainerID: 0, HostID: int64(u), Size: slotIDs},
 		{ContainerID: slotIDs, HostID: firstWideID, Size: firstWideID - slotIDs},
 	}
 }
