@@ -66,14 +66,46 @@ choose their copies greedily. The centroid asks for no permits. Each cell is lin
 On invented sites, at f4a54b8, swings of 10 minutes gave 32.8 / 14.3 against a best fixed 91.9 / 27.5. No site ever had
 more than 2 copies in transit, nor a link more than 1; with sites lost, repairs took that to their limits of 4 and 2.
 
-What is still poor:
+Three things in that table were poor, and were worked on with the same seed. `-story` lists the steps of each service
+that began more than one copy in 10 minutes.
 
-- A whole fleet on a 30-minute day reaches only 0.85× and 0.37× the bare wait, where 0.80× and 0.30× are wanted. One
-  busy service alone on the same cities reached 0.64–0.67× and 0.30–0.33× (at an earlier commit). The likely cause is
-  that permits go to whoever asks first, and not to whoever would gain most; that has not been tested.
-- A busy service in a region with many sites swaps copies for gains of a millisecond or two, up to 9 in 10 minutes.
-- Under 2-minute swings, 2 of the 179 busiest services still begin two copies in the 10 minutes after the first swing.
-  Their two ends are so close that the swing shows only when the primary returns.
+### Swings that the planner did not see
+
+Under 2-minute swings, 10 of the 1,500 active services began two or three copies within 10 minutes. Their two ends were
+40 to 80 ms apart, so some site between them was within 50 ms of both, and "the busiest region" never changed. The
+planner now follows the *heart* of demand, the site with the least mean round trip to it.
+
+| | Services over the limit | Swing, mean ms | Day of 30 minutes |
+|---|---|---|---|
+| The busiest region changes | 10 | 45.7 / 21.2 | 81.9 / 35.1 |
+| The old heart is 1.5 times as far as the new | 1 | 45.8 / 21.5 | 79.9 / 34.8 |
+| 1.25 times | 0 | **56.8** / 22.6 | 80.4 / **39.8** |
+| 1.5, and the heart follows freely in a spell's first 50 s | 3, and a test of 5 s swings fails | 45.5 / 21.1 | 80.9 / 34.7 |
+| 1.5, and a second detector for small shifts that are undone (c75b6a6, removed in 60c0544) | 1 | 46.0 / 21.6 | 79.5 / 34.6 |
+| **1.5, and a copy begun in a swing is the last for 10 minutes** | **0** | 45.8 / 21.5 | 82.7 / 34.7 |
+
+I guessed that the last service needed a finer detector, and tried three. Its swing had been seen all right, and was
+then forgotten, because the heart came to rest halfway. The finer margin also takes daylight for a swing. The day's
+linearizable figure moves between 79.5 and 82.7 with changes that should not touch it, since a few busy services
+dominate it and their luck with permits differs.
+
+### Permits in a fleet on a 30-minute day
+
+With no limit on permits the day's means fall from 83.5 / 35.4 to 70.5 / 31.6, with 98 copies at one site at once. So
+permits are what holds such a fleet back. They went to whoever asked first, and a refused service asked every second.
+Now it has to earn the copy's price again, which takes a crowd 3 s and a trickle minutes. That gave 81.9 / 35.1 with 15%
+fewer copies: less than I expected. What is left would need a busy service to take a permit away from a quiet one.
+
+### A new service's second copy overseas
+
+On separate machines a new session service began its first copy after 7 s and its second after 21 s. Once the first was
+on its way to America, Europe's reads seemed to lose only 75 ms, though they still lost 225. A far continent's reads may
+go overseas for only 94 s of the reference day, so the two now earn their copies together: 4 s and 6 s in the simulator.
+
+### Still poor
+
+- A whole fleet on a 30-minute day reaches only 0.85× and 0.36× the bare wait. A day of 24 hours is near the ideal.
+- A busy service in a region with many sites swaps copies for gains of a millisecond or two, up to 7 in 10 minutes.
 - Swings of 30 s are followed at a small loss: 1.06× and 1.14× the best fixed placement.
 - Permits belong to sites, and free room is read from the nodes, but nothing reserves it. Two services can choose the
   same node, and the second copy is then abandoned for want of disk.
