@@ -186,12 +186,16 @@ const (
 func reportClients(table *Table, writers *rig.Load) {
 	report := writers.Check(check.Options{Timeout: checkTimeout})
 	table.Notef("answers checked", "%d writes, %d reads", report.Writes, report.Reads)
+	unanswered := 0
 	for _, w := range report.Waits {
 		if w.Site == homeSite {
+			unanswered += w.Unanswered
 			table.Notef(w.Kind+" waits", "p50 %v, p99 %v, %d unanswered", w.P50.Round(time.Millisecond), w.P99.Round(time.Millisecond), w.Unanswered)
 		}
 	}
+	// Those that were never sent found maxInFlightWriters others waiting: the service was not keeping up.
 	table.Notef("outcomes", "%v", report.Outcomes)
+	table.AtMost("requests with no answer", "%.0f", float64(unanswered), 0)
 	reportStalls(table, writers)
 	table.Notef("the generator's lateness", "p99 %v", report.Lateness.P99.Round(10*time.Microsecond))
 }

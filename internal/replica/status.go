@@ -120,6 +120,8 @@ type report struct {
 	Problem                 string
 	Serving                 bool
 	CopiedBytes, TotalBytes int64
+	// Indexing is set while a copy is on its way, or its delta index is being built.
+	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
 	RTTs                 map[id.Node]time.Duration
@@ -159,6 +161,7 @@ func (m *member) report() (r report) {
 	r.Running, r.Group = true, s.driver.Status()
 	r.Problem, r.LogBytes = r.Group.Problem, r.Group.LogBytes
 	r.Role = roleOf(r.Group.Kind, r.Group.HasCopy)
+	r.Indexing = r.Role == RoleCopying
 	r.Asleep = !m.wakefulness.awake.Load()
 	if l := s.machine.shelf.label.Load(); l != nil {
 		r.Version, r.StateBytes, r.DiskBytes = l.stats.Version, l.stats.StateBytes, l.stats.DiskBytes
@@ -166,6 +169,7 @@ func (m *member) report() (r report) {
 		stats := store.volume.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
 		codec := store.encoder.Stats()
+		r.Indexing = store.indexing.Load()
 		r.IndexBytes, r.IndexReady, r.DeltaFallbacks = codec.IndexBytes, codec.IndexReady, codec.Fallbacks
 		r.Reader, r.Release = store.reader.Stats(), store.edition.Load().current.Number
 	}

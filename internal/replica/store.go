@@ -42,6 +42,7 @@ type store struct {
 	follower *follow.Follower
 	encoder  *patch.Encoder
 	reader   *reader.Reader
+	indexing atomic.Bool
 	shown    atomic.Uint64
 	// committed is broadcast after each entry that is applied.
 	committed notify.Signal
@@ -88,6 +89,8 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 			if !m.wakefulness.await(ctx) {
 				return nil
 			}
+			s.indexing.Store(true)
+			defer s.indexing.Store(false)
 			return s.encoder.BuildIndex(ctx)
 		},
 		func() error { return s.watch(ctx) },

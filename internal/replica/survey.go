@@ -15,6 +15,8 @@ const (
 	// not, what it said is forgotten after reportMemory.
 	reportTTL    = 3 * time.Second
 	reportMemory = time.Minute
+	// indexingReportTTL is shorter, because a handover may be waiting for the index.
+	indexingReportTTL = 500 * time.Millisecond
 	// shunFor is how long a node that is up, but whose member would not run, is passed over.
 	shunFor = time.Minute
 )
@@ -34,6 +36,11 @@ type datedReport struct {
 	report
 	askedAt time.Time
 	valid   bool
+}
+
+func (r datedReport) overdue() bool {
+	age := time.Since(r.askedAt)
+	return age >= reportTTL || r.Indexing && age >= indexingReportTTL
 }
 
 func newSurveyor(t *tenure) surveyor {
@@ -97,13 +104,14 @@ func (s *surveyor) describeHeir(g *mover.Group) {
 		}
 		return
 	}
-	if heir.Name != s.heir {
+	r := s.reports[heir.Name]
+	if g.HeirCold = r.valid && r.Indexing; g.HeirCold || heir.Name != s.heir {
 		s.heir, s.heirSince = heir.Name, time.Now()
 	}
 	g.HeirWaited = time.Since(s.heirSince)
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
-		if n.HeirRTT = s.reports[heir.Name].RTTs[n.Name]; n.HeirRTT == 0 && n.Name != heir.Name {
+		if n.HeirRTT = r.RTTs[n.Name]; n.HeirRTT == 0 && n.Name != heir.Name {
 			n.HeirRTT = heir.RTT + n.RTT // the most that it can well be
 		}
 	}
@@ -128,8 +136,8 @@ func (s *surveyor) refresh(ctx context.Context, g mover.Group, step mover.Step) 
 		r := s.reports[n.Name]
 		matters := step.Action == mover.AddCopy && n.Name == step.Node.Name ||
 			step.Action == mover.Wait && n.Full && !n.HasCopy ||
-			handingOver && n.Name == heir.Name && !r.valid
-		if matters && ctx.Err() == nil && s.host.Peers.Alive(n.Name) && time.Since(r.askedAt) >= reportTTL {
+			handingOver && n.Name == heir.Name && (!r.valid || r.Indexing)
+		if matters && ctx.Err() == nil && s.host.Peers.Alive(n.Name) && r.overdue() {
 			s.ask(ctx, n.Name)
 			return true
 		}
@@ -139,7 +147,7 @@ func (s *surveyor) refresh(ctx context.Context, g mover.Group, step mover.Step) 
 
 // ask returns a node's recent report, or the zero one if it does not answer.
 func (s *surveyor) ask(ctx context.Context, node id.Node) report {
-	if time.Since(s.reports[node].askedAt) >= reportTTL {
+	if s.reports[node].overdue() {
 		r, err := s.host.askReport(ctx, node, s.tenure.member.id)
 		s.reports[node] = datedReport{r, time.Now(), err == nil}
 	}

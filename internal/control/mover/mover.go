@@ -82,6 +82,8 @@ type Group struct {
 	Plan         Plan
 	// HeirWaited is how long there has been a [Group.Heir].
 	HeirWaited time.Duration
+	// HeirCold says that it is still building its delta index, without which its cuts would be many times larger.
+	HeirCold bool
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool
 }
@@ -295,7 +297,7 @@ func (g Group) handOver(wanted []Node) (Step, bool) {
 		step.Reason = cmp.Or(g.Plan.Reason, "an operator asked for the move")
 	}
 	switch out, spare := g.worstVoter(wanted); {
-	case !ready:
+	case !ready || g.HeirCold:
 		return Step{}, false
 	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
 		step.In, step.Out = missing[0].Name, out.Name
@@ -313,9 +315,10 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 		n, ok := g.worstVoter(wanted)
 		return Step{Action: Demote, Node: n, Reason: "another votes in its place"}, ok
 	}
-	// From the first of these promotions until the handover, commits may be slow.
+	// No vote moves until the handover can follow at once, since the group is in an odd shape meanwhile.
 	_, arranging := g.arranging()
-	early := arranging && voters > 2*g.F && slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() })
+	early := arranging && voters > 2*g.F &&
+		(g.HeirCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
 		if !early && !n.Voter && n.promotable() {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true

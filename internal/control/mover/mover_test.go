@@ -201,6 +201,18 @@ func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	}
 }
 
+func TestAHandoverWaitsForTheHeirsIndex(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+	w.settle()
+	w.ask(MovePrimary, "y")
+	w.HeirCold = true
+	if w.settle(); w.shape() != "a1:P b1:V c1:W x1:w y1:C" {
+		t.Errorf("meanwhile the group is %q", w.shape())
+	}
+	w.HeirCold = false
+	w.expect("a1:V b1:C x1:W y1:P")
+}
+
 func TestAWitnessThatNeverCatchesUpOnlyDelaysAHandover(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
 	w.settle()
