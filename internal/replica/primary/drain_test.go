@@ -63,3 +63,23 @@ func TestABacklogThatKeepsMovingIsCutQuietly(t *testing.T) {
 		}
 	})
 }
+
+// A cold app gets through fewer writes than the gate would let in.
+func TestALongBacklogInASlowAppIsCutQuietly(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var backlog []*attempt
+		for i := range 20 * maxPromptWrites {
+			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
+		}
+		for range backlog {
+			<-time.After(patience / 5)
+			r.finishSlow <- struct{}{}
+		}
+		for _, a := range backlog {
+			<-a.done
+		}
+		if stats := r.primary.Stats(); stats.UnquietCuts > 0 {
+			r.t.Errorf("%d of %d cuts were made with writes running", stats.UnquietCuts, stats.Cuts)
+		}
+	})
+}

@@ -14,8 +14,10 @@ const (
 	// patience is how long a cut waits for a write to finish. One that takes
 	// longer is slow: cuts go ahead without it, and list it as running.
 	patience = 20 * time.Millisecond
-	// backlogPatience is the most that it waits while other writes keep finishing.
+	// backlogPatience is the most that it waits while other writes keep finishing,
+	// and queuePatience the most if they seem only to queue behind each other.
 	backlogPatience = 4 * patience
+	queuePatience   = 300 * time.Millisecond
 	// maxPromptWrites bounds the running writes that are not yet slow. Letting a
 	// whole backlog into the app would make all of them slow, and a failover
 	// would then leave all of them in doubt.
@@ -37,7 +39,7 @@ type gate struct {
 	waiting []*write
 	running []*write // oldest first
 	left    notify.Signal
-	leftAt  time.Time
+	queue   queueing
 	retry   *time.Timer // set while waiting for a write to turn slow
 }
 
@@ -74,7 +76,8 @@ func (g *gate) leave(w *write) (listedIn *batch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	i := slices.Index(g.running, w)
-	g.running, g.leftAt = slices.Delete(g.running, i, i+1), time.Now()
+	g.running = slices.Delete(g.running, i, i+1)
+	g.queue.finished(w.admittedAt, time.Now())
 	g.left.Broadcast()
 	g.admit()
 	return w.listedIn
@@ -84,10 +87,13 @@ func (g *gate) admit() {
 	for g.shuts == 0 && len(g.waiting) > 0 && len(g.running) < maxRunningWrites {
 		now := time.Now()
 		if i := len(g.running) - maxPromptWrites; i >= 0 {
-			if wait := g.running[i].admittedAt.Add(patience).Sub(now); wait > 0 {
+			if wait := g.turnFor(g.running[i]).Sub(now); wait > 0 {
 				g.admitAfter(wait)
 				return
 			}
+			g.queue.doubt(g.running[i].admittedAt)
+		} else if len(g.running) == 0 {
+			g.queue.idleAt = now
 		}
 		w := g.waiting[0]
 		g.waiting[0] = nil
@@ -100,6 +106,15 @@ func (g *gate) admit() {
 		default:
 		}
 	}
+}
+
+// turnFor returns when another write may join w and all that came after it. If
+// they seem only to queue, one at a time goes to see whether it can pass them.
+func (g *gate) turnFor(w *write) time.Time {
+	if g.queue.explains(w.admittedAt) {
+		w = g.running[len(g.running)-1]
+	}
+	return w.admittedAt.Add(patience)
 }
 
 func (g *gate) admitAfter(wait time.Duration) {
@@ -159,9 +174,9 @@ func (g *gate) backlog() (waiting, brisk bool) {
 // settle returns when every running write is slow, and calls meanwhile whenever
 // it is about to wait. The gate must be shut.
 func (g *gate) settle(meanwhile func() error) error {
-	for {
+	for began := time.Now(); ; {
 		g.mu.Lock()
-		slowAt, left := g.slowAt(), g.left.Wait()
+		slowAt, left := g.slowAt(began), g.left.Wait()
 		g.mu.Unlock()
 		if time.Until(slowAt) <= 0 {
 			return nil
@@ -179,12 +194,18 @@ func (g *gate) settle(meanwhile func() error) error {
 // slowAt returns when the running writes will all be slow. Those that only queue
 // behind each other in the app, as a backlog does, get longer: a cut without them
 // is hidden from live readers, and would leave them in doubt after a failover.
-func (g *gate) slowAt() time.Time {
+func (g *gate) slowAt(shutAt time.Time) time.Time {
 	if len(g.running) == 0 {
 		return time.Time{}
 	}
 	slow := g.running[len(g.running)-1].admittedAt.Add(patience)
-	stalled, limit := g.leftAt.Add(patience), g.running[0].admittedAt.Add(backlogPatience)
+	stalled, limit := g.queue.finishedAt.Add(patience), g.running[0].admittedAt.Add(backlogPatience)
+	if g.queue.explains(g.running[0].admittedAt) {
+		limit = shutAt.Add(queuePatience)
+		if len(g.running) > 1 { // a hiccup is likelier than that they are all slow
+			stalled = stalled.Add(patience)
+		}
+	}
 	if stalled.After(slow) && limit.After(stalled) {
 		return stalled
 	}
