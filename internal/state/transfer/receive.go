@@ -90,12 +90,14 @@ func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial
 }
 
 type receiver struct {
-	restorer *volume.Restorer
-	dial     Dial
-	pace     Pace
-	report   func(Progress)
-	links    []*link // opened as needed; the first also carries manifests and the pin
-	syncDue  chan struct{}
+	restorer    *volume.Restorer
+	dial        Dial
+	pace        Pace
+	report      func(Progress)
+	links       []*link // opened as needed; the first also carries manifests and the pin
+	dialedAhead sync.Once
+	dialing     sync.WaitGroup
+	syncDue     chan struct{}
 	// abort ends the context, which closes every stream. The first cause wins.
 	abort context.CancelCauseFunc
 
@@ -117,6 +119,7 @@ func (r *receiver) run(ctx context.Context) error {
 	})
 	r.wireShare = 1
 	r.check(r.rounds(ctx))
+	r.dialing.Wait()
 	for _, l := range r.links {
 		if l != nil {
 			l.close()
@@ -139,7 +142,7 @@ func (r *receiver) rounds(ctx context.Context) (err error) {
 	}
 	var previous volume.Plan
 	for round := 1; ; round++ {
-		plan, err := r.plan(round)
+		plan, err := r.plan(ctx, round)
 		if err != nil {
 			return err
 		}
@@ -158,7 +161,7 @@ func (r *receiver) rounds(ctx context.Context) (err error) {
 }
 
 // plan has the source pin and describe its committed version.
-func (r *receiver) plan(round int) (plan volume.Plan, err error) {
+func (r *receiver) plan(ctx context.Context, round int) (plan volume.Plan, err error) {
 	if err := r.links[0].ask(askManifest, nil); err != nil {
 		return plan, err
 	}
@@ -172,6 +175,9 @@ func (r *receiver) plan(round int) (plan volume.Plan, err error) {
 			return plan, err
 		}
 		wireBytes += n
+		if !last {
+			r.dialAhead(ctx)
+		}
 	}
 	if plan, err = r.restorer.Plan(); err != nil {
 		return plan, err
@@ -184,6 +190,22 @@ func (r *receiver) plan(round int) (plan volume.Plan, err error) {
 		}
 	})
 	return plan, nil
+}
+
+// dialAhead opens the other streams while a long manifest is still arriving.
+func (r *receiver) dialAhead(ctx context.Context) {
+	r.dialedAhead.Do(func() {
+		for i := range r.links {
+			r.dialing.Go(func() { r.check(r.open(ctx, i)) })
+		}
+	})
+}
+
+func (r *receiver) open(ctx context.Context, i int) (err error) {
+	if r.links[i] == nil {
+		r.links[i], err = openLink(ctx, r.dial)
+	}
+	return err
 }
 
 func (r *receiver) update(change func(*Progress)) {
@@ -215,6 +237,7 @@ func (r *receiver) fetch(ctx context.Context, requests []request) error {
 		queue <- q
 	}
 	close(queue)
+	r.dialing.Wait()
 	var workers sync.WaitGroup
 	for i := range min(len(r.links), (len(requests)+requestsInFlight-1)/requestsInFlight) {
 		asked := make(chan pending, requestsInFlight-1) // One more is being received.
@@ -235,10 +258,8 @@ type pending struct {
 }
 
 func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, asked chan<- pending) (err error) {
-	if r.links[i] == nil {
-		if r.links[i], err = openLink(ctx, r.dial); err != nil {
-			return err
-		}
+	if err := r.open(ctx, i); err != nil {
+		return err
 	}
 	for q := range queue {
 		arrived := func() {}

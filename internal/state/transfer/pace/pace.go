@@ -2,16 +2,19 @@
 // its link.
 //
 // TCP fills a link's queue until packets are lost, and every commit then waits in
-// that queue. A [Pacer] bounds the bytes on their way instead, and sizes that
-// window by the round trip of a small message: as long as that is no slower than
-// it ever was, there is no queue. So nobody has to know the link's rate, and
-// where the network already lets small flows go first, nothing is held back.
+// that queue. A [Pacer] asks for bytes at a steady rate instead. It raises the rate
+// while a small message's round trip is no slower than it ever was. When that
+// shows a queue, it goes back to the best rate at which bytes have lately arrived,
+// which is then the link's, less what it takes to empty the queue. So nobody has to
+// know the link's rate, a delay that is not the transfer's doing costs it little,
+// and where the network already lets small flows go first, nothing is held back.
 //
 // The package starts no goroutines.
 package pace
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,34 +22,37 @@ import (
 )
 
 const (
-	// The least window and rate keep a copy moving when the delay is somebody
-	// else's doing, such as a busy machine's. So a slower link is not protected.
+	// The least rate keeps a copy moving when the delay is somebody else's doing,
+	// such as a busy machine's. So a slower link is not protected.
 	minBytesPerSecond = 25e6
-	minWindowBytes    = 1 << 20
-	firstWindowBytes  = 4 << 20
-
 	// tolerance is the delay that is put down to noise.
 	tolerance = 4 * time.Millisecond
 	// probeLag is how much more than a round trip a change takes to show in the probe.
 	probeLag = 200 * time.Millisecond
+	// stepsRemembered is for how long the best rate of arrivals stands for the link's.
+	stepsRemembered = 16
 
-	// The window grows by maxGrowth a step until it first meets a queue. It then
-	// settles at backOff times what the link holds, and each calm step grows it
-	// by growthStep more than the last.
-	maxGrowth  = 0.5
-	growthStep = 0.003
-	backOff    = 0.97
-	// A queue may have been noise. One calm step regains most of the window that
-	// was calm before it, and well past that point growth doubles each step.
-	regainShare = 0.94
-	mistakenAt  = 1.02
-	// A delay that outlasts maxShrinks is not this transfer's doing, but the link's new round trip.
-	maxShrinks = 3
+	// The rate grows by maxGrowth a step until it first meets a queue of more than
+	// firstTolerance. It then creeps up by minGrowth, and speeds up again only if it
+	// passes the link's supposed rate by mistakenAt and no queue comes.
+	minGrowth, maxGrowth = 0.001, 0.6
+	firstTolerance       = 15 * time.Millisecond
+	// regrowth wins back a share of the link that was lost to other traffic.
+	regrowth = 0.05
+	// A queue shows a full link only if this share of the best rate arrived meanwhile.
+	fullShare  = 0.95
+	mistakenAt = 1.01
+	// A queue is emptied by giving up between these shares of the link.
+	minYield, maxYield = 0.03, 0.5
+	// A delay that outlasts maxYields is not this transfer's doing, but the link's new round trip.
+	maxYields = 3
 
-	// Requests are spread a little more tightly than evenly, and may make up for
-	// a late wake-up, so that the window and not the spacing sets the rate.
-	spacingShare = 0.9
-	spacingSlack = 2 * time.Millisecond
+	// What is on its way may be this much more than the link holds. It covers the
+	// source's own delays, and bounds the queue while the rate is too high.
+	windowSlack    = 60 * time.Millisecond
+	minWindowBytes = 4 << 20
+	// A request may make up for a late wake-up.
+	spacingSlack = 4 * time.Millisecond
 )
 
 // Pacer paces one transfer. It is safe for concurrent use.
@@ -58,21 +64,28 @@ type Pacer struct {
 	arrived       notify.Signal
 	nextAt        time.Time // of the next request
 
-	windowBytes float64
-	calmBytes   float64 // the largest window that has lately gone a step without a queue
-	queuedBytes float64 // the window that last met one
-	growth      float64
-	shrinks     int           // since it last grew
-	base        time.Duration // the round trip with no queue
-	full        bool          // a request has waited for the window since it last changed
-	changedAt   time.Time
-	shrunkAt    time.Time
+	rate, growth float64
+	resumeRate   float64       // for when the queue has gone
+	linkRate     float64       // the best rate of arrivals when the link was last full
+	yields       int           // since it last grew
+	base         time.Duration // the round trip with no queue
+	step         step
+	// arrivals are the rates of the last steps, the latest first.
+	arrivals [stepsRemembered]float64
+}
+
+// step is the time for which a rate is kept: as long as its effect takes to show.
+type step struct {
+	began        time.Time
+	arrivedBytes int
+	// least is the shortest round trip of its last probeLag. Noise only ever adds to one.
+	least time.Duration
 }
 
 // New returns a Pacer for the link whose latest round trip probe returns. The
 // probe must be cheap, and must be renewed about ten times a second.
 func New(probe func() time.Duration) *Pacer {
-	return &Pacer{probe: probe, windowBytes: firstWindowBytes, growth: maxGrowth, changedAt: time.Now()}
+	return &Pacer{probe: probe, rate: 2 * minBytesPerSecond, growth: maxGrowth}
 }
 
 // Admit returns when that many bytes may be asked for. The caller calls arrived,
@@ -103,68 +116,87 @@ func (p *Pacer) reserve(bytes int) (wait time.Duration, retry <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	p.resize(now, bytes)
-	if p.inFlightBytes > 0 && float64(p.inFlightBytes+bytes/2) > p.windowBytes {
-		p.full = true
+	p.observe(now, bytes)
+	// Requests that wait for their time hold room too.
+	ahead := max(p.nextAt.Sub(now), 0)
+	window := max(minWindowBytes, p.rate*(p.base+windowSlack+ahead).Seconds())
+	if p.inFlightBytes > 0 && float64(p.inFlightBytes+bytes) > window {
 		return 0, p.arrived.Wait()
 	}
 	p.inFlightBytes += bytes
 	wait = max(p.nextAt.Sub(now), -spacingSlack)
-	p.nextAt = now.Add(wait + time.Duration(spacingShare*float64(p.timeFor(bytes))))
+	p.nextAt = now.Add(wait + p.timeFor(bytes))
 	return wait, nil
 }
 
-// timeFor is how long that many bytes take at the window's rate.
 func (p *Pacer) timeFor(bytes int) time.Duration {
-	return time.Duration(float64(p.base) * float64(bytes) / p.windowBytes)
+	return time.Duration(float64(bytes) / p.rate * float64(time.Second))
 }
 
 func (p *Pacer) release(bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.inFlightBytes -= bytes
+	p.step.arrivedBytes += bytes
 	p.arrived.Broadcast()
 }
 
-func (p *Pacer) resize(now time.Time, requestBytes int) {
-	rtt := p.probe()
+// observe ends the step if it is due, and chooses the next one's rate.
+func (p *Pacer) observe(now time.Time, requestBytes int) {
+	rtt, s := p.probe(), &p.step
 	if p.base == 0 || rtt < p.base {
 		p.base = rtt
 	}
+	if s.began.IsZero() {
+		s.began = now
+	}
+	length := now.Sub(s.began)
+	if length < p.base+probeLag/2 || rtt < s.least {
+		s.least = rtt
+	}
+	if length < p.base+probeLag {
+		return
+	}
+	// Bytes that were held up and then come all at once say nothing of the link.
+	copy(p.arrivals[1:], p.arrivals[:])
+	p.arrivals[0] = min(float64(s.arrivedBytes)/length.Seconds(), p.rate)
+	best := slices.Max(p.arrivals[:])
 	// A probe may fall behind one answer even on a link with time to spare.
-	queued := rtt > p.base+max(tolerance, p.timeFor(requestBytes))
-	switch step := rtt + probeLag; {
-	case queued && now.Sub(p.shrunkAt) >= step:
-		p.shrink(rtt)
-		p.shrunkAt = now
-	case !queued && p.full && now.Sub(p.changedAt) >= step:
-		p.grow()
-	default:
-		return
+	switch queue := s.least - p.base; {
+	case queue <= max(tolerance, p.timeFor(requestBytes)):
+		p.grow(best)
+	case p.linkRate > 0 || queue > firstTolerance:
+		p.yield(best, queue)
 	}
-	p.changedAt, p.full = now, false
+	p.rate, *s = max(p.rate, minBytesPerSecond), step{began: now}
 }
 
-func (p *Pacer) shrink(rtt time.Duration) {
-	if p.shrinks++; p.shrinks > maxShrinks {
-		p.base, p.calmBytes, p.shrinks = rtt, p.queuedBytes, 0
+func (p *Pacer) yield(best float64, queue time.Duration) {
+	if p.yields++; p.yields > maxYields {
+		p.base, p.yields = p.base+queue, 1
 		return
 	}
-	// Of what is on its way, the link holds base/rtt and the queue the rest.
-	held := float64(p.inFlightBytes) * backOff * float64(p.base) / float64(rtt)
-	if p.shrinks == 1 {
-		p.queuedBytes = p.windowBytes
+	lately := max(p.arrivals[0], p.arrivals[1])
+	switch {
+	case p.arrivals[0] >= best*fullShare:
+		p.linkRate, p.growth = best, minGrowth
+		p.resumeRate = best * (1 - minYield)
+	case p.yields == 1: // a link that carried less than it can was not what held things up
+		p.resumeRate = min(p.rate, best)
+	case lately < p.rate*fullShare: // the link has become slower, or is shared
+		best, p.resumeRate, p.growth = lately, lately, regrowth
 	}
-	p.calmBytes = min(p.calmBytes, p.windowBytes)
-	p.windowBytes = max(min(held, p.windowBytes), p.windowBytes/2, minWindowBytes, minBytesPerSecond*p.base.Seconds())
-	p.growth = growthStep
+	share := float64(queue) / float64(p.base+probeLag)
+	p.rate = best * (1 - min(max(share, minYield), maxYield))
 }
 
-func (p *Pacer) grow() {
-	p.calmBytes, p.shrinks = max(p.calmBytes, p.windowBytes), 0
-	// A passing delay must not cost more than a moment.
-	p.windowBytes = max(p.windowBytes*(1+p.growth), p.calmBytes*regainShare)
-	if p.growth += growthStep; p.calmBytes > p.queuedBytes*mistakenAt {
+// grow never goes far beyond what has arrived, in case something else sets the pace.
+func (p *Pacer) grow(best float64) {
+	switch {
+	case p.yields > 0:
+		p.rate, p.yields = p.resumeRate, 0
+	case best > p.linkRate*mistakenAt:
 		p.growth = min(2*p.growth, maxGrowth)
 	}
+	p.rate = min(p.rate*(1+p.growth), max(p.rate, best*(1+maxGrowth)))
 }

@@ -109,6 +109,23 @@ func TestDelaysFromElsewhereDoNotStarveATransfer(t *testing.T) {
 	}
 }
 
+func TestATransferGivesWayWhenTheLinkSlows(t *testing.T) {
+	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
+	l.transfer(t, func(at time.Duration) time.Duration {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if at > 20*time.Second {
+			l.bytesPerSecond = 60e6
+		}
+		return 0
+	})
+	late := l.delays[len(l.delays)/2:]
+	slices.Sort(late)
+	if delay := late[len(late)*9/10]; delay > 10*time.Millisecond {
+		t.Errorf("probes still queue for %v at p90", delay)
+	}
+}
+
 func TestATransferKeepsMovingOnABusyMachine(t *testing.T) {
 	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
 	used := l.transfer(t, func(at time.Duration) time.Duration { return at / probeInterval % 3 * 20 * time.Millisecond })
@@ -122,7 +139,7 @@ func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 		pacer := New(func() time.Duration { return 0 })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		arrived, err := pacer.Admit(ctx, 2*firstWindowBytes)
+		arrived, err := pacer.Admit(ctx, 1<<30)
 		if err != nil {
 			t.Fatalf("a request larger than the window: %v", err)
 		}
