@@ -78,7 +78,7 @@ func TestLimitsOnDiskTellTheApp(t *testing.T) {
 
 func TestLimitsHaveSafeDefaults(t *testing.T) {
 	c := start(t, probe("wait", ""))
-	for file, want := range map[string]uint64{"pids.max": defaultProcesses, "memory.limit_in_bytes": uint64(machineBytes() / 2)} {
+	for file, want := range map[string]uint64{"pids.max": defaultProcesses, "memory.limit_in_bytes": uint64(MachineBytes() / 2)} {
 		controller, _, _ := strings.Cut(file, ".")
 		dir := c.cgroup.Dir(controller)
 		if cgroups.IsCgroup2UnifiedMode() {

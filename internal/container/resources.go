@@ -38,13 +38,14 @@ type Resources struct {
 	Files int64
 }
 
-var machineBytes = sync.OnceValue(func() int64 {
+// MachineBytes returns how much memory the machine has.
+var MachineBytes = sync.OnceValue(func() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it fails only for a bad pointer
 	return int64(info.Totalram) * int64(info.Unit)
 })
 
-func (r Resources) memoryBytes() int64 { return cmp.Or(r.MemoryBytes, machineBytes()/2) }
+func (r Resources) memoryBytes() int64 { return cmp.Or(r.MemoryBytes, MachineBytes()/2) }
 
 func (r Resources) temporaryBytes() int64 { return r.memoryBytes() / 2 }
 

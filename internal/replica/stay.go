@@ -41,6 +41,8 @@ type stay struct {
 
 	// admitted is set once the member has caught up, and so may answer (I8).
 	admitted atomic.Bool
+	// founding is set until the first primary of a new group has started.
+	founding atomic.Bool
 	// leader is the last that the member knew of.
 	leader atomic.Pointer[Place]
 	// nodes are those of the roster, and witness is this member's kind in it.
@@ -83,7 +85,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 		return nil, err
 	}
 	start := driver.Start
-	if found {
+	if s.founding.Store(found); found {
 		start = driver.Found
 	}
 	s.driver, err = start(driver.Config{

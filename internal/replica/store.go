@@ -27,6 +27,8 @@ const (
 	// recentPeriods, up to maxWarmBytes.
 	recentPeriod = 2 * time.Minute
 	maxWarmBytes = 1 << 30
+	// The first primary's is filled up to the machine's memory divided by importWarmShare.
+	importWarmShare = 3
 
 	// The scrub reads 16 MiB/s, and rests between passes for as long as the last
 	// took, or scrubRest if that is longer.

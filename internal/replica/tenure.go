@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
@@ -295,12 +296,11 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	}
 	mount, err := capture.New(filepath.Join(t.member.host.mountsDir(t.member.id), "primary"), head, capture.Options{
 		Locks: launcher.Spec.Readers == spec.ReadersLive, Logger: t.member.logger,
-		OverdraftBytes: capture.UsualOverdraftBytes, Crowded: t.stay.room.crowded,
+		OverdraftBytes: capture.UsualOverdraftBytes, Crowded: t.stay.room.crowded, Hot: t.hotBlocks,
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	t.goroutines.Go(func() { mount.Warm(t.store.volume.Recent(maxWarmBytes / volume.BlockSize)) })
 	var proven func() error
 	if trial != nil {
 		launcher.Output = io.MultiWriter(launcher.Output, trial.output.From(sourcePrimary))
@@ -320,6 +320,15 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 		return nil, nil, errors.Join(err, mount.Close())
 	}
 	return p, mount, nil
+}
+
+// hotBlocks guesses what a new primary's app will use. Of a state that was just
+// imported nothing is known, so that is all of it, if the machine has ample memory.
+func (t *tenure) hotBlocks() []volume.Extent {
+	if t.stay.founding.Swap(false) {
+		return t.store.volume.Blocks(int(container.MachineBytes() / importWarmShare / volume.BlockSize))
+	}
+	return t.store.volume.Recent(maxWarmBytes / volume.BlockSize)
 }
 
 // view returns the committed state, with every write acknowledged so far.

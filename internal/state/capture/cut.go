@@ -113,7 +113,7 @@ func (m *Mount) flush() error {
 	if files, changed := m.fs.nodes.takeTracked(); changed {
 		m.tracked = files
 		held, err = m.link.Track(files)
-		m.warmTracked()
+		m.prefetchTracked()
 	} else if len(m.tracked) > 0 {
 		held, err = m.link.Pass()
 	}

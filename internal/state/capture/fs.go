@@ -48,6 +48,7 @@ type fileSystem struct {
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	tampering     tampering
+	warming       *warming
 	undo          undoList
 
 	bytesWritten atomic.Uint64
@@ -61,6 +62,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		opts:          opts,
 		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
+		warming:       newWarming(opts.Hot),
 		unmounted:     make(chan struct{}),
 	}
 }

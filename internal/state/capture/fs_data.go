@@ -17,6 +17,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
+	fs.warm(volume.Inode(in.NodeId))
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
 	*out = fs.open(volume.Inode(in.NodeId), in.Flags)

@@ -59,6 +59,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
+	fs.warming.hot() // so that this file, which is open at once, cannot be among those to fill
 	status := fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
 	if status.Ok() {
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)

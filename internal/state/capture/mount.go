@@ -43,7 +43,9 @@ type Options struct {
 	// Crowded, if set, reports whether the node has no room for a state of that size
 	// to grow. The app is then told ENOSPC, as it is at its quota.
 	Crowded func(stateBytes int64) bool
-	Logger  *slog.Logger
+	// Hot, if set, returns the blocks that the app is likely to use first. It is called once, in the background.
+	Hot    func() []volume.Extent
+	Logger *slog.Logger
 }
 
 func (o Options) flusherMode() flusher.Mode {
@@ -70,9 +72,8 @@ type Mount struct {
 	served, probed, closing chan struct{}
 	close                   func() error
 
-	flushMu sync.Mutex                // held for a whole cut, probe or advance
-	tracked []flusher.File            // that the flusher has open
-	cold    map[uint64][]flusher.Span // by file, what is yet to be warmed
+	flushMu sync.Mutex     // held for a whole cut, probe or advance
+	tracked []flusher.File // that the flusher has open
 	locks   lockState
 
 	cuts, passes, freezes atomic.Uint64
@@ -110,6 +111,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 			opts.Logger.Warn("a flood of writes will make larger cuts, because the kernel's dirty pages cannot be limited", "error", err)
 		}
 	}
+	go m.fs.warming.hot()
 	go m.probe()
 	return m, nil
 }

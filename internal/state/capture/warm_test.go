@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +13,8 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-func TestWarmFillsTheCacheOnceTheAppOpensTheFile(t *testing.T) {
+// mountWarm mounts one file of 200 blocks, of which 65 are hot.
+func mountWarm(t *testing.T) *Mount {
 	v := newVolume(t, volume.Options{})
 	head, err := v.Head()
 	check(t, err)
@@ -20,15 +22,31 @@ func TestWarmFillsTheCacheOnceTheAppOpensTheFile(t *testing.T) {
 	check(t, err)
 	_, err = head.WriteAt(file.Inode, call{Len: 200 * volume.BlockSize}.data(), 0, 1)
 	check(t, err)
+	return mountView(t, head, Options{Hot: func() []volume.Extent {
+		return []volume.Extent{
+			{Inode: file.Inode, Range: volume.Range{First: 0, Count: 1}},
+			{Inode: file.Inode, Range: volume.Range{First: 100, Count: 64}},
+		}
+	}})
+}
 
-	m := mountView(t, head, Options{})
-	m.Warm([]volume.Extent{
-		{Inode: file.Inode, Range: volume.Range{First: 3, Count: 1}},
-		{Inode: file.Inode, Range: volume.Range{First: 100, Count: 64}},
-	})
+func TestHotBlocksAreCachedOnceTheAppOpensTheFile(t *testing.T) {
+	for _, spent := range []time.Duration{0, maxFillTime} {
+		m := mountWarm(t)
+		m.fs.warming.spent = spent
+		app := startApp(t, "puppet", m.Dir())
+		app.must(create(0, "db"))
+		eventually(t, "65 pages in the cache", func() bool { return app.must(call{Op: "cached"}).Text == "65" })
+	}
+}
+
+func TestASecondOpenDoesNotFillOverWhatTheAppWrote(t *testing.T) {
+	m := mountWarm(t)
 	app := startApp(t, "puppet", m.Dir())
-	app.must(create(0, "db"))
-	eventually(t, "65 pages in the cache", func() bool { return app.must(call{Op: "cached"}).Text == "65" })
+	app.must(create(0, "db"), call{Op: "write", Text: "mine"}, create(1, "db"))
+	if got := app.must(call{Op: "read", Slot: 1, Len: 4}).Text; got != checksum([]byte("mine")) {
+		t.Error("the app has lost what it wrote")
+	}
 }
 
 // cachedPages counts the pages at the start of a file that the kernel has, without reading any.

@@ -10,10 +10,22 @@ func (v *Volume) Age() {
 // Recent returns up to maxBlocks of the app's blocks that have changed in this
 // period or the last, in order. They are the best guess at what it will use next.
 // The first period began when the volume was opened, or when its copy did.
-func (v *Volume) Recent(maxBlocks int) (recent []Extent) {
+func (v *Volume) Recent(maxBlocks int) []Extent {
 	v.mu.Lock()
 	then, now := v.periods[0], v.committed.state
 	v.mu.Unlock()
+	return changedBlocks(then, now, maxBlocks)
+}
+
+// Blocks returns the first maxBlocks of all the app's blocks.
+func (v *Volume) Blocks(maxBlocks int) []Extent {
+	v.mu.Lock()
+	now := v.committed.state
+	v.mu.Unlock()
+	return changedBlocks(&state{}, now, maxBlocks)
+}
+
+func changedBlocks(then, now *state, maxBlocks int) (recent []Extent) {
 	diffBlocks(then, now, func(ino Inode, n int64, before, after ref) {
 		if maxBlocks == 0 || ino.tree() != RootInode.tree() || after.isHole() || before.checksum == after.checksum {
 			return

@@ -76,7 +76,6 @@ func (f *file) startWriteback() {
 // prefetch works on a goroutine of its own, because the kernel takes only so many
 // reads at a time, and passes must not wait their turn. An abort cuts it short.
 func (m *mount) prefetch(node uint64, spans []Span) error {
-	const maxAdviceBytes = 128 << 10 // the kernel ignores what is beyond its readahead
 	f := m.files[node]
 	if f == nil || f.fd == notOpen {
 		return nil
@@ -87,9 +86,12 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 	}
 	go func() {
 		defer func() { _ = unix.Close(fd) }()
+		var last [1]byte
 		for _, s := range spans {
-			for done := int64(0); done < s.Length; done += maxAdviceBytes {
-				_ = unix.Fadvise(fd, s.Offset+done, min(s.Length-done, maxAdviceBytes), unix.FADV_WILLNEED) // only advice
+			_ = unix.Fadvise(fd, s.Offset, s.Length, unix.FADV_WILLNEED) // only advice
+			// Waiting for each keeps the app's own misses, and its writeback, from queueing behind many.
+			if _, err := unix.Pread(fd, last[:], s.Offset+s.Length-1); err != nil {
+				return
 			}
 		}
 	}()
