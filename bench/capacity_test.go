@@ -20,6 +20,7 @@ var (
 	journalMode = flag.String("journal", "wal", "SQLite's journal_mode in BenchmarkCapacity and BenchmarkPeak")
 	peakReads   = flag.Float64("peak-reads", requestsPerSecond-bookingsPerSecond, "reads a second in BenchmarkPeak: fewer suit a machine too small for all nodes and clients")
 	cold        = flag.Bool("cold", false, "empty the whole machine's page cache before those benchmarks, and leave out no warm-up")
+	fresh       = flag.Bool("fresh", false, "start those benchmarks the moment that the service is deployed, and leave out no warm-up")
 	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity and BenchmarkPeak, and compare")
 )
 
@@ -65,6 +66,7 @@ func BenchmarkPeak(b *testing.B) {
 	excess := replicated.waits(load.Write, writeFloor)
 	table.Notef("writes", "%.0f/s", replicated.writeRate())
 	table.Notef("their excess wait", "%s", describe(excess))
+	table.Notef("  its p99, by tenths of the run", "%.0f ms", replicated.timeline(10))
 	table.Notef("  at the gate", "%s", describe(replicated.stage(func(t load.Timing) float32 { return t.QueueMillis })))
 	table.Notef("  in the app", "%s", describe(replicated.stage(func(t load.Timing) float32 { return t.AppMillis })))
 	table.Notef("  cut and commit, with the round trip", "%s", describe(replicated.stage(func(t load.Timing) float32 { return t.CommitMillis })))
@@ -110,7 +112,9 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	spec := Quaystall().With(rig.Spec{"env": map[string]string{"QUAYSTALL_JOURNAL": *journalMode}})
 	service := deployAtHome(b, spec, Seed(b, StateBytes()))
 	c := service.Cluster
-	awaitIndex(c)
+	if !*fresh {
+		awaitIndex(c)
+	}
 	config.Gateways = gatewayAt(c, homeSite)
 	warmUp := chill(b)
 	run := service.Load(config)
@@ -140,7 +144,9 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 
 // chill does what -cold asks for, and returns the warm-up to leave out.
 func chill(b *testing.B) time.Duration {
-	if !*cold {
+	if *fresh && !*cold {
+		return 0
+	} else if !*cold {
 		return usualWarmUp
 	}
 	syscall.Sync()
@@ -180,6 +186,16 @@ func (s stretch) waits(kind load.Kind, floor time.Duration) check.Spread {
 		waits = append(waits, w.Wait)
 	}
 	return check.NewSpread(waits)
+}
+
+// timeline returns the writes' p99 excess, in milliseconds, in each of so many parts of the stretch.
+func (s stretch) timeline(parts int) (p99 []float64) {
+	step := (s.to - s.from) / time.Duration(parts)
+	for range parts {
+		s.to = s.from + step
+		p99, s.from = append(p99, millisOf(s.waits(load.Write, writeFloor).P99)), s.to
+	}
+	return p99
 }
 
 // stage describes one part of the writes' Server-Timing.

@@ -73,7 +73,7 @@ func (fs *fileSystem) String() string { return "driftwell" }
 // then for a lock that every other change needs.
 func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	switch op {
-	case fusedev.OpRead, fusedev.OpReadDir, fusedev.OpSetLk, fusedev.OpSetLkw:
+	case fusedev.OpReadDir, fusedev.OpSetLk, fusedev.OpSetLkw:
 		return true
 	case fusedev.OpOpen:
 		return fs.opts.Follow // for Advance

@@ -1,0 +1,180 @@
+package fusedev
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Op is the kind of a request.
+type Op uint32
+
+// The kinds that a file system may want to tell apart, with the kernel's numbers.
+const (
+	OpOpen    Op = 14
+	OpWrite   Op = 16
+	OpReadDir Op = 28
+	OpSetLk   Op = 32
+	OpSetLkw  Op = 33
+
+	opUnlink, opRename, opRead, opCreate Op = 10, 12, 15, 35
+)
+
+// FileSystem answers requests.
+type FileSystem interface {
+	fuse.RawFileSystem
+	// MayWait reports whether such a request, if it began now, could hold up others.
+	// Reads are not asked about: they are judged by how long they have been taking.
+	MayWait(Op) bool
+	// AwaitTurn is called before a request that may wait.
+	AwaitTurn(Op)
+}
+
+const (
+	// A burst of more than longBurst requests is shared with up to maxHelpers more
+	// goroutines. A write holds the view's lock for about a third of its time, so
+	// more than that would only queue for it.
+	longBurst, maxHelpers = 24, 2
+
+	// An app that makes a file, or descends a tree that is not in the cache, waits for
+	// several answers in a row, and each takes less time than going to sleep and being
+	// woken. So the server stays awake for a while, unless it hears nothing for maxSilence.
+	awakeAfterNaming, awakeAfterRead = 2 * time.Millisecond, 100 * time.Microsecond
+	maxSilence                       = 150 * time.Microsecond
+
+	// A read of up to maxQuickReadBytes gets no goroutine if the last quickReadsTrusted
+	// of them each took under quickRead, and so found their blocks in memory.
+	maxQuickReadBytes = 32 << 10
+	quickRead         = 200 * time.Microsecond
+	quickReadsTrusted = 8
+)
+
+// A buffer holds any request or answer, with its headers.
+type buffer [MaxDataBytes + 4<<10]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+type server struct {
+	*Device
+	fs         FileSystem
+	protocol   *fuse.ProtocolServer
+	began      time.Time
+	goroutines sync.WaitGroup
+
+	helpers    atomic.Int32
+	awakeUntil atomic.Int64 // since began
+	quickReads atomic.Int64 // in a row
+}
+
+// Serve answers requests until the mount is aborted or the Device closed. It then
+// calls fs.OnUnmount, which must end all waits for locks, and returns when every request has.
+func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
+	options.MaxWrite = MaxDataBytes
+	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options), began: time.Now()}
+	defer s.goroutines.Wait()
+	defer fs.OnUnmount()
+	d.bell.attend(s.converse)
+}
+
+// converse takes requests while there are or may soon be any. It returns false once there never will be.
+func (s *server) converse() (connected bool) {
+	for heardAt := time.Since(s.began); ; {
+		taken, connected := s.drain()
+		now := time.Since(s.began)
+		if taken > 0 {
+			heardAt = now
+		}
+		if !connected || now > heardAt+maxSilence || now > time.Duration(s.awakeUntil.Load()) {
+			return connected
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the app may have been woken on this CPU
+	}
+}
+
+func (s *server) stayAwake(length time.Duration) {
+	s.awakeUntil.Store(max(s.awakeUntil.Load(), int64(time.Since(s.began)+length)))
+}
+
+// drain takes requests until there is none.
+func (s *server) drain() (taken int, connected bool) {
+	in := buffers.Get().(*buffer)
+	defer buffers.Put(in)
+	for {
+		n, err := s.read(in[:])
+		switch {
+		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
+			continue
+		case err != nil:
+			return taken, errors.Is(err, unix.EAGAIN)
+		}
+		if taken++; taken%longBurst == 0 {
+			s.addHelper()
+		}
+		s.dispatch(in[:n])
+	}
+}
+
+func (s *server) addHelper() {
+	if n := s.helpers.Load(); n < maxHelpers && s.helpers.CompareAndSwap(n, n+1) {
+		s.goroutines.Go(func() {
+			defer s.helpers.Add(-1)
+			s.drain()
+		})
+	}
+}
+
+func (s *server) dispatch(request []byte) {
+	switch op := Op(headerOf(request).Opcode); {
+	case op == opRead:
+		s.dispatchRead(request)
+	case s.fs.MayWait(op):
+		request := bytes.Clone(request)
+		s.goroutines.Go(func() {
+			s.fs.AwaitTurn(op)
+			s.answer(request)
+		})
+	default:
+		if s.answer(request); op == opUnlink || op == opRename || op == opCreate {
+			s.stayAwake(awakeAfterNaming)
+		}
+	}
+}
+
+func (s *server) dispatchRead(request []byte) {
+	small := (*fuse.ReadIn)(unsafe.Pointer(&request[0])).Size <= maxQuickReadBytes
+	answer := func(request []byte) {
+		began := time.Now()
+		if s.answer(request); small && time.Since(began) < quickRead {
+			s.quickReads.Add(1)
+		} else if small {
+			s.quickReads.Store(0)
+		}
+	}
+	if small && s.quickReads.Load() >= quickReadsTrusted {
+		answer(request)
+		s.stayAwake(awakeAfterRead)
+		return
+	}
+	own := bytes.Clone(request)
+	s.goroutines.Go(func() { answer(own) })
+}
+
+func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
+
+func (s *server) answer(request []byte) {
+	out := buffers.Get().(*buffer)
+	defer buffers.Put(out)
+	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{out[:]})
+	// The kernel refuses an answer only if it no longer waits for one.
+	if !status.Ok() {
+		s.send(int32(-status), headerOf(request).Unique)
+	} else if n > 0 {
+		s.write(out[:n])
+	}
+}
