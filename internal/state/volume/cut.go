@@ -145,18 +145,20 @@ func (b *Builder) PutBlock(ino Inode, n int64, block []byte) error {
 		return fmt.Errorf("put %d bytes as block %d of inode %d: out of range", len(block), n, ino)
 	}
 	w := b.view
-	refs := [1]ref{{checksum: checksumOf(block)}}
+	var one batch
+	defer one.empty()
+	one.fill(block)
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	if err := w.usable(); err != nil {
 		return err
 	}
-	if err := w.volume.store.put(refs[:], block); err != nil {
+	if err := w.volume.store.put(&one); err != nil {
 		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.draft.setBlock(ino, n, refs[0])
+	w.draft.setBlock(ino, n, one.refs()[0])
 	return nil
 }
 

@@ -183,12 +183,12 @@ func (r *Restorer) Put(e Extent, data []byte) error {
 	if err != nil || store == nil {
 		return cmp.Or(err, errors.New("put blocks before the first plan"))
 	}
-	var space [batchBlocks]ref
-	refs := space[:e.Count]
+	b := batch{data: data[:e.Count*BlockSize]} // with no copies, because a restorer's store has no cache
+	refs := b.refs()
 	for i := range refs {
 		refs[i].checksum = checksumOf(blockAt(data, i))
 	}
-	if err := store.put(refs, data); err != nil {
+	if err := store.put(&b); err != nil {
 		return err
 	}
 	r.mu.Lock()

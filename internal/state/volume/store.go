@@ -38,9 +38,7 @@ type store struct {
 	cacheSlots int
 	maySpill   func() bool // nil means yes
 
-	// mu is never held for a copy. It is no RWMutex, whose writers sleep at once
-	// where a Mutex spins, and waking one takes far longer than any holder does.
-	mu     sync.Mutex
+	mu     briefMutex                // never held for a copy
 	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
 	last   slot                      // the highest slot ever handed out
 	used   int
@@ -69,34 +67,19 @@ func slotsIn(file disk.File) (slot, error) {
 
 func blockAt(data []byte, i int) []byte { return data[i*BlockSize : (i+1)*BlockSize] }
 
-// put stores the blocks of data whose refs have a checksum and no slot yet, and
-// fills in their slots. There are at most batchBlocks. On error it stores none.
-func (s *store) put(refs []ref, data []byte) error {
+// put stores the blocks of a batch that have a checksum and no slot yet, and
+// fills in their slots. On error it stores none.
+func (s *store) put(b *batch) error {
 	var space [batchBlocks]slot
-	fresh := space[:len(refs)]
-	var copies [batchBlocks]*[BlockSize]byte
-	for i, r := range refs {
-		if !r.isHole() && r.slot == 0 {
-			copies[i] = blockPool.Get().(*[BlockSize]byte)
-			copy(copies[i][:], blockAt(data, i))
-		}
-	}
-	cached, err := s.allocate(refs, fresh, copies[:len(refs)])
-	if cached {
-		return nil
-	}
-	for _, block := range copies[:len(refs)] {
-		if block != nil {
-			blockPool.Put(block)
-		}
-	}
-	if err != nil {
+	fresh := space[:len(b.refs())]
+	cached, err := s.allocate(b, fresh)
+	if err != nil || cached {
 		return err
 	}
 	for i := 0; i < len(fresh); {
 		n := runLength(fresh[i:])
 		if fresh[i] != 0 {
-			if _, err := s.file.WriteAt(data[i*BlockSize:(i+n)*BlockSize], fresh[i].offset()); err != nil {
+			if _, err := s.file.WriteAt(b.data[i*BlockSize:(i+n)*BlockSize], fresh[i].offset()); err != nil {
 				s.free(fresh...)
 				return fmt.Errorf("write blocks: %w", err)
 			}
@@ -106,9 +89,10 @@ func (s *store) put(refs []ref, data []byte) error {
 	return nil
 }
 
-// allocate gives slots to the refs that have copies, noting them in fresh as well,
-// and keeps the copies in the cache if there is room for all.
-func (s *store) allocate(refs []ref, fresh []slot, copies []*[BlockSize]byte) (cached bool, err error) {
+// allocate gives slots to the blocks that need one, noting them in fresh as well,
+// and takes their copies for the cache if there is room for all.
+func (s *store) allocate(b *batch, fresh []slot) (cached bool, err error) {
+	refs := b.refs()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last > math.MaxUint32-2*batchBlocks {
@@ -121,14 +105,14 @@ func (s *store) allocate(refs []ref, fresh []slot, copies []*[BlockSize]byte) (c
 	if cached && s.cache == nil {
 		s.cache = make(map[slot]*[BlockSize]byte)
 	}
-	for i, block := range copies {
-		if block == nil {
+	for i, r := range refs {
+		if r.isHole() || r.slot != 0 {
 			continue
 		}
 		fresh[i] = s.takeSlot()
 		refs[i].slot = fresh[i]
 		if cached {
-			s.cache[fresh[i]] = block
+			s.cache[fresh[i]], b.copies[i] = b.copies[i], nil
 		}
 	}
 	return cached, nil

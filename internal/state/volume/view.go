@@ -24,7 +24,7 @@ type View struct {
 	// writing makes each change atomic to Seal, and is held while a change waits
 	// for the disk. The fields below change only under both locks, so either is
 	// enough to read them, and readers never wait for that disk.
-	writing sync.Mutex
+	writing briefMutex
 	mu      sync.RWMutex
 
 	base          *snapshot

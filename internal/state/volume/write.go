@@ -15,6 +15,11 @@ const (
 // WriteAt writes to a file, and returns how much it wrote before any error.
 // Writing the bytes that are there already changes nothing, not even the times.
 func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
+	var b batch
+	defer b.empty()
+	if n, whole := nextPiece(offset, len(p)); whole {
+		b.fill(p[:n]) // usually all of it, and so writers seldom wait for each other
+	}
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	_, err := w.regular(ino, offset, int64(len(p)))
@@ -23,7 +28,11 @@ func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
 		at := offset + int64(done)
 		n, whole := nextPiece(at, len(p)-done)
 		if whole {
-			err = w.writeBatch(ino, at/BlockSize, p[done:done+n], at+int64(n), now)
+			if done > 0 {
+				b.empty()
+				b.fill(p[done : done+n])
+			}
+			err = w.writeBatch(ino, at/BlockSize, &b, at+int64(n), now)
 		} else {
 			err = w.writePart(ino, at, p[done:done+n], at+int64(n), now)
 		}
@@ -42,7 +51,10 @@ func (w *View) writePart(ino Inode, offset int64, p []byte, minSize, now int64) 
 		return err
 	}
 	copy(block[offset%BlockSize:], p)
-	return w.writeBatch(ino, offset/BlockSize, block[:], minSize, now)
+	var b batch
+	defer b.empty()
+	b.fill(block[:])
+	return w.writeBatch(ino, offset/BlockSize, &b, minSize, now)
 }
 
 // clearWithinBlock zeroes a range that lies in one block, and leaves the size
@@ -56,15 +68,13 @@ func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
 
 // writeBatch replaces at most batchBlocks whole blocks, all or none, and makes
 // the file at least minSize long. The caller holds writing.
-func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int64) error {
-	var space [batchBlocks]ref
-	refs := space[:len(data)/BlockSize]
-	grownBlocks, err := w.planBatch(ino, first, data, refs)
+func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) error {
+	grownBlocks, err := w.planBatch(ino, first, b)
 	if err == nil {
 		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.overdraftBytes.Load())
 	}
 	if err == nil {
-		err = w.volume.store.put(refs, data)
+		err = w.volume.store.put(b)
 	}
 	if err != nil {
 		return err
@@ -73,7 +83,7 @@ func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int6
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	before := w.draft.writtenBytes
-	for i, r := range refs {
+	for i, r := range b.refs() {
 		if w.draft.setBlock(ino, first+int64(i), r) {
 			w.unsealed.add(position{ino, first + int64(i)})
 		}
@@ -86,12 +96,11 @@ func (w *View) writeBatch(ino Inode, first int64, data []byte, minSize, now int6
 	return nil
 }
 
-// planBatch fills refs for data: the old ref where the bytes are the same, and
-// otherwise one with no slot yet. It returns how many blocks the file will gain.
-func (w *View) planBatch(ino Inode, first int64, data []byte, refs []ref) (grownBlocks int64, err error) {
-	w.draft.locate(ino, first, refs)
-	for i, old := range refs {
-		r := ref{checksum: checksumOf(blockAt(data, i))}
+// planBatch gives a batch the old refs where the bytes are the same. It returns
+// how many blocks the file will gain.
+func (w *View) planBatch(ino Inode, first int64, b *batch) (grownBlocks int64, err error) {
+	for i, r := range b.refs() {
+		old := w.draft.block(ino, first+int64(i))
 		switch {
 		case r.isHole() && old.isHole():
 		case r.isHole():
@@ -100,13 +109,12 @@ func (w *View) planBatch(ino Inode, first int64, data []byte, refs []ref) (grown
 			grownBlocks++
 		case r.checksum == old.checksum:
 			// The checksum is not built to resist an enemy, and the app's users choose its bytes.
-			if same, err := w.holdsBytes(ino, first+int64(i), blockAt(data, i)); err != nil {
+			if same, err := w.holdsBytes(ino, first+int64(i), blockAt(b.data, i)); err != nil {
 				return 0, err
 			} else if same {
-				r = old
+				b.refs()[i] = old
 			}
 		}
-		refs[i] = r
 	}
 	return grownBlocks, nil
 }

@@ -1,0 +1,48 @@
+package volume
+
+import "sync"
+
+// batch is at most batchBlocks whole blocks on their way into the store. Filling
+// it is most of the work of a write, and needs no lock.
+type batch struct {
+	data   []byte
+	space  [batchBlocks]ref
+	copies [batchBlocks]*[BlockSize]byte // for the cache; nil once that has taken them
+}
+
+// fill gives each block a checksum, and no slot yet. The batch must be empty.
+func (b *batch) fill(data []byte) {
+	b.data = data
+	for i := range b.refs() {
+		if b.space[i] = (ref{checksum: checksumOf(blockAt(data, i))}); !b.space[i].isHole() {
+			b.copies[i] = blockPool.Get().(*[BlockSize]byte)
+			copy(b.copies[i][:], blockAt(data, i))
+		}
+	}
+}
+
+func (b *batch) refs() []ref { return b.space[:len(b.data)/BlockSize] }
+
+func (b *batch) empty() {
+	for i, block := range b.copies[:len(b.refs())] {
+		if block != nil {
+			blockPool.Put(block)
+			b.copies[i] = nil
+		}
+	}
+	b.data = nil
+}
+
+// briefMutex is for a lock that a burst of goroutines each hold for a few
+// microseconds. A Mutex puts them to sleep after about one, and waking takes fifty.
+type briefMutex struct{ sync.Mutex }
+
+func (m *briefMutex) Lock() {
+	const tries = 20_000 // some twenty microseconds
+	for range tries {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.Mutex.Lock()
+}
