@@ -267,6 +267,7 @@ func (v *Volume) Stats() Stats {
 		s.UnsealedBytes = writer.unsealedBytes()
 	}
 	reclaimable := max(slots.excess, durable.totalBlocks()-committed.totalBlocks()) * BlockSize
-	s.CheckpointDue = max(s.DirtyBytes, reclaimable) >= v.memoryBytes/2
+	// Much of what a database writes is replaced again, and then takes no room.
+	s.CheckpointDue = max(min(s.DirtyBytes, s.MemoryBytes+s.SpilledBytes), reclaimable) >= v.memoryBytes/2
 	return s
 }
