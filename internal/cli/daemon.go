@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 const (
@@ -174,7 +176,10 @@ func newCatalogCommand() *cobra.Command {
 				config.EnterThrough[i] = withPort(addr, catalogPort)
 			}
 			config.Logger.Info("a member of the catalog is starting", "name", config.Name, "listen", config.Listen)
-			return etcd.Run(cmd.Context(), config)
+			if err = etcd.Run(cmd.Context(), config); errors.Is(err, pki.ErrRevoked) {
+				return usageError{err} // which tells a supervisor not to start it again
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()

@@ -15,13 +15,13 @@ import (
 const perMinute = 10
 
 // New returns a logger that passes on what is at least of that level.
-func New(logger *slog.Logger, least slog.Level) *zap.Logger {
+func New(logger *slog.Logger, least slog.Leveler) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(core{logger, least}, time.Minute, perMinute, 0))
 }
 
 type core struct {
 	logger *slog.Logger
-	least  slog.Level
+	least  slog.Leveler
 }
 
 // slogLevel rests on both scales having info at zero.
@@ -37,7 +37,7 @@ func attributes(fields []zapcore.Field) (args []any) {
 }
 
 func (c core) Enabled(level zapcore.Level) bool {
-	return slogLevel(level) >= c.least && c.logger.Enabled(context.Background(), slogLevel(level))
+	return slogLevel(level) >= c.least.Level() && c.logger.Enabled(context.Background(), slogLevel(level))
 }
 
 func (c core) With(fields []zapcore.Field) zapcore.Core {

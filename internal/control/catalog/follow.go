@@ -65,14 +65,15 @@ func (c *Catalog) follow(ctx context.Context) {
 		s, err := c.connect(ctx)
 		if err == nil {
 			reported = false
-			err = c.mirror(s)
+			if err := c.mirror(s); ctx.Err() == nil {
+				c.config.Logger.Info("lost a member of the catalog, and looking for another", "error", err)
+			}
+		} else if !reported && ctx.Err() == nil {
+			reported = true
+			c.config.Logger.Warn("the catalog is unreachable; services carry on, but none can be deployed", "error", err)
 		}
 		if c.cacheWhole {
 			c.setLoaded()
-		}
-		if !reported && ctx.Err() == nil {
-			reported = true
-			c.config.Logger.Warn("the catalog is unreachable; services carry on, but none can be deployed", "error", err)
 		}
 		select {
 		case <-ctx.Done():

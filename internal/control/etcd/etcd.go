@@ -95,11 +95,15 @@ func (c Config) serve(ctx context.Context, g *guard) error {
 		return err
 	}
 	settings.GRPCAdditionalServerOptions = g.options()
+	var least slog.LevelVar
+	least.Set(slog.LevelError)
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least))
 	member, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer stop(member)
+	defer least.Set(slog.LevelError + 1) // etcd reports each listener that it closes as an error
 	store := v3client.New(member.Server)
 	defer func() { _ = store.Close() }()
 
@@ -191,6 +195,5 @@ func (c Config) settings(trusted []string) (*embed.Config, error) {
 	s.TickMs, s.ElectionMs = heartbeatMillis, electionMillis
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
 	s.EnableGRPCGateway = false
-	s.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), slog.LevelError))
 	return s, nil
 }
