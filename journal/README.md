@@ -34,6 +34,9 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | Running it | |
 |---|---|
 | [The catalog](catalog.md) | How do nodes agree on what exists, and manage without? |
+| [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
+| [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
+| [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Real apps](real-apps.md) | What did other people's apps trip over? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |

@@ -300,6 +300,14 @@ perhaps because the oldest attempt's 5 s timeout ends the younger ones too. `mak
 In the same run the bare test apps' kill test timed out under a runaway backlog, which is now capped; running out of
 files was possible there, but not observed. Regression test: `TestABusyPeerIsNotFloodedWithHandshakes`.
 
+**The rest of it.** Handshakes that share too little CPU all take longer than any fixed timeout, and each timeout threw their
+work away and began more. Spreading attempts further would have slowed every recovery from a partition, because a dialler could
+not tell a busy peer from a dead path. Now it can: a server sends one line before TLS, which also carries the protocol's
+versions. Every attempt but the first waits for that line, at no cost in cryptography. The one that gets it has a minute, and
+the field to itself for 5 s, then 10, then 20. With `go test -race -c ./internal/control/admin`, and
+`taskset -c 0,1 ./admin.test -test.parallel 16`, 13 and 12 of the 13 tests failed in two runs before; all passed in
+RUNS after. Regression tests: `TestAPeerThatIsSlowerThanTheTimeoutIsReached`, `TestAHandshakeThatStallsIsOvertaken`.
+
 ## gateway: a reset could overtake a 413
 
 A client that had asked for `Connection: close` and was still sending got a broken pipe in place of its refusal. Found by
