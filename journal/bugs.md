@@ -305,8 +305,15 @@ work away and began more. Spreading attempts further would have slowed every rec
 not tell a busy peer from a dead path. Now it can: a server sends one line before TLS, which also carries the protocol's
 versions. Every attempt but the first waits for that line, at no cost in cryptography. The one that gets it has a minute, and
 the field to itself for 5 s, then 10, then 20. With `go test -race -c ./internal/control/admin`, and
-`taskset -c 0,1 ./admin.test -test.parallel 16`, 13 and 12 of the 13 tests failed in two runs before; all passed in
-RUNS after. Regression tests: `TestAPeerThatIsSlowerThanTheTimeoutIsReached`, `TestAHandshakeThatStallsIsOvertaken`.
+`taskset -c 0,1 ./admin.test -test.parallel 16`, 13 and 12 of the 13 tests failed in two runs before, and none in one run
+after. Regression tests: `TestAPeerThatIsSlowerThanTheTimeoutIsReached`, `TestAHandshakeThatStallsIsOvertaken`.
+
+**And a second cause.** When that package had grown to 19 tests, four failed in two such runs: peers came up, and were then taken
+for dead. Beats were counted so that a starved node would not blame its peers, but Go runs a timer's goroutine at once, while the one
+that reads the pong waits in the global queue. Once a pong is overdue, each beat now joins that queue and times it, and is excused if
+the wait was long, 24 times at most. All then passed, in three runs. A starved node notices a real death that much later. Regression
+test: `TestOwnStarvationIsNotHeldAgainstPeers`, which failed 4 times in 4 without the change. The same runs showed a data race in the
+admin API's overview.
 
 ## gateway: a reset could overtake a 413
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,9 @@ const (
 	pongBytes         = 16
 	// beatsUntilDown divides Config.DownAfter into the time between heartbeats.
 	beatsUntilDown = 6
+	// maxExcused is how many beats of one silence a process may blame on its own
+	// want of CPU. It bounds how late a starved node notices a death.
+	maxExcused = 4 * beatsUntilDown
 	// rttSamples is how many of the latest round trips the estimate is taken from.
 	rttSamples = 16
 )
@@ -37,6 +41,7 @@ type pulse struct {
 	// and not time because a ticker drops those that nobody was there for: when
 	// this process is paused or starved, its peers do not get the blame.
 	beatsLeft atomic.Int64
+	excused   atomic.Int64
 	// answered is the latest ping to have had its pong, and ponged is raised by each pong.
 	answered atomic.Int64
 	ponged   chan struct{}
@@ -86,7 +91,7 @@ func (p *pulse) beatQuickly(interval time.Duration) error {
 			return context.Cause(p.session.ctx)
 		case <-ticker.C:
 		}
-		switch left := p.beatsLeft.Add(-1); {
+		switch left := p.spendBeat(interval); {
 		case left < 0:
 			return errSilent
 		case left <= beatsUntilDown/2:
@@ -110,6 +115,20 @@ func (p *pulse) beatQuickly(interval time.Duration) error {
 	return err
 }
 
+// spendBeat returns how many are left. Once a pong is overdue, a beat is excused if
+// the pong could be waiting for a core here: a timer's goroutine runs at once,
+// while one that the network wakes waits in the queue that Gosched joins.
+func (p *pulse) spendBeat(interval time.Duration) int64 {
+	if p.beatsLeft.Load() < beatsUntilDown-1 && p.excused.Load() < maxExcused {
+		yielded := time.Now()
+		if runtime.Gosched(); time.Since(yielded) > interval/4 {
+			p.excused.Add(1)
+			return p.beatsLeft.Load()
+		}
+	}
+	return p.beatsLeft.Add(-1)
+}
+
 // ping cannot block: far fewer go unanswered than the socket holds.
 func (p *pulse) ping() (sent time.Duration, err error) {
 	sent = time.Since(p.start)
@@ -130,6 +149,7 @@ func (p *pulse) hear() error {
 			return err
 		}
 		p.beatsLeft.Store(beatsUntilDown)
+		p.excused.Store(0)
 		sent := time.Duration(binary.BigEndian.Uint64(pong))
 		p.answered.Store(int64(sent))
 		p.session.remote.doubted.Store(false)

@@ -158,7 +158,7 @@ func (s *Server) overview(r *http.Request) (Overview, error) {
 		return Overview{}, s.unknown(query.Service)
 	}
 	copies := make(chan []placement.Permit, 1)
-	go func() { copies <- s.copiesInTransit(r.Context(), query) }()
+	go func(query trafficQuery) { copies <- s.copiesInTransit(r.Context(), query) }(query)
 
 	if len(view.Services) > MaxOverviewServices {
 		view.keepBusiest(askBriefly[map[string]int](r.Context(), s, methodBusiest, query))

@@ -1,6 +1,7 @@
 package certs_test
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -11,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,14 +101,16 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 	await(t, "the catalog answers", store.Connected)
 	plain, secure := listen(t), listen(t)
 	acme := &certs.ACME{Store: store, HTTP: plain.Addr().(*net.TCPAddr), HTTPS: secure.Addr().(*net.TCPAddr)}
+	// certmagic tracks orders by host across the process, and the last renewal here never ends.
+	shop := strings.ToLower(rand.Text()) + ".example"
 	loopback := netip.MustParseAddr("127.0.0.1")
 	authority := acmeca.Start(t, acmeca.Config{
-		Hosts: map[string]netip.Addr{"shop.example": loopback, "stranger.example": loopback}, HTTPPort: uint16(acme.HTTP.Port), HTTPSPort: uint16(acme.HTTPS.Port),
+		Hosts: map[string]netip.Addr{shop: loopback, "stranger.example": loopback}, HTTPPort: uint16(acme.HTTP.Port), HTTPSPort: uint16(acme.HTTPS.Port),
 		Lifetime: 10 * time.Minute, // which certmagic takes to be always due
 	})
 	acme.Directory, acme.Roots = authority.Directory, authority.ServerRoots
 	source := must(certs.Open(certs.Config{ACME: acme, Logger: quiet, Hosts: func(host string) error {
-		if host != "shop.example" {
+		if host != shop {
 			return errors.New("no service has it")
 		}
 		return nil
@@ -117,12 +121,12 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 	if shown("stranger.example") != nil || authority.Issued.Load() != 0 {
 		t.Error("a certificate was ordered for a stranger")
 	}
-	first := shown("shop.example")
+	first := shown(shop)
 	if first == nil {
 		t.Fatal("no certificate was ordered")
 	}
 	await(t, "it is renewed", func() bool {
-		now := shown("shop.example")
+		now := shown(shop)
 		if now == nil {
 			t.Fatal("a handshake failed during the renewal")
 		}
@@ -130,7 +134,7 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 	})
 	etcd.Stop(0)
 	await(t, "the catalog is missed", func() bool { return !store.Connected() })
-	if shown("shop.example") == nil {
+	if shown(shop) == nil {
 		t.Error("a certificate that cannot be renewed is no longer served")
 	}
 }
