@@ -11,7 +11,10 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var mischiefs = flag.String("mischiefs", "cpu log forks memory tmp state cpu,log,tmp,state", "what the neighbour does in each phase of BenchmarkNeighbour")
+var (
+	neighbourRate = flag.Float64("neighbour-rate", requestsPerSecond, "Quaystall's requests a second in BenchmarkNeighbour")
+	mischiefs     = flag.String("mischiefs", "cpu log forks memory tmp state cpu,log,tmp,state", "what the neighbour does in each phase of BenchmarkNeighbour")
+)
 
 // BenchmarkNeighbour is Quaystall's waits while a tenant with the default terms
 // does its worst on the same nodes, against its waits alone, before and after.
@@ -21,8 +24,7 @@ func BenchmarkNeighbour(b *testing.B) {
 	c := service.Cluster
 	awaitIndex(c)
 	mallory := c.Tenant("mallory")
-	config := load.Config{Rate: bookingsPerSecond + *peakReads, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters, Gateways: gatewayAt(c, homeSite)}
-	config.Mix.Writes = bookingsPerSecond / config.Rate
+	config := load.Config{Rate: *neighbourRate, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters, Gateways: gatewayAt(c, homeSite)}
 
 	table := NewTable(b)
 	for phase := range strings.FieldsSeq("alone " + *mischiefs + " alone") {
