@@ -107,6 +107,7 @@ type restoration struct {
 	rest io.Reader
 
 	name, specPath, primary string
+	tenant                  *id.Tenant
 	secrets                 func() (map[string]string, error)
 }
 
@@ -119,7 +120,7 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  driftwell restore shop.backup --check\n  driftwell restore s3://backups/shop/monday --name shop-monday --secrets .env",
 		Args:    exactArgs("SOURCE"),
 	}
-	r := restoration{secrets: addSecretsFlag(cmd)}
+	r := restoration{secrets: addSecretsFlag(cmd), tenant: addTenantFlag(cmd)}
 	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, and without the spec's hosts")
 	cmd.Flags().StringVar(&r.specPath, "spec", "", "use the spec in this `file`; the image is still the backup's")
 	cmd.Flags().StringVar(&r.primary, "primary", "", "the `site` of the first primary")
@@ -175,7 +176,7 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	if err != nil {
 		return deployed, err
 	}
-	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Restore: true}
+	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true}
 	if request.Secrets, err = r.secrets(); err != nil {
 		return deployed, err
 	}

@@ -92,7 +92,7 @@ func report(cmd *cobra.Command, err error) int {
 		return exitUsage
 	case admin.NotFound:
 		return exitNotFound
-	case admin.Unavailable, admin.Unauthorized, admin.Forbidden:
+	case admin.Unavailable, admin.Unauthorized:
 		return exitUnavailable
 	default:
 		return exitFailed

@@ -95,7 +95,7 @@ func newDeployCommand() *cobra.Command {
 	}
 	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
-	owner := cmd.Flags().String("tenant", "", "as an operator, deploy on behalf of the tenant of that `name`")
+	owner := addTenantFlag(cmd)
 	secrets, unrehearsed, asJSON := addSecretsFlag(cmd), addRehearsalFlag(cmd), addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readSpec(args[0])
@@ -110,7 +110,7 @@ func newDeployCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: id.Tenant(*owner), Rollout: admin.Rollout{Unrehearsed: *unrehearsed}}
+		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: *owner, Rollout: admin.Rollout{Unrehearsed: *unrehearsed}}
 		if request.Secrets, err = secrets(); err != nil {
 			return err
 		}

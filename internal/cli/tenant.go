@@ -14,6 +14,10 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+func addTenantFlag(cmd *cobra.Command) *id.Tenant {
+	return (*id.Tenant)(cmd.Flags().String("tenant", "", "as an operator, act on behalf of the tenant of that `name`"))
+}
+
 func newTenantCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tenant",

@@ -3,6 +3,7 @@ package fair
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestNoNumberOfHogsShutsANewcomerOut(t *testing.T) {
@@ -63,5 +64,42 @@ func BenchmarkTakeAndGive(b *testing.B) {
 	for b.Loop() {
 		p.Take("quaystall", 1)
 		p.Give("quaystall", 1)
+	}
+}
+
+func TestOnlyAFloodBesideBusyNeighboursIsSlowed(t *testing.T) {
+	const step, length = time.Millisecond, 100 * time.Second
+	for _, c := range []struct {
+		entryBytes, ownEvery, neighbourEvery int // in steps
+		slowed                               bool
+	}{
+		{entryBytes: 1 << 20, ownEvery: 1, neighbourEvery: 1000},
+		{entryBytes: 4 << 10, ownEvery: 1, neighbourEvery: 1},
+		{entryBytes: 1 << 20, ownEvery: 1000, neighbourEvery: 10, slowed: true},
+		{entryBytes: 32 << 10, ownEvery: 1, neighbourEvery: 10, slowed: true},
+	} {
+		var node Activity
+		own, neighbour := Pace{Node: &node}, Pace{Node: &node}
+		start := time.Now()
+		next, lateBytes, waited := start, 0.0, time.Duration(0)
+		for i := range int(length / step) {
+			now := start.Add(time.Duration(i) * step)
+			if i%c.ownEvery == 0 {
+				own.Work()
+			}
+			if i%c.neighbourEvery == 0 {
+				neighbour.Work()
+			}
+			if !now.Before(next) {
+				delay := own.Delay(now, c.entryBytes)
+				if next, waited = now.Add(delay), waited+delay; now.Sub(start) > length/2 {
+					lateBytes += float64(c.entryBytes)
+				}
+			}
+		}
+		share := lateBytes / (length / 2).Seconds() / pacedBytesPerSecond
+		if (waited > 0) != c.slowed || c.slowed && (share < 0.95 || share > 1.05) {
+			t.Errorf("%+v waited %v, and got %.2f of the pace", c, waited, share)
+		}
 	}
 }
