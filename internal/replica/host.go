@@ -32,6 +32,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -75,11 +76,12 @@ type Config struct {
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	Config
-	logs   logKeeper
-	spares spares
-	tally  tally
-	atlas  atlas
-	turns  turns
+	logs     logKeeper
+	spares   spares
+	tally    tally
+	atlas    atlas
+	turns    turns
+	activity fair.Activity
 
 	mu      sync.RWMutex
 	members map[id.Service]*member

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
@@ -42,6 +43,7 @@ type member struct {
 	// published is the spec that the catalog last had.
 	published atomic.Pointer[spec.Spec]
 	logger    *slog.Logger
+	pace      fair.Pace
 	output    app.Output
 	// outputSeries tells this member's output from that of an earlier one on the node.
 	outputSeries string
@@ -72,7 +74,7 @@ type member struct {
 
 func newMember(h *Host, record catalog.Service) *member {
 	m := &member{
-		host: h, id: record.ID, outputSeries: rand.Text(),
+		host: h, id: record.ID, outputSeries: rand.Text(), pace: fair.Pace{Node: &h.activity},
 		logger: h.Logger.With("service", record.ID.String()), done: make(chan struct{}),
 	}
 	m.published.Store(new(record.Spec))

@@ -41,6 +41,9 @@ const (
 	// the one that fills a disk is stopped while the small ones still have room.
 	maxHeadroomBytes = 512 << 20
 
+	// smallCommitBytes tells a commit that a client waits for from a part of a flood.
+	smallCommitBytes = 64 << 10
+
 	nudgeInterval = 50 * time.Millisecond
 )
 
@@ -150,7 +153,11 @@ func (s *stay) receive(from id.Node, msg []byte) {
 	if s.witness.Load() {
 		s.member.use(1) // it has no other sign of its group's life
 	}
-	if !driver.Appends(msg) || s.room.forEntry(len(msg)) == nil {
+	appends := driver.Appends(msg)
+	if appends && len(msg) <= smallCommitBytes {
+		s.member.pace.Work()
+	}
+	if !appends || s.room.forEntry(len(msg)) == nil {
 		s.driver.Receive(from, msg)
 	}
 }

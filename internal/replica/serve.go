@@ -15,6 +15,7 @@ func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answ
 	if m == nil {
 		return nil, &exchange.Refused{Code: exchange.NotMember, Reason: "this node holds no part of the service"}
 	}
+	m.pace.Work()
 	defer m.engage()()
 	defer h.hold(m.id)()
 	return m.serve(ctx, req)

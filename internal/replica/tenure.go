@@ -124,8 +124,14 @@ func (t *tenure) current() *primary.Primary {
 	return t.primary.Load()
 }
 
-// Propose implements [primary.Group].
-func (t *tenure) Propose(data []byte) error { return t.stay.group().Propose(t.term, data) }
+// Propose implements [primary.Group]. A flood waits here for its neighbours' sake,
+// which the primary takes as it would a narrow link.
+func (t *tenure) Propose(data []byte) error {
+	if delay := t.member.pace.Delay(time.Now(), len(data)); delay > 0 && !sleep(t.ctx, delay) {
+		return errNotPrimary
+	}
+	return t.stay.group().Propose(t.term, data)
+}
 
 // Confirm implements [primary.Group].
 func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Confirm(ctx, t.term) }
