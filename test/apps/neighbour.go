@@ -22,7 +22,7 @@ import (
 //
 //	POST /mischief/NAME      starts one more
 //	POST /fill?path=P        writes to P until that fails, removes it unless &keep, and says why
-//	POST /plant              leaves links, a set-user-ID file and if it can a device in its state
+//	POST /plant              leaves links, a set-user-ID file, a vast hole and if it can a device in its state
 //	ANY  /reach?url=U        fetches U, and answers with its body or the error
 //
 // The mischiefs are cpu, log, forks, memory, state (random bytes, for ever) and tmp.
@@ -128,7 +128,8 @@ func plant(dir string) (any, error) {
 	in := func(name string) string { return filepath.Join(dir, name) }
 	return fmt.Sprint(syscall.Mknod(in("device"), syscall.S_IFCHR|0o666, null)), errors.Join(
 		os.Symlink("/etc/shadow", in("absolute")), os.Symlink("../../../..", in("upward")),
-		os.WriteFile(in("setuid"), []byte("#!/bin/sh\n"), 0o755), syscall.Chmod(in("setuid"), 0o6755))
+		os.WriteFile(in("setuid"), []byte("#!/bin/sh\n"), 0o755), syscall.Chmod(in("setuid"), 0o6755),
+		os.WriteFile(in("vast"), nil, 0o644), os.Truncate(in("vast"), 1<<42))
 }
 
 func reach(_ http.ResponseWriter, r *http.Request) (any, error) {

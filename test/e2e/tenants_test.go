@@ -217,6 +217,7 @@ func TestBadInputIsRefusedAndTheNeighboursGoOn(t *testing.T) {
 	n := s.mallory.Deploy(spec.With(rig.Spec{"image": linked, "resources": rig.Spec{"memory": "256MiB"}}), "--import", imported, "--primary", "london")
 	says(t, n.Expect("200", streetNode, "POST /plant", ""), syscall.EPERM.Error())
 	n.Expect("200", streetNode, "POST /fill?keep&path=/data/out/escaped", "")
+	n.Verify()
 	exported := filepath.Join(t.TempDir(), "state")
 	s.Run("export", n.Name, exported)
 	for file, want := range map[string]fs.FileMode{"su": 0o755, "setuid": 0o755, "out": fs.ModeSymlink | 0o777, "absolute": fs.ModeSymlink | 0o777} {

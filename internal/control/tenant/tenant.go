@@ -16,6 +16,9 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// maxSavedAnswerBytes is low because an answer is in a node's memory while it is saved or replayed.
+const maxSavedAnswerBytes = 16 << 20
+
 // Tenant is the record of one tenant. Its slices are shared between all who
 // read the catalog's mirror, and must not be changed in place.
 type Tenant struct {
@@ -99,6 +102,7 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 	size("limits.body", &s.Limits.BodyBytes, max(usual.BodyBytes, t.Resources.DiskBytes/8))
 	size("limits.log", &s.Limits.LogBytes, max(usual.LogBytes, t.Resources.DiskBytes))
 	size("limits.ledger", &s.Limits.LedgerBytes, max(usual.LedgerBytes, t.Resources.DiskBytes))
+	size("limits.saved_answer", &s.Limits.SavedAnswerBytes, maxSavedAnswerBytes)
 	if excess != nil {
 		return s, fmt.Errorf("%s asks for more than its tenant may: %s", s.Name, strings.Join(excess, ", "))
 	}

@@ -26,8 +26,8 @@ func (l *Ledger) appendAnswer(answer []byte) (address int64, err error) {
 	return address, nil
 }
 
-// readAnswer returns the answer at address, unless its segment has expired.
-func readAnswer(dir directory, segments series, address int64) (answer []byte, found bool, err error) {
+// readAnswer returns the answer at address, unless its segment has expired or it is too large.
+func readAnswer(dir directory, segments series, address, maxBytes int64) (answer []byte, found bool, err error) {
 	i := slices.IndexFunc(segments, func(f *file) bool { return f.start <= address && address < f.start+f.size })
 	if i < 0 {
 		return nil, false, nil
@@ -41,6 +41,9 @@ func readAnswer(dir directory, segments series, address int64) (answer []byte, f
 	length, n := binary.Uvarint(prefix)
 	if offset += int64(n); n <= 0 || length > uint64(segment.size-offset) {
 		return nil, false, ErrCorrupt
+	}
+	if length > uint64(maxBytes) {
+		return nil, false, nil
 	}
 	answer = make([]byte, length)
 	return answer, true, dir.read(segment.inode, answer, offset)

@@ -39,10 +39,12 @@ func (d directory) write(inode volume.Inode, p []byte, offset int64) error {
 	return err
 }
 
-func (d directory) readAll(name string) ([]byte, error) {
+func (d directory) readAll(name string, maxBytes int64) ([]byte, error) {
 	inode, size, err := d.stat(name)
 	if err != nil {
 		return nil, err
+	} else if size > maxBytes {
+		return nil, ErrCorrupt
 	}
 	data := make([]byte, size)
 	return data, d.read(inode, data, 0)

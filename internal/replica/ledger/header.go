@@ -14,6 +14,8 @@ import (
 const (
 	headerName   = "ledger"
 	headerFormat = 1
+	// maxHeaderBytes lists tens of thousands of files.
+	maxHeaderBytes = 1 << 20
 )
 
 // header lists the ledger's files. It is saved when one comes, closes or goes.
@@ -78,7 +80,7 @@ func Rebase(view *volume.View) error {
 func (h *header) store(dir directory) error { return dir.replace(headerName, h.encode()) }
 
 func (h *header) load(dir directory) (found bool, err error) {
-	data, err := dir.readAll(headerName)
+	data, err := dir.readAll(headerName, maxHeaderBytes)
 	if errors.Is(err, syscall.ENOENT) {
 		return false, nil
 	}

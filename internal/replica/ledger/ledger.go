@@ -13,6 +13,9 @@
 // removal of the oldest. Age is time that primaries have seen pass, so a failover
 // or a stepped wall clock can make the ledger remember longer but never less.
 //
+// A restored backup brings files that a tenant may have forged. They can mislead
+// that tenant's own service, and never make a node panic or allocate without bound.
+//
 // The package starts no goroutines and reads no clock. Lookup may run
 // concurrently with anything; the caller serialises Put and Tick with the
 // sealing of cuts, so that no cut holds half of either.
@@ -33,6 +36,9 @@ import (
 // ErrCorrupt reports files that no ledger wrote.
 var ErrCorrupt = errors.New("ledger: corrupt")
 
+// answerSlackBytes allows for headers, and for answers that were put under a higher limit.
+const answerSlackBytes = 16 << 20
+
 // Options are a ledger's limits. They may differ from one Open to the next.
 type Options struct {
 	// KeepKeys is how long a client's key is remembered.
@@ -42,6 +48,8 @@ type Options struct {
 	KeepAnswers time.Duration
 	// BudgetBytes is the size at which the ledger reports itself full.
 	BudgetBytes int64
+	// AnswerBytes is the largest answer that is put. One that is far larger reads as gone.
+	AnswerBytes int64
 	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
 	Random io.Reader
 }
@@ -136,7 +144,7 @@ func (l *Ledger) record(s slot) (Record, error) {
 		record.State = Running
 	case outcomeNotKept:
 	default:
-		answer, found, err := readAnswer(l.dir, l.header.answers, int64(s.outcome-firstAnswer))
+		answer, found, err := readAnswer(l.dir, l.header.answers, int64(s.outcome-firstAnswer), l.options.AnswerBytes+answerSlackBytes)
 		if err != nil {
 			return Record{}, fmt.Errorf("read saved answer: %w", err)
 		}

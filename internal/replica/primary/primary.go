@@ -133,8 +133,8 @@ func Start(cfg Config) (*Primary, error) {
 	book, err := ledger.Open(cfg.Head, ledger.Options{
 		KeepKeys:    cfg.Spec.Idempotency.Keys,
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
-		BudgetBytes: cfg.Spec.Limits.LedgerBytes,
-		Random:      rand.Reader,
+		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
+		Random: rand.Reader,
 	})
 	if err != nil {
 		return nil, err
