@@ -40,6 +40,8 @@ const (
 	// A service gives way earlier by a quarter of its state, up to this much, so that
 	// the one that fills a disk is stopped while the small ones still have room.
 	maxHeadroomBytes = 512 << 20
+	// culpritBytes of growth, after its writes were first refused, show who that is.
+	culpritBytes = 32 << 20
 
 	// smallCommitBytes tells a commit that a client waits for from a part of a flood.
 	smallCommitBytes = 64 << 10
@@ -65,6 +67,8 @@ type room struct {
 	limitBytes func() int64
 
 	overdrawnBytes atomic.Int64
+	// roomyBytes is the size of the state when there was last room for its writes.
+	roomyBytes atomic.Int64
 	// refusingSince is when forEntry began to refuse, or nil.
 	refusingSince atomic.Pointer[time.Time]
 }
@@ -91,10 +95,15 @@ func (r *room) forWrite(neededBytes int64) error {
 
 func headroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
 
-// crowded reports whether an app must be told that the disk is full. Its writes
-// have been refused for a while by then, so this stops what no request stands behind.
+// crowded reports whether an app must be told that the disk is full: its writes are
+// being refused, and still it has gone on filling the disk. No other app is told,
+// since its error would be saved as a request's answer, where another node has room.
 func (r *room) crowded(stateBytes int64) bool {
-	return r.freeBytes() < floorBytes+headroomBytes(stateBytes)
+	free := r.freeBytes() - headroomBytes(stateBytes)
+	if free >= writeReserveBytes || r.roomyBytes.Load() == 0 {
+		r.roomyBytes.Store(stateBytes)
+	}
+	return free < floorBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
 }
 
 // forDelete is forWrite for a request that is likely to free space, and so may dip into the reserve.

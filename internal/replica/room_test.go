@@ -48,3 +48,19 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheAppThatFillsADiskIsToldThatItIsFull(t *testing.T) {
+	free := int64(4 << 30)
+	for _, startBytes := range []int64{1 << 20, 8 << 30} {
+		bystander, culprit := &room{freeBytes: func() int64 { return free }}, &room{freeBytes: func() int64 { return free }}
+		grown := startBytes
+		for free = 4 << 30; !culprit.crowded(grown); free, grown = free-1<<20, grown+1<<20 {
+			if bystander.crowded(startBytes) || free < writeReserveBytes {
+				t.Fatalf("with %d MiB free, the wrong app has been stopped, or none", free>>20)
+			}
+		}
+		if free = 0; bystander.crowded(startBytes + 1<<20) {
+			t.Error("an app was told of a disk that another had filled")
+		}
+	}
+}

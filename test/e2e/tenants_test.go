@@ -59,7 +59,8 @@ func (s street) neighbour() *rig.Service {
 // wentOn demands that the honest service works, and was never restarted.
 func (s street) wentOn() {
 	s.T.Helper()
-	s.clients.Writes(20)
+	const evidence = 120 // the checker wants a hundred
+	s.clients.Writes(max(20, evidence-s.clients.Run.Writes()))
 	s.clients.Check(check.Options{})
 	s.honest.Verify()
 	s.expectUndisturbed(s.honest)

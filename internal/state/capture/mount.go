@@ -40,8 +40,8 @@ type Options struct {
 	// OverdraftBytes is how far writes that were cached may pass the quota. With less
 	// than [UsualOverdraftBytes] the mount may fail before the app has been told.
 	OverdraftBytes int64
-	// Crowded, if set, reports whether the node has no room for a state of that size
-	// to grow. The app is then told ENOSPC, as it is at its quota.
+	// Crowded, if set, reports whether a state of that size must stop growing, for the
+	// node's sake. The app is then told ENOSPC, as it is at its quota.
 	Crowded func(stateBytes int64) bool
 	// Hot, if set, returns the blocks that the app is likely to use first. It is called once, in the background.
 	Hot    func() []volume.Extent
