@@ -7,7 +7,7 @@ TAGS := -tags seccomp
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
 
-.PHONY: bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean bench-fleet-simulated
+.PHONY: bench-neighbour bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean bench-fleet-simulated
 
 ## build: the one binary, bin/driftwell
 build: setup
@@ -40,6 +40,10 @@ e2e: can-test
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
 	go test $(TAGS) -count 1 -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves
+
+## bench-neighbour: a service's waits while a hostile tenant shares its nodes (about 4 minutes)
+bench-neighbour: can-run
+	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench Neighbour -benchtime 1x -state-mib 256 $(BENCHFLAGS)
 
 ## bench-reads: where and how soon reads are answered on three continents, for both kinds of reader (about 6 minutes)
 bench-reads: can-run

@@ -63,5 +63,5 @@ figures in this journal and the others predate it unless they say so.
 
 - While a large cut crosses a narrow link, reads at the primary wait behind it too. Readers at other copies do not.
 - One request that outgrows the disk cannot be told `ENOSPC`. Its primary goes back to the last commit, and the request
-  ends in doubt. What it had committed stays until the app removes it.
+  ends in doubt. What it had committed stays until the app removes it. (A way was [found later](tenants.md#bounding-what-an-app-writes).)
 - The bounds are for each service. Many services flooding one node at once can take that many times the memory.

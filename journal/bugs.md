@@ -319,3 +319,28 @@ admin API's overview.
 
 A client that had asked for `Connection: close` and was still sending got a broken pipe in place of its refusal. Found by
 `TestWhatAClientIsPromised`, which now tries a hundred times. The gateway drops the rest of such a body for half a second.
+
+## archive: an export made a tenant's set-user-ID files
+
+An app's root can make such a file in its state, where it does nothing. `export`, run as root, made it again with its owner and mode,
+on the operator's machine. Found by reading. Regression tests: `TestRoundTrip`, `TestBadInputIsRefusedAndTheNeighboursGoOn`.
+
+## image: a digest was enough to run an image
+
+The store threw away the bytes of an image that it had already, so one tenant could have run, and read, another's. Found by reading.
+Regression test: `TestPutChecksWhatItIsGiven`.
+
+## ledger: a forged backup could take a node's memory
+
+A restored ledger is a tenant's bytes. Its header and its answers were read whole, at whatever length a sparse file claimed. Found by
+reading. Regression test: the seeds of `FuzzForgedLedger`.
+
+## container: the node's first thread stayed in a container's mounts
+
+With a user namespace, libcontainer sends a thread into the container's mounts and lets it die. The first thread cannot, so when it was
+picked it held those mounts for good. `main` now keeps that thread. Found by the check for leftovers that ends each of the package's tests.
+
+## replica: a bystander was told that the disk was full
+
+See [tenants](tenants.md#bounding-what-an-app-writes). Found by filling a primary's disk under load. Regression test:
+`TestOnlyTheAppThatFillsADiskIsToldThatItIsFull`.

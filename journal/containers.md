@@ -65,6 +65,8 @@ Damage while the node runs is not noticed until it restarts.
 
 ## Not done
 
+All three were done [later](tenants.md), as was a run of the limits on v2.
+
 - Containers have only a loopback, so even a primary's app cannot call out.
 - No user namespace: root in a container is the host's root, with eight capabilities and the filter.
 - What an app writes to its root, `/tmp` or scratch is bounded only by the node's disk, and a container cannot

@@ -250,3 +250,23 @@ func TestBadInputIsRefusedAndTheNeighboursGoOn(t *testing.T) {
 	}
 	s.wentOn()
 }
+
+// No tenant can fill a disk this far, but something else on the machine can.
+func TestAServiceCanBeDeletedFromDisksThatAreQuiteFull(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "2GiB", nil)
+	keeper := b.Cluster.Deploy(rig.Quaystall(), "--primary", "paris")
+	b.succeed(b.write(writerNode, "POST /blobs/secret?bytes=%d", 400*mebibyte))
+	b.Verify()
+	for _, node := range b.Cluster.Nodes() {
+		b.Cluster.Must(b.Cluster.FillDisk(t.Context(), node.Name, 0))
+	}
+	keeper.Expect("503 full", writerNode, bookStall, aBooking)
+	b.Cluster.Run("delete", b.Name, "--yes", "--force")
+	b.Cluster.Eventually("the neighbour to have room again", func() error {
+		if answer := keeper.Send(writerNode, bookStall, aBooking); answer.Outcome() != "201" {
+			return errors.New(answer.Body)
+		}
+		return nil
+	})
+}
