@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -85,5 +88,53 @@ func expectSpread(t *testing.T, c *rig.Cluster) {
 		if most := slices.Max(counts); most >= 20 && slices.Min(counts) < most/8 {
 			t.Errorf("the nodes at %s hold %v members", site, counts)
 		}
+	}
+}
+
+// A drain asks for as many repairs as a loss does, and a minute sooner.
+func TestRepairsKeepWithinTheirPermitsAndBusyServicesGoFirst(t *testing.T) {
+	t.Parallel()
+	const sleepers, stateBytes = 5, 17 << 20 // too large to go without a permit
+	topology := rig.Sites(10*time.Millisecond, "london", "paris", "dublin", "oslo")
+	topology.RTTMillis["london"] = map[string]float64{"paris": 4, "dublin": 20, "oslo": 40}
+	topology.LinkMbit = 100
+	c := rig.Up(t, topology)
+	state := faults.ColdState(t, stateBytes)
+	var services []*rig.Service
+	for i := range sleepers {
+		services = append(services, c.Deploy(rig.Quaystall().With(drowsy).With(rig.Spec{"name": fmt.Sprint("idle-", i)}), "--primary", "london", "--import", state))
+	}
+	busy := c.Deploy(rig.Quaystall(), "--primary", "london", "--import", state)
+	clients := busy.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
+	awaitShelved(c, "idle-")
+
+	began := time.Now()
+	c.Run("node", "drain", "paris-1")
+	var events []event.Event
+	c.Must(c.TryJSON(&events, "events", "--limit", "1000"))
+	inTransit, sleepersBegun := map[string]bool{}, 0
+	for _, e := range events {
+		switch {
+		case e.Time.Before(began):
+		case e.Kind == "copied":
+			delete(inTransit, e.Service)
+		case e.Kind == "copy-started" && e.Service == busy.Name:
+			if sleepersBegun > placement.PermitsPerSite {
+				t.Errorf("the busy service's copy began after %d of sleeping ones", sleepersBegun)
+			}
+		case e.Kind == "copy-started":
+			sleepersBegun++
+			if inTransit[e.Service] = true; len(inTransit) > placement.PermitsPerSite {
+				t.Errorf("copies of %v are in transit at once", inTransit)
+			}
+		}
+	}
+	if sleepersBegun != sleepers {
+		t.Errorf("%d of %d sleeping services were copied", sleepersBegun, sleepers)
+	}
+	clients.Writes(100)
+	clients.Check(check.Options{})
+	for _, service := range append(services, busy) {
+		service.Verify()
 	}
 }

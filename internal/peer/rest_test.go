@@ -1,0 +1,77 @@
+package peer_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+)
+
+// restingCluster is large enough for heartbeats to rest, and has waited until they do.
+func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
+	var nodes []id.Node
+	for i := range 12 {
+		nodes = append(nodes, id.Node(fmt.Sprint("n", i+10)))
+	}
+	c := peertest.New(t, nodes...)
+	self := c.Mesh(nodes[0])
+	sent := func(peerIndex int) uint64 { return self.Stats()[peerIndex].SentBytes }
+	// Heartbeats to a peer that is heeded are the clock by which those to another are counted.
+	var heeded, other uint64
+	peertest.Until(t, "heartbeats to rest", func() bool {
+		self.Heed(nodes[1])
+		const span = 600 // bytes, or some twenty heartbeats
+		if sent(0)-heeded < span {
+			return false
+		}
+		rested := sent(1)-other < span/3
+		heeded, other = sent(0), sent(1)
+		return rested
+	})
+	return c, nodes
+}
+
+func TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds(t *testing.T) {
+	t.Parallel()
+	c, nodes := restingCluster(t)
+	lost, others := nodes[len(nodes)-1], nodes[:len(nodes)-1]
+	c.Isolate(lost)
+	for _, node := range others {
+		c.Await(node, lost, false)
+		c.Await(lost, node, false)
+		if c.Mesh(lost).Answers(node) {
+			t.Errorf("%s answers, though it is down", node)
+		}
+	}
+	c.Heal()
+	for _, node := range others {
+		c.Await(node, lost, true)
+		peertest.Until(t, "it to answer again", func() bool { return c.Mesh(lost).Answers(node) })
+	}
+	for _, stats := range c.Mesh(others[0]).Stats() {
+		if stats.Node != lost && stats.Downs > 0 {
+			t.Errorf("the alarm took %s down: %+v", stats.Node, stats)
+		}
+	}
+}
+
+func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
+	t.Parallel()
+	c, nodes := restingCluster(t)
+	self, far := c.Mesh(nodes[0]), nodes[2]
+	_ = c.Mesh(far).Close()
+	c.Await(nodes[0], far, false)
+	c.SetRTT(nodes[0], far, peer.HeedFor/3) // longer than the timeout
+	c.Start(far).Handle("echo", echo)
+	c.Await(nodes[0], far, true)
+	for range 8 { // which outlasts the heed of a new session
+		if _, err := self.Call(t.Context(), far, "echo", nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if stats := self.Stats()[1]; stats.Downs != 1 {
+		t.Errorf("it went down after its restart: %+v", stats)
+	}
+}
