@@ -163,22 +163,26 @@ func (h *Host) start(m *member, found bool) *member {
 	if h.stopped {
 		return nil
 	}
-	var ctx context.Context
-	ctx, m.stop = context.WithCancelCause(context.Background())
+	m.ctx, m.stop = context.WithCancelCause(context.Background())
+	m.life.found, m.attendant = found, notify.NewWorker(m.attend)
 	h.members[m.id] = m
-	go func() {
-		defer close(m.done)
-		if err := m.run(ctx, found); errors.Is(err, errRemoved) && ctx.Err() == nil {
-			// The log stays: its last roster keeps former members from reviving an old group.
-			if err := errors.Join(h.spares.keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
-				m.logger.Warn("erasing a copy that left its group", "error", err)
-			}
-		}
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(h.members, m.id)
-	}()
+	context.AfterFunc(m.ctx, m.attendant.Raise)
+	m.attendant.Raise()
 	return m
+}
+
+// retire forgets a member that has ended, and erases its copy if its group removed it.
+func (h *Host) retire(m *member, removed bool) {
+	defer close(m.done)
+	if removed {
+		// The log stays: its last roster keeps former members from reviving an old group.
+		if err := errors.Join(h.spares.keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
+			m.logger.Warn("erasing a copy that left its group", "error", err)
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.members, m.id)
 }
 
 func (h *Host) receive(from id.Node, topic string, msg []byte) {

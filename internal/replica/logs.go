@@ -9,27 +9,19 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 )
 
-// sharedLog is one opening of the log that all of a node's members share.
-type sharedLog struct {
-	*wal.WAL
-	// broken is closed when it has failed and is to be opened anew.
-	broken chan struct{}
-}
-
 // logKeeper reopens the node's log after a failure. No member goes on from where
 // it was: each rejoins its group as if the node had crashed.
 type logKeeper struct {
 	dir string
 
 	mu      sync.Mutex
-	current *sharedLog
+	current *wal.WAL
 }
 
-func (k *logKeeper) get() (*sharedLog, error) {
+func (k *logKeeper) get() (*wal.WAL, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.current != nil && k.current.Err() != nil {
-		close(k.current.broken)
 		_ = k.current.Close() // repeats the failure that the members are about to report
 		k.current = nil
 	}
@@ -38,7 +30,7 @@ func (k *logKeeper) get() (*sharedLog, error) {
 		if err != nil {
 			return nil, fmt.Errorf("open the log: %w", err)
 		}
-		k.current = &sharedLog{WAL: w, broken: make(chan struct{})}
+		k.current = w
 	}
 	return k.current, nil
 }

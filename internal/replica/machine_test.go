@@ -26,7 +26,7 @@ func (noNetwork) RTT(id.Node) time.Duration { return 0 }
 func newLoneMachine(t *testing.T, hasCopy bool) *machine {
 	logs, err := wal.Open(crashdisk.New(1), "log", wal.Options{})
 	must(t, err)
-	s := &stay{member: &member{}, logs: &sharedLog{WAL: logs}, started: make(chan struct{})}
+	s := &stay{member: &member{}, logs: logs, started: make(chan struct{})}
 	s.machine = newMachine(t.Context(), s)
 	config := driver.Config{Self: "a", WAL: logs, Network: noNetwork{}, Machine: s.machine, Contacts: func() []id.Node { return nil }}
 	if hasCopy {

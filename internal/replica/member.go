@@ -68,6 +68,10 @@ type member struct {
 
 	wakefulness wakefulness
 
+	attendant *notify.Worker
+	life      life
+	// ctx ends with stop, and done is closed once the member has let go of everything.
+	ctx  context.Context
 	stop context.CancelCauseFunc
 	done chan struct{}
 }
@@ -92,43 +96,61 @@ func (m *member) spec() *spec.Spec {
 	return m.published.Load()
 }
 
-// run keeps the member in its group, and returns why it no longer should be.
-func (m *member) run(ctx context.Context, found bool) error {
-	for delay := firstRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
-		began := time.Now()
-		err := m.runStay(ctx, found)
-		found = false
-		if ctx.Err() != nil || errors.Is(err, errRemoved) {
-			return err
+// life is how far a member has got. Only its attendant uses it.
+type life struct {
+	// found is set until the stay that founds the group has been tried.
+	found, over  bool
+	began        time.Time // the last stay
+	restartDelay time.Duration
+}
+
+// attend keeps the member in its group. It is called whenever that may need something.
+func (m *member) attend() {
+	for l := &m.life; !l.over; {
+		err := m.tendStay()
+		if err == nil {
+			return
 		}
-		last := m.failure.Swap(&err)
-		if isDamage(err) {
-			m.distrust(err)
-		} else if last == nil || (*last).Error() != err.Error() {
-			m.record("member-failed", fmt.Sprintf("stopped answering, and will rejoin when it can: %v", err))
-		}
-		if time.Since(began) >= steadyAfter {
-			delay = firstRestartDelay
-		}
-		if !m.stayAway(ctx, delay) {
-			return context.Cause(ctx)
+		if l.over = m.ctx.Err() != nil || errors.Is(err, errRemoved) || !m.recoverFrom(err); l.over {
+			m.host.retire(m, errors.Is(err, errRemoved) && m.ctx.Err() == nil)
 		}
 	}
 }
 
-func (m *member) runStay(ctx context.Context, found bool) error {
-	s, err := startStay(ctx, m, found)
-	if err != nil {
-		return err
+// tendStay begins a stay if there is none. If that has ended, it returns why.
+func (m *member) tendStay() (err error) {
+	s := m.stay.Load()
+	if s == nil {
+		found := m.life.found
+		m.life.found, m.life.began = false, time.Now()
+		if s, err = startStay(m.ctx, m, found); err != nil {
+			return err
+		}
+		m.failure.Store(nil)
+		m.stay.Store(s)
 	}
-	m.failure.Store(nil)
-	m.stay.Store(s)
-	err = s.run(ctx)
-	roster := nodesOf(s.driver.Status())
-	m.roster.Store(&roster)
-	m.stay.Store(nil)
-	m.changed.Broadcast()
+	if err = s.observe(); err != nil {
+		s.end(err)
+		m.roster.Store(new(nodesOf(s.driver.Status())))
+		m.stay.Store(nil)
+		m.changed.Broadcast()
+	}
 	return err
+}
+
+// recoverFrom waits before the next stay, and reports whether there is to be one.
+func (m *member) recoverFrom(err error) bool {
+	last := m.failure.Swap(&err)
+	if isDamage(err) {
+		m.distrust(err)
+	} else if last == nil || (*last).Error() != err.Error() {
+		m.record("member-failed", fmt.Sprintf("stopped answering, and will rejoin when it can: %v", err))
+	}
+	l := &m.life
+	if l.restartDelay = min(max(2*l.restartDelay, firstRestartDelay), maxRestartDelay); time.Since(l.began) >= steadyAfter {
+		l.restartDelay = firstRestartDelay
+	}
+	return m.stayAway(m.ctx, l.restartDelay)
 }
 
 func (m *member) stayAway(ctx context.Context, d time.Duration) bool {

@@ -8,6 +8,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -127,6 +128,9 @@ func (m *member) tick(now time.Time, freeBytes int64) {
 		s.machine.shelf.tick()
 	}
 	s.tendRoom(freeBytes)
+	if err := s.logs.Err(); err != nil {
+		s.fail(fmt.Errorf("the node's log failed: %w", err))
+	}
 }
 
 // interrupted reports whether the app cannot be used just now, for an election or

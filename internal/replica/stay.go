@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,13 +30,15 @@ const (
 // fails. The group treats the next as a member that crashed (I8).
 type stay struct {
 	member  *member
-	logs    *sharedLog
+	logs    *wal.WAL
 	machine *machine
 
 	// started is closed once driver is set. The driver can call the machine before that.
 	started chan struct{}
 	driver  *driver.Driver
-	failed  chan error
+	failure atomic.Pointer[error] // the first
+	// removedAt is when the member heard that it is none. Only its attendant uses it.
+	removedAt time.Time
 
 	// admitted is set once the member has caught up, and so may answer (I8).
 	admitted atomic.Bool
@@ -73,7 +74,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 		return nil, err
 	}
 	s := &stay{
-		member: m, logs: logs, started: make(chan struct{}), failed: make(chan error, 1),
+		member: m, logs: logs, started: make(chan struct{}),
 	}
 	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: func() int64 { return m.spec().Limits.LogBytes }}
 	s.retainedBytes = s.room.retainBytes(h.freeBytes())
@@ -90,8 +91,8 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	}
 	s.driver, err = start(driver.Config{
 		Self: h.Self, Site: h.Site, F: m.spec().F, Service: m.id,
-		WAL: logs.WAL, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Foresee: s.machine.foresee, Mark: mark,
-		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, Logger: m.logger,
+		WAL: logs, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Foresee: s.machine.foresee, Mark: mark,
+		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, OnChange: m.attendant.Raise, Logger: m.logger,
 	})
 	close(s.started)
 	if err != nil {
@@ -100,12 +101,11 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	return s, nil
 }
 
-// run returns why the stay ended, once it has let go of everything.
-func (s *stay) run(ctx context.Context) error {
-	err := s.watch(ctx)
+// end lets go of everything.
+func (s *stay) end(why error) {
 	s.machine.shelf.attendant.Stop()
 
-	clean := errors.Is(err, errShutdown)
+	clean := errors.Is(why, errShutdown)
 	if clean {
 		s.leave()
 	}
@@ -114,47 +114,46 @@ func (s *stay) run(ctx context.Context) error {
 	if closeErr := s.machine.drop(clean); closeErr != nil {
 		s.member.logger.Warn("closing the volume", "error", closeErr)
 	}
-	return err
 }
 
-func (s *stay) watch(ctx context.Context) error {
-	var removed <-chan time.Time
-	for {
-		changed := s.driver.Changed()
-		status := s.driver.Status()
-		for _, m := range status.Members {
-			if m.Node == status.Leader {
-				s.leader.Store(&Place{m.Node, m.Site})
-			}
-		}
-		s.admitted.Store(status.Admitted && status.HasCopy)
-		s.nodes.Store(new(nodesOf(status)))
-		s.witness.Store(status.Kind == driver.Witness)
-		s.member.alert()
-		if !status.Removed {
-			removed = nil
-		} else if removed == nil {
-			removed = time.After(removedLinger)
-		}
-		if status.Kind == driver.Witness && status.Admitted {
-			if err := s.machine.erase(); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-changed:
-		case <-removed:
-			return errRemoved
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case err := <-s.failed:
-			return err
-		case <-s.driver.Failed():
-			return s.driver.Err()
-		case <-s.logs.broken:
-			return fmt.Errorf("the node's log failed: %w", s.logs.Err())
+// observe takes in the group's standing. It returns why the stay must end, if it must.
+func (s *stay) observe() error {
+	status := s.driver.Status()
+	for _, m := range status.Members {
+		if m.Node == status.Leader {
+			s.leader.Store(&Place{m.Node, m.Site})
 		}
 	}
+	s.admitted.Store(status.Admitted && status.HasCopy)
+	s.nodes.Store(new(nodesOf(status)))
+	s.witness.Store(status.Kind == driver.Witness)
+	if err := s.fault(); err != nil {
+		return err
+	}
+	s.member.alert()
+	switch {
+	case !status.Removed:
+		s.removedAt = time.Time{}
+	case s.removedAt.IsZero():
+		s.removedAt = time.Now()
+		time.AfterFunc(removedLinger, s.member.attendant.Raise)
+	case time.Since(s.removedAt) >= removedLinger:
+		return errRemoved
+	}
+	if status.Kind == driver.Witness && status.Admitted {
+		return s.machine.erase()
+	}
+	return nil
+}
+
+func (s *stay) fault() error {
+	if err := context.Cause(s.member.ctx); err != nil {
+		return err
+	}
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return s.driver.Err()
 }
 
 func (s *stay) includes(node id.Node) bool { return slices.Contains(*s.nodes.Load(), node) }
@@ -184,10 +183,8 @@ func (s *stay) leave() {
 
 // fail ends the stay. It never blocks.
 func (s *stay) fail(err error) {
-	select {
-	case s.failed <- err:
-	default:
-	}
+	s.failure.CompareAndSwap(nil, &err)
+	s.member.attendant.Raise()
 }
 
 func (s *stay) group() *driver.Driver {

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 var service = id.Service{Name: "shop", Incarnation: 1}
@@ -45,6 +46,7 @@ type testNode struct {
 	events   []string
 
 	machine machine
+	changed notify.Signal
 }
 
 type parcel struct {
@@ -149,6 +151,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 		Service: service, Self: n.name, Site: id.Site(n.name), F: f, WAL: w, Network: n,
 		Machine: &n.machine, Mark: n.machine.reopen(), RetainBytes: n.c.retain,
 		Contacts: func() []id.Node { return []id.Node{"n0", "n1"}[:min(2, len(n.c.nodes))] },
+		OnChange: n.changed.Broadcast,
 		OnEvent: func(kind, _ string) {
 			n.c.mu.Lock()
 			defer n.c.mu.Unlock()

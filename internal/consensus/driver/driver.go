@@ -99,7 +99,10 @@ type Config struct {
 	// OnEvent, if set, is told of elections, rejoins and the like. It must not
 	// call the Driver.
 	OnEvent func(kind, message string)
-	Logger  *slog.Logger
+	// OnChange, if set, is told when the Standing in [Driver.Status] changes, as it
+	// does at a failure. It must not block or call the Driver.
+	OnChange func()
+	Logger   *slog.Logger
 }
 
 // Driver is a running member of a group, or a node that is waiting to be one.
@@ -111,7 +114,6 @@ type Driver struct {
 	ctx       context.Context // ends when the Driver stops or fails
 	cancel    context.CancelFunc
 	stopOnce  sync.Once
-	failed    chan struct{}
 	timer     *time.Timer
 	lease     atomic.Pointer[group.Lease]
 	wantLease atomic.Bool
@@ -128,7 +130,6 @@ type Driver struct {
 	cancelFetch  context.CancelFunc // of the Fetch in progress
 	stepped      broadcast
 	leaseChanged broadcast
-	changed      broadcast
 }
 
 // FoundingMark is the mark with which a state must be durable before [Found].
@@ -165,7 +166,7 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 		config.OnEvent = func(string, string) {}
 	}
 	d := &Driver{
-		config: config, log: config.WAL.Log(config.Service.String()), failed: make(chan struct{}), timerAt: group.Never,
+		config: config, log: config.WAL.Log(config.Service.String()), timerAt: group.Never,
 	}
 	d.inputs, d.syncs, d.tasks = notify.NewWorker(d.takeInputs), notify.NewWorker(d.sync), notify.NewWorker(d.runTask)
 	d.timer = time.AfterFunc(group.Never, func() { d.wantTick.Store(true); d.inputs.Raise() })
@@ -230,7 +231,9 @@ func (d *Driver) publish(lease group.Lease, standing group.Standing) {
 	}
 	if standing != d.standing {
 		d.standing = standing
-		d.changed.wake()
+		if d.config.OnChange != nil {
+			d.config.OnChange()
+		}
 	}
 }
 
@@ -252,7 +255,6 @@ func (d *Driver) halt(failure error) {
 	if failure != nil {
 		d.err = fmt.Errorf("group %s: %w", d.config.Service, failure)
 		standing.Problem = "it has failed: " + failure.Error()
-		close(d.failed)
 	}
 	d.publish(group.Lease{}, standing)
 	d.send(d.group.Absences())
@@ -282,11 +284,8 @@ func (d *Driver) Stop(clean bool) {
 	})
 }
 
-// Failed is closed when a disk error, the Machine or a broken invariant has ended
-// the Driver. The caller then calls Stop, and may Start another.
-func (d *Driver) Failed() <-chan struct{} { return d.failed }
-
-// Err returns why the Driver failed, or nil.
+// Err is nil until a disk error, the Machine or a broken invariant ends the
+// Driver. The caller then calls Stop, and may Start another.
 func (d *Driver) Err() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -305,14 +304,6 @@ func (d *Driver) Status() Status {
 	status := d.group.Status()
 	status.Standing = d.standing
 	return status
-}
-
-// Changed returns a channel that is closed at the next change of the Standing in
-// [Driver.Status]. Call it before Status, so that no change is missed.
-func (d *Driver) Changed() <-chan struct{} {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.changed.next()
 }
 
 // ErrGap reports a log that does not continue a state.

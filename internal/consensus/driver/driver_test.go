@@ -58,7 +58,7 @@ func TestOnlyTheLeaderOfTheTermMayProposeOrConfirm(t *testing.T) {
 func TestACutOffLeaderIsReplacedAndLosesItsUncommittedEntries(t *testing.T) {
 	c := formed(t, 3, 1)
 	old := c.nodes[0]
-	term, changed := old.machine.term(), old.driver.Changed()
+	term, changed := old.machine.term(), old.changed.Wait()
 	must(t, old.driver.Confirm(t.Context(), term))
 	c.mu.Lock()
 	old.isolated = true
@@ -314,7 +314,9 @@ func TestAFailureEndsOneMemberAndTheOthersCarryOn(t *testing.T) {
 			n := c.nodes[0]
 			inject(n)
 			must(t, n.driver.Propose(n.machine.term(), []byte{1}))
-			<-n.driver.Failed()
+			for changed := n.changed.Wait(); n.driver.Err() == nil; changed = n.changed.Wait() {
+				<-changed
+			}
 			if err := n.driver.Err(); !errors.Is(err, cause) {
 				t.Errorf("it failed with %v", err)
 			}

@@ -111,16 +111,16 @@ type trafficReport struct {
 	Apart map[string]traffic.Counts `json:"apart"`
 }
 
-func (q trafficQuery) selects(service catalog.Service) bool {
+func (q trafficQuery) selects(service catalog.Brief) bool {
 	name := service.ID.Name
-	return service.State != catalog.Deleted && q.Caller.Owns(service) &&
+	return service.State != catalog.Deleted && q.Caller.is(service.Tenant) &&
 		cmp.Or(q.Service, name) == name && strings.Contains(name, q.Search)
 }
 
 // selectedTraffic visits the selected services that have had requests at this gateway.
 func (s *Server) selectedTraffic(q trafficQuery, visit func(string, traffic.Counts)) {
 	for name, counts := range s.Traffic.Last() {
-		if service, ok := s.Catalog.Service(name); ok && q.selects(service) {
+		if service, ok := s.Catalog.Service(name); ok && q.selects(service.Brief()) {
 			visit(name, *counts)
 		}
 	}
@@ -187,7 +187,7 @@ func (s *Server) copiesInTransit(ctx context.Context, query trafficQuery) []plac
 	permits, _ := s.Catalog.Permits(ctx) // the rest is worth showing without them
 	return slices.DeleteFunc(permits, func(p placement.Permit) bool {
 		service, ok := s.Catalog.Service(p.Service.Name)
-		return !ok || !query.selects(service)
+		return !ok || !query.selects(service.Brief())
 	})
 }
 
@@ -208,7 +208,7 @@ func (s *Server) survey(query trafficQuery) Overview {
 		if !query.selects(service) {
 			continue
 		}
-		row := ServiceOverview{Name: service.ID.Name, State: service.State, Consistency: service.Spec.Consistency, Members: len(service.Members)}
+		row := ServiceOverview{Name: service.ID.Name, State: service.State, Consistency: service.Consistency, Members: len(service.Members)}
 		for _, node := range service.Members {
 			if site := siteOf[node]; site != nil {
 				site.Members++

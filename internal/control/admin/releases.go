@@ -86,7 +86,7 @@ func (s *Server) redeploy(r *http.Request, progress func(replica.Progress)) (Dep
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {
 		err = s.receiveImage(service, request, payload)
-	} else if !slices.Contains(imagesOf(service), request.ImageDigest) {
+	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
 		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
 	}
 	if err != nil {
@@ -241,8 +241,4 @@ func (s *Server) holdImage(digest string) (letGo func()) {
 		i := slices.Index(s.heldImages, digest)
 		s.heldImages = slices.Delete(s.heldImages, i, i+1)
 	}
-}
-
-func imagesOf(service catalog.Service) []string {
-	return append([]string{service.ImageDigest}, service.KeptImages...)
 }

@@ -51,7 +51,7 @@ func (s *Server) Run(ctx context.Context) {
 // heard from.
 func (s *Server) sweepDeploys(ctx context.Context, before map[id.Service]time.Time) map[id.Service]time.Time {
 	heard := make(map[id.Service]time.Time)
-	var creating []catalog.Service
+	var creating []catalog.Brief
 	for service := range s.Catalog.All() {
 		if service.State == catalog.Creating {
 			creating = append(creating, service)
@@ -85,7 +85,7 @@ func (s *Server) usedImages() map[string]bool {
 	s.mu.Unlock()
 	digests = append(digests, s.Host.ImagesInUse()...)
 	for service := range s.Catalog.All() {
-		digests = append(digests, imagesOf(service)...)
+		digests = append(digests, service.Images...)
 	}
 	used := make(map[string]bool)
 	for _, digest := range digests {

@@ -180,8 +180,7 @@ func (c *Catalog) decode(key string, value []byte) (bool, error) {
 // encode returns the mirror's record under a key, as it is stored.
 func (c *Catalog) encode(key string) ([]byte, error) {
 	if name, ok := strings.CutPrefix(key, serviceKind); ok {
-		s, _ := c.Service(name)
-		return json.Marshal(s)
+		return json.Marshal(c.record(name).service())
 	}
 	if name, ok := strings.CutPrefix(key, nodeKind); ok {
 		return json.Marshal(c.nodeRecord(id.Node(name)))

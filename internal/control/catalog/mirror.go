@@ -26,12 +26,13 @@ type Mirror struct {
 	domainSuffix string
 
 	mu       sync.RWMutex
-	services map[string]Service
+	services map[string]*packed
+	desk     desk
 	nodes    map[id.Node]Node
 	dropped  map[id.Node]Node // the revoked
 	tenants  map[id.Tenant]tenant.Tenant
-	// claimants lists the services that claim each host. There are two only for
-	// as long as the tombstone of the former holder is on its way.
+	// claimants lists the services that claim each host other than their name. There are
+	// two only for as long as the tombstone of the former holder is on its way.
 	claimants map[string][]string
 	loaded    bool
 	changed   chan struct{}
@@ -47,7 +48,7 @@ type Mirror struct {
 func newMirror(domain string) *Mirror {
 	return &Mirror{
 		domainSuffix: "." + spec.CanonicalHost(domain),
-		services:     make(map[string]Service),
+		services:     make(map[string]*packed),
 		nodes:        make(map[id.Node]Node),
 		dropped:      make(map[id.Node]Node),
 		tenants:      make(map[id.Tenant]tenant.Tenant),
@@ -63,45 +64,58 @@ func newMirror(domain string) *Mirror {
 func (m *Mirror) Lookup(host string) (Service, error) {
 	claim := m.claim(spec.CanonicalHost(host))
 	m.mu.RLock()
-	defer m.mu.RUnlock()
-	names := m.claimants[claim]
-	if len(names) == 0 {
-		if !m.loaded {
-			return Service{}, ErrNotLoaded
-		}
-		return Service{}, ErrUnknownService
+	holder, loaded := m.services[claim], m.loaded
+	if names := m.claimants[claim]; len(names) > 0 && (holder == nil || holder.State == Deleted) {
+		holder = m.services[names[len(names)-1]]
 	}
-	service := m.services[names[len(names)-1]]
-	if service.State != Ready {
+	m.mu.RUnlock()
+	switch {
+	case holder != nil && holder.State == Ready:
+		return m.desk.use(holder), nil
+	case holder != nil && holder.State == Creating:
 		return Service{}, ErrCreating
+	case !loaded:
+		return Service{}, ErrNotLoaded
 	}
-	return service, nil
+	return Service{}, ErrUnknownService
 }
 
 // Service returns the record under a name, which may be a tombstone.
 func (m *Mirror) Service(name string) (Service, bool) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	service, ok := m.services[name]
-	return service, ok
+	record := m.record(name)
+	return m.desk.use(record), record != nil
 }
 
-// Services returns all records, tombstones included, by name.
+func (m *Mirror) record(name string) *packed {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.services[name]
+}
+
+// Services returns all records, tombstones included, by name. It unpacks each.
 func (m *Mirror) Services() []Service {
 	m.mu.RLock()
-	services := slices.Collect(maps.Values(m.services))
+	records := slices.Collect(maps.Values(m.services))
 	m.mu.RUnlock()
-	slices.SortFunc(services, func(a, b Service) int { return cmp.Compare(a.ID.Name, b.ID.Name) })
+	slices.SortFunc(records, func(a, b *packed) int { return cmp.Compare(a.ID.Name, b.ID.Name) })
+	services := make([]Service, len(records))
+	for i, record := range records {
+		services[i] = record.service()
+	}
 	return services
 }
 
-// All yields every record in no order, and more cheaply than [Mirror.Services]. The
-// loop's body must be brief, and must not use the Mirror.
-func (m *Mirror) All() iter.Seq[Service] {
-	return func(yield func(Service) bool) {
+// All yields the brief of every record, in no order. The loop's body must be quick,
+// and must not use the Mirror.
+func (m *Mirror) All() iter.Seq[Brief] {
+	return func(yield func(Brief) bool) {
 		m.mu.RLock()
 		defer m.mu.RUnlock()
-		maps.Values(m.services)(yield)
+		for _, record := range m.services {
+			if !yield(record.Brief) {
+				return
+			}
+		}
 	}
 }
 
@@ -192,9 +206,13 @@ func (m *Mirror) putService(s Service) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	record, err := pack(s)
+	if err != nil {
+		return false, err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := m.services[name]
+	known := m.services[name].service()
 	if !s.newerThan(known) {
 		return false, nil
 	}
@@ -205,9 +223,12 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		}
 	}
 	for _, claim := range m.claims(s) {
-		m.claimants[claim] = append(m.claimants[claim], name)
+		if claim != name {
+			m.claimants[claim] = append(m.claimants[claim], name)
+		}
 	}
-	m.services[name] = s
+	m.services[name] = record
+	m.desk.keep(record, s)
 	m.primaries[known.Primary]--
 	m.primaries[s.Primary]++
 	if m.changes++; len(m.recent) == 2*maxRecent {
