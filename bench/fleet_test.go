@@ -110,9 +110,16 @@ func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 	if phase("day") {
 		alone = f.playDay("alone")
 	}
+	var fewer idleCost
 	for _, services := range numbers(b, *fleetServices) {
 		f.deployUpTo(services)
-		f.measureIdle(fmt.Sprint(services, " services"), empty)
+		name := fmt.Sprint(services, " services")
+		cost := f.measureIdle(name, empty)
+		if fewer.members > 0 {
+			// This leaves out what a node pays once, at its first use.
+			f.table.AtMost(name+": each further idle member", "%.0f KB", (cost.memoryBytes-fewer.memoryBytes)/(cost.members-fewer.members)/1e3, 100)
+		}
+		fewer = cost
 	}
 	if phase("wake") {
 		f.measureWakes()
