@@ -51,7 +51,7 @@ func BenchmarkLiteFS(b *testing.B) {
 
 	path := filepath.Join(b.TempDir(), "record")
 	defer CollectRarely()()
-	clients, err := load.Start(b.Context(), load.Config{Gateways: gateways, Path: path, Bare: true, Level: "eventual", Demand: curve.scaled(), Mix: dayMix()})
+	clients, err := load.Start(b.Context(), load.Config{Gateways: gateways, Path: path, Bare: true, Level: "eventual", Demand: curve.scaled(), Mix: dayMix(), MaxInFlight: 3000})
 	must(b, err)
 	Hold(b, length-clients.Elapsed())
 	written := clients.Writes()
@@ -124,17 +124,33 @@ func (l *liteFS) load(seed string) {
 	}
 }
 
-// frontFor does for LiteFS what its host's proxy would, and returns its own URL.
+// frontFor does for LiteFS what its host's proxy would, and returns its own URL. It
+// turns writes away once many are waiting, or they would use up the sockets that reads need.
 func frontFor(b *testing.B, reads, writes string) string {
-	server := httptest.NewServer(&httputil.ReverseProxy{
-		Transport: &http.Transport{MaxIdleConnsPerHost: 512},
-		ErrorLog:  log.New(io.Discard, "", 0),
-		Rewrite: func(r *httputil.ProxyRequest) {
-			if r.Out.URL.Scheme, r.Out.URL.Host = "http", writes; r.In.Method == http.MethodGet {
-				r.Out.URL.Host = reads
-			}
-		},
-	})
+	const maxWaitingWrites = 128
+	waiting := make(chan struct{}, maxWaitingWrites)
+	toReads, toWrites := proxyTo(reads), proxyTo(writes)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			toReads.ServeHTTP(w, r)
+			return
+		}
+		select {
+		case waiting <- struct{}{}:
+			defer func() { <-waiting }()
+			toWrites.ServeHTTP(w, r)
+		default:
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
 	b.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	return server.URL
+}
+
+func proxyTo(address string) http.Handler {
+	return &httputil.ReverseProxy{
+		Transport: &http.Transport{MaxIdleConnsPerHost: 512},
+		ErrorLog:  log.New(io.Discard, "", 0),
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", address },
+	}
 }
