@@ -46,6 +46,7 @@ type front struct {
 
 	certificates *certs.Source
 	servers      []*http.Server
+	stragglers   stragglers
 }
 
 // A port never fills up: requests may hold only so many of its connections, and
@@ -128,6 +129,7 @@ func (n *node) openCertificates() (err error) {
 // serveFront runs the servers until [front.stop], and the rest until ctx ends.
 func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 	f, plain := &n.front, n.gateway.Server()
+	plain.Handler = f.stragglers.count(plain.Handler)
 	f.servers = append(f.servers, plain)
 	if f.secure != nil {
 		if n.HTTPS.Only {
@@ -135,7 +137,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		}
 		plain.Handler = f.certificates.Challenges(plain.Handler)
 		secure := n.gateway.Server()
-		secure.TLSConfig = f.certificates.TLS()
+		secure.Handler, secure.TLSConfig = f.stragglers.count(secure.Handler), f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
 		shedIdle(secure, f.crowdedAt())
@@ -157,6 +159,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 
 // stop lets requests finish until ctx ends, and then cuts off the rest.
 func (f *front) stop(ctx context.Context) error {
+	f.stragglers.await(ctx)
 	errs := make([]error, len(f.servers))
 	var stopping sync.WaitGroup
 	for i, server := range f.servers {
