@@ -348,7 +348,7 @@ See [tenants](tenants.md#bounding-what-an-app-writes). Found by filling a primar
 ## node: a stopping node closed its port on requests that it was still answering
 
 After `--drain` it closed its listeners and then finished its requests. A load balancer whose health check is refused may take the
-machine for dead and drop what it has in flight, as the load generator does. Handovers are usually over well within `--drain`, so
-`TestARollingRestartFailsNoRequest` showed this only with nodes built for the race detector: 146 attempts were dropped. The ports now
+machine for dead and drop what it has in flight, as the load generator does. Requests usually take far less than `--drain`, so
+`TestARollingRestartFailsNoRequest` showed this only with nodes slowed by the race detector: 146 attempts were dropped. The ports now
 stay open, with the health check at 503, until those requests have finished. Regression test:
 `TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish`.
