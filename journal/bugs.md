@@ -352,3 +352,7 @@ machine for dead and drop what it has in flight, as the load generator does. Req
 `TestARollingRestartFailsNoRequest` showed this only with nodes slowed by the race detector: 146 attempts were dropped. The ports now
 stay open, with the health check at 503, until those requests have finished. Regression test:
 `TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish`.
+
+With such nodes, and a second cluster on the same eight cores, that test then passed once and failed once, in another way: 696 attempts
+passed their clients' 5 s timeout. Both primaries had come to one node, and both handovers were made, one of them after 2.9 s. The
+checker found no broken promise. Overload is the likely cause, as the median read waited a second in an earlier such run; it was not proved.
