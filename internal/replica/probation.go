@@ -28,7 +28,9 @@ func (r *releaser) rehearse(ctx context.Context, pending release.Release) (err e
 	defer r.allowDiskOf(pending.Spec)()
 	view := r.tenure.store.volume.View()
 	defer view.Close()
-	mount, err := capture.New(filepath.Join(r.host.mountsDir(r.member.id), sourceRehearsal), view, capture.Options{Logger: r.member.logger})
+	mount, err := capture.New(filepath.Join(r.host.mountsDir(r.member.id), sourceRehearsal), view, capture.Options{
+		Crowded: r.tenure.stay.room.crowded, Logger: r.member.logger,
+	})
 	if err != nil {
 		return err
 	}
