@@ -89,6 +89,10 @@ code at the nodes. Without the ledger, a retry of a write that is in the backup 
 gateways' own IDs is a version, and versions begin again, so a restore resets it; otherwise every write without a key would be
 refused as too old.
 
+A snapshot was at first whatever version was committed. A review under load restored one that held a write still running, whose
+retry was then in doubt, with no fault at all. It now waits briefly for a quiet version, and so does an export
+(`TestABackupWaitsForARunningWrite`).
+
 The command compresses, checksums and uploads. That keeps the work off the nodes and the store's credentials out of the
 cluster, and means that the cluster cannot schedule backups by itself. The 2 GiB above took the command 72 MiB of memory
 and ran at 120 MB/s, which is about the simulated link's speed. Quaystall's seed does not compress.

@@ -19,8 +19,12 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
-const maxSourceLag = 1000
+const (
+	// maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
+	maxSourceLag = 1000
+	// quietWait is how long a snapshot or an export waits for running writes to finish.
+	quietWait = 5 * time.Second
+)
 
 // Manifest begins a snapshot, as JSON. Straight after it come the packed image, a
 // tar of the state and a tar of the ledger, all of one committed version.
@@ -85,7 +89,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream servedSt
 	if err := s.await(ctx, func() bool { return s.version() >= request.AtLeast }); err != nil {
 		return err
 	}
-	view := s.volume.View()
+	view := s.quietView(ctx)
 	defer view.Close()
 	w := bufio.NewWriterSize(stream, streamBufferBytes)
 	if err := s.member.writeCode(ctx, view, w); err != nil {
@@ -102,6 +106,23 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream servedSt
 		return err
 	}
 	return w.Flush()
+}
+
+// quietView returns the committed version, if possible one that holds no part of
+// an unfinished write. Any other is still a state that kill -9 could have left (I1).
+func (s *store) quietView(ctx context.Context) (view *volume.View) {
+	ctx, cancel := context.WithTimeout(ctx, quietWait)
+	defer cancel()
+	if s.await(ctx, func() bool {
+		if view = s.volume.View(); uint64(view.Version()) == s.quiet.Load() {
+			return true
+		}
+		view.Close()
+		return false
+	}) != nil {
+		return s.volume.View()
+	}
+	return view
 }
 
 // writeCode writes the manifest and the image of the release that goes with a view.

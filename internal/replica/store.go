@@ -46,6 +46,8 @@ type store struct {
 	reader   *reader.Reader
 	indexing atomic.Bool
 	shown    atomic.Uint64
+	// quiet is the last version at which no write request was running.
+	quiet atomic.Uint64
 	// committed is broadcast after each entry that is applied.
 	committed notify.Signal
 	pins      pins
@@ -110,6 +112,9 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 // show tells the reader of the committed version. The caller has the follower to itself.
 func (s *store) show() {
 	moment := s.follower.Moment()
+	if moment.Quiet {
+		s.quiet.Store(uint64(s.follower.Version()))
+	}
 	s.shown.Store(uint64(s.follower.Version()))
 	s.reader.Committed(s.follower.Version(), moment.Quiet, moment.Locks)
 }

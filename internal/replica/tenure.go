@@ -342,7 +342,7 @@ func (t *tenure) view(ctx context.Context) (*volume.View, error) {
 	if err := t.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	return t.store.volume.View(), nil
+	return t.store.quietView(ctx), nil
 }
 
 // await returns when done, which it asks again after each change to the member.

@@ -18,6 +18,7 @@
 //	POST /faults/wedge  answers, and then answers nothing again, /healthz included
 //
 // A booking with "X-Fault: crash" or "X-Fault: hang" does that once it has been saved.
+// With "X-Fault: dawdle" it then takes a second to answer.
 package apps
 
 import (

@@ -179,6 +179,8 @@ func (h *handler) inject(fault string) (known bool) {
 		os.Exit(1)
 	case "hang":
 		hang()
+	case "dawdle":
+		time.Sleep(time.Second)
 	case "wedge":
 		h.wedged.Store(true)
 		return true

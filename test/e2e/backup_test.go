@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -78,6 +79,30 @@ func TestABackupUnderLoadIsRestoredAsANewIncarnation(t *testing.T) {
 	clients.Check(check.Options{})
 	s.Expect("200", "paris-1", "GET /audit", "")
 	s.Verify()
+}
+
+func TestABackupWaitsForARunningWrite(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s, file := c.Deploy(rig.Hostile("renames")), filepath.Join(t.TempDir(), "backup")
+	book := func() rig.Answer {
+		return s.Send("paris-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "k", "X-Fault", "dawdle")
+	}
+	booked := make(chan rig.Answer, 1)
+	go func() { booked <- book() }()
+	c.Eventually("the booking to be committed", func() error {
+		if countBookings(s, "paris-1", 1) == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	c.Run("backup", s.Name, file)
+	first := <-booked
+	c.Run("delete", s.Name, "--yes")
+	c.Run("restore", file)
+	if again := book(); again.Outcome() != "201" || again.Body != first.Body {
+		t.Errorf("the retry got %s: %s", again.Outcome(), again.Body)
+	}
 }
 
 func TestABackupThatLosesItsSourceLeavesNothing(t *testing.T) {
