@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 	heartbeatProtocol = "driftwell-heartbeat/1"
 	pingBytes         = 8
 	pongBytes         = 16
+	// hearingBit, in a ping, says that its sender is getting pongs. That shows both
+	// directions to work as well as a pong does, and on another connection. So one
+	// lost packet, which stops its own for a round trip or two, is no silence.
+	hearingBit = 1 << 63
 	// beatsUntilDown divides Config.DownAfter into the time between heartbeats.
 	beatsUntilDown = 6
 	// maxExcused is how many beats of one silence a process may blame on its own
@@ -45,6 +51,8 @@ type pulse struct {
 	// answered is the latest ping to have had its pong, and ponged is raised by each pong.
 	answered atomic.Int64
 	ponged   chan struct{}
+	// pongedAt and heardAt are the times of the last pong, and of the last sign of life of either kind.
+	pongedAt, heardAt atomic.Int64
 }
 
 // exchangeHeartbeats marks the peer alive at its first pong, and returns once the
@@ -57,6 +65,7 @@ func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	// apart at any distance.
 	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
 
+	s.pulse = p
 	s.remote.mesh.Heed(s.remote.node) // to learn its distance
 
 	var wg sync.WaitGroup
@@ -132,7 +141,11 @@ func (p *pulse) spendBeat(interval time.Duration) int64 {
 // ping cannot block: far fewer go unanswered than the socket holds.
 func (p *pulse) ping() (sent time.Duration, err error) {
 	sent = time.Since(p.start)
-	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(make([]byte, 0, pingBytes), uint64(sent))); err != nil {
+	ping := uint64(sent)
+	if at := time.Duration(p.pongedAt.Load()); at > 0 && sent-at < p.interval()*3/2 {
+		ping |= hearingBit
+	}
+	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(make([]byte, 0, pingBytes), ping)); err != nil {
 		return sent, fmt.Errorf("heartbeats: %w", err)
 	}
 	return sent, nil
@@ -143,14 +156,15 @@ func (p *pulse) hasAnswered(sent time.Duration) bool { return time.Duration(p.an
 func (p *pulse) hear() error {
 	var samples [rttSamples]time.Duration
 	pong := make([]byte, pongBytes)
-	var last time.Duration
 	for n := 0; ; n++ {
 		if _, err := io.ReadFull(p.conn, pong); err != nil {
 			return err
 		}
-		p.beatsLeft.Store(beatsUntilDown)
-		p.excused.Store(0)
-		sent := time.Duration(binary.BigEndian.Uint64(pong))
+		sent := time.Duration(binary.BigEndian.Uint64(pong) &^ hearingBit)
+		// A pause between pings is no silence of the peer's.
+		expected := sent + time.Duration(p.session.remote.rtt.Load()) - p.interval()
+		p.noteSilence("pongs", &p.pongedAt, expected)
+		p.noteLife(expected)
 		p.answered.Store(int64(sent))
 		p.session.remote.doubted.Store(false)
 		select {
@@ -161,32 +175,54 @@ func (p *pulse) hear() error {
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))
 		p.session.remote.latest.Store(int64(min(samples[n%rttSamples], samples[max(n-1, 0)%rttSamples])))
-		last = p.noteSilence(last, sent)
 		if n == 0 {
 			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
 	}
 }
 
-// noteSilence logs the gaps by which an operator can choose a timeout, and returns the time of this pong.
-func (p *pulse) noteSilence(lastPong, sent time.Duration) time.Duration {
-	r, now := p.session.remote, time.Since(p.start)
-	interval := r.mesh.downAfter / beatsUntilDown
-	// A pause between pings is no silence of the peer's.
-	if silence := now - max(lastPong, sent+time.Duration(r.rtt.Load())-interval); silence > 2*interval {
-		r.mesh.log.Debug("a peer was silent", "peer", r.node, "ms", silence.Milliseconds())
+func (p *pulse) interval() time.Duration { return p.session.remote.mesh.downAfter / beatsUntilDown }
+
+func (p *pulse) noteLife(expected time.Duration) {
+	p.beatsLeft.Store(beatsUntilDown)
+	p.excused.Store(0)
+	p.noteSilence("all", &p.heardAt, expected)
+}
+
+// noteSilence sets last to now, and logs the gaps by which an operator can choose a timeout.
+func (p *pulse) noteSilence(of string, last *atomic.Int64, expected time.Duration) {
+	now := time.Since(p.start)
+	if silence := now - max(time.Duration(last.Swap(int64(now))), expected); silence > 2*p.interval() {
+		p.session.remote.mesh.log.Debug("a peer was silent", "peer", p.session.remote.node, "of", of, "ms", silence.Milliseconds())
 	}
-	return now
 }
 
 // answerHeartbeats returns when conn fails. The node that dialled it is the one
 // to care why.
-func answerHeartbeats(conn net.Conn, boot uint64) {
-	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), boot)
+func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
+	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), m.boot)
 	err := conn.SetDeadline(time.Time{}) // the handshake's
 	for err == nil {
-		if _, err = io.ReadFull(conn, pong[:pingBytes]); err == nil {
-			_, err = conn.Write(pong)
+		if _, err = io.ReadFull(conn, pong[:pingBytes]); err != nil {
+			return
 		}
+		if binary.BigEndian.Uint64(pong)&hearingBit != 0 {
+			m.vouchFor(from)
+		}
+		_, err = conn.Write(pong)
+	}
+}
+
+// vouchFor counts a peer's ping in place of a pong that is overdue, but not for
+// long: a connection that is stuck for good must end.
+func (m *Mesh) vouchFor(node id.Node) {
+	s, err := m.sessionWith(node)
+	if err != nil || s.pulse == nil {
+		return
+	}
+	p := s.pulse
+	if overdue := time.Since(p.start) - time.Duration(p.pongedAt.Load()); overdue > p.interval() && overdue < stalledAfter/2 &&
+		p.beatsLeft.Load() < beatsUntilDown {
+		p.noteLife(0)
 	}
 }

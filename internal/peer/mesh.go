@@ -107,9 +107,9 @@ func New(cfg Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.server = newServer(listener, cfg.Credentials, m.boot, m.log)
-	m.running.Go(m.server.serve)
+	m.server = newServer(listener, cfg.Credentials, m.answerHeartbeats, m.log)
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	m.running.Go(m.server.serve)
 	cfg.Credentials.OnRevoke(func(name string) {
 		if r := m.remote(id.Node(name)); r != nil {
 			r.stop()

@@ -40,14 +40,14 @@ type server struct {
 	senders      map[id.Node]*sender
 }
 
-func newServer(listener net.Listener, creds *pki.Credentials, boot uint64, log *slog.Logger) *server {
+func newServer(listener net.Listener, creds *pki.Credentials, heartbeats func(id.Node, net.Conn), log *slog.Logger) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
 	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
 	s.inbound = &inbound{
 		TransportCredentials: credentials.NewTLS(secure),
 		bare: map[string]func(id.Node, net.Conn){
-			heartbeatProtocol: func(_ id.Node, conn net.Conn) { answerHeartbeats(conn, boot) },
+			heartbeatProtocol: heartbeats,
 			callsProtocol:     s.answerCalls,
 			messagesProtocol:  s.answerMessages,
 		},

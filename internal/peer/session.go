@@ -14,6 +14,7 @@ const bulkLanes = 8
 type session struct {
 	ctx    context.Context
 	remote *remote
+	pulse  *pulse // set before the peer is up; nil for a node's session with itself
 
 	mu                sync.Mutex
 	calls, largeCalls lane
