@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// 16 streams of 12 requests of 256 KiB keep 48 MiB on the way, twice what a
-	// link of 1 Gbit/s and 200 ms holds.
+	// 16 streams of 20 requests of 256 KiB can keep 80 MiB on the way, which covers
+	// the resending of a lost packet on a link of 1 Gbit/s and 240 ms.
 	defaultStreams   = 16
-	requestsInFlight = 12
+	requestsInFlight = 20
 
 	// The source's disk grows by what the app writes during the pinned round. So
 	// that round waits until what is missing is small, or has stopped shrinking.

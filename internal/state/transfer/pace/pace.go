@@ -14,7 +14,6 @@ package pace
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,16 +34,16 @@ const (
 	// The rate grows by maxGrowth a step until it first meets a queue of more than
 	// firstTolerance. It then creeps up by minGrowth, and speeds up again only if it
 	// passes the link's supposed rate by mistakenAt and no queue comes.
-	minGrowth, maxGrowth = 0.001, 0.6
+	minGrowth, maxGrowth = 0.001, 0.5
 	firstTolerance       = 15 * time.Millisecond
-	// regrowth wins back a share of the link that was lost to other traffic.
+	// regrowth is for after a delay that did not show the link to be full.
 	regrowth = 0.05
 	// A queue shows a full link only if this share of the best rate arrived meanwhile.
 	fullShare  = 0.95
 	mistakenAt = 1.01
 	// A queue is emptied by giving up between these shares of the link.
 	minYield, maxYield = 0.03, 0.5
-	// A delay that outlasts maxYields is not this transfer's doing, but the link's new round trip.
+	// A delay that outlasts maxYields, and does not shrink, is not this transfer's doing, but the link's new round trip.
 	maxYields = 3
 
 	// What is on its way may be this much more than the link holds. It covers the
@@ -69,6 +68,7 @@ type Pacer struct {
 	linkRate     float64       // the best rate of arrivals when the link was last full
 	yields       int           // since it last grew
 	base         time.Duration // the round trip with no queue
+	queue        time.Duration // at the last yield
 	step         step
 	// arrivals are the rates of the last steps, the latest first.
 	arrivals [stepsRemembered]float64
@@ -120,6 +120,10 @@ func (p *Pacer) reserve(bytes int) (wait time.Duration, retry <-chan struct{}) {
 	// Requests that wait for their time hold room too.
 	ahead := max(p.nextAt.Sub(now), 0)
 	window := max(minWindowBytes, p.rate*(p.base+windowSlack+ahead).Seconds())
+	// A lost packet holds up all behind it for one more round trip, and the link must not idle meanwhile.
+	if p.probe() < p.base+windowSlack {
+		window += min(p.rate, p.linkRate) * p.base.Seconds()
+	}
 	if p.inFlightBytes > 0 && float64(p.inFlightBytes+bytes) > window {
 		return 0, p.arrived.Wait()
 	}
@@ -159,44 +163,63 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 	}
 	// Bytes that were held up and then come all at once say nothing of the link.
 	copy(p.arrivals[1:], p.arrivals[:])
-	p.arrivals[0] = min(float64(s.arrivedBytes)/length.Seconds(), p.rate)
-	best := slices.Max(p.arrivals[:])
+	got := float64(s.arrivedBytes) / length.Seconds()
+	p.arrivals[0] = min(got, p.rate)
 	// A probe may fall behind one answer even on a link with time to spare.
 	switch queue := s.least - p.base; {
 	case queue <= max(tolerance, p.timeFor(requestBytes)):
-		p.grow(best)
+		p.grow()
 	case p.linkRate > 0 || queue > firstTolerance:
-		p.yield(best, queue)
+		p.yield(got, queue)
 	}
 	p.rate, *s = max(p.rate, minBytesPerSecond), step{began: now}
 }
 
-func (p *Pacer) yield(best float64, queue time.Duration) {
-	if p.yields++; p.yields > maxYields {
+// best returns the highest rate of arrivals that lasted for two steps, since
+// bytes that were held up in one step come on top of the next one's.
+func (p *Pacer) best() (best float64) {
+	for i := range stepsRemembered - 1 {
+		best = max(best, (p.arrivals[i]+p.arrivals[i+1])/2)
+	}
+	return best
+}
+
+// yield asks for less than the link carries, until its queue has gone. got is the last step's rate of arrivals.
+func (p *Pacer) yield(got float64, queue time.Duration) {
+	best, stays := p.best(), queue > p.queue*9/10
+	p.yields, p.queue = p.yields+1, queue
+	switch {
+	case p.yields == 1 && got >= best*fullShare:
+		best = max(best, p.arrivals[0])
+		p.settleAt(best)
+	case p.yields == 1: // a link that carried less than it can may not be what held things up
+		p.linkRate, p.growth = max(p.linkRate, best), min(p.growth, regrowth)
+		p.resumeRate = min(p.rate, best)
+	case p.yields > maxYields && stays && got*fullShare <= p.rate && got >= p.rate*fullShare:
 		p.base, p.yields = p.base+queue, 1
 		return
-	}
-	lately := max(p.arrivals[0], p.arrivals[1])
-	switch {
-	case p.arrivals[0] >= best*fullShare:
-		p.linkRate, p.growth = best, minGrowth
-		p.resumeRate = best * (1 - minYield)
-	case p.yields == 1: // a link that carried less than it can was not what held things up
-		p.resumeRate = min(p.rate, best)
-	case lately < p.rate*fullShare: // the link has become slower, or is shared
-		best, p.resumeRate, p.growth = lately, lately, regrowth
+	default:
+		if best = min(p.linkRate, max(got, p.arrivals[1])); stays && best < p.resumeRate*fullShare {
+			p.settleAt(best) // the link has become slower, or is shared
+			clear(p.arrivals[2:])
+		}
 	}
 	share := float64(queue) / float64(p.base+probeLag)
 	p.rate = best * (1 - min(max(share, minYield), maxYield))
 }
 
+func (p *Pacer) settleAt(linkRate float64) {
+	p.linkRate, p.resumeRate, p.growth = linkRate, linkRate*(1-minYield), minGrowth
+}
+
 // grow never goes far beyond what has arrived, in case something else sets the pace.
-func (p *Pacer) grow(best float64) {
+func (p *Pacer) grow() {
+	best := p.best()
 	switch {
 	case p.yields > 0:
 		p.rate, p.yields = p.resumeRate, 0
 	case best > p.linkRate*mistakenAt:
-		p.growth = min(2*p.growth, maxGrowth)
+		p.growth = min(2*p.growth, max(p.growth, 2*regrowth))
 	}
-	p.rate = min(p.rate*(1+p.growth), max(p.rate, best*(1+maxGrowth)))
+	p.rate = min(p.rate*(1+p.growth), max(p.rate, max(best, p.arrivals[0])*(1+maxGrowth)))
 }
