@@ -26,6 +26,8 @@ const (
 	minBytesPerSecond = 25e6
 	// tolerance is the delay that is put down to noise.
 	tolerance = 4 * time.Millisecond
+	// A larger delay that was clearly not this transfer's doing is tolerated too, a little less each step.
+	noiseKeptPercent = 98
 	// probeLag is how much more than a round trip a change takes to show in the probe.
 	probeLag = 200 * time.Millisecond
 	// stepsRemembered is for how long the best rate of arrivals stands for the link's.
@@ -38,8 +40,10 @@ const (
 	firstTolerance       = 15 * time.Millisecond
 	// regrowth is for after a delay that did not show the link to be full.
 	regrowth = 0.05
+	// The rate grows only while this share of it arrives.
+	keptUpShare = 0.85
 	// A queue shows a full link only if this share of the best rate arrived meanwhile.
-	fullShare  = 0.95
+	fullShare  = 0.97
 	mistakenAt = 1.01
 	// A queue is emptied by giving up between these shares of the link.
 	minYield, maxYield = 0.03, 0.5
@@ -64,11 +68,13 @@ type Pacer struct {
 	nextAt        time.Time // of the next request
 
 	rate, growth float64
+	askedBefore  float64       // the rate of the step before
 	resumeRate   float64       // for when the queue has gone
 	linkRate     float64       // the best rate of arrivals when the link was last full
 	yields       int           // since it last grew
 	base         time.Duration // the round trip with no queue
 	queue        time.Duration // at the last yield
+	noise        time.Duration
 	step         step
 	// arrivals are the rates of the last steps, the latest first.
 	arrivals [stepsRemembered]float64
@@ -165,14 +171,28 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 	copy(p.arrivals[1:], p.arrivals[:])
 	got := float64(s.arrivedBytes) / length.Seconds()
 	p.arrivals[0] = min(got, p.rate)
+	asked := p.rate
+	p.noise = p.noise * noiseKeptPercent / 100
 	// A probe may fall behind one answer even on a link with time to spare.
 	switch queue := s.least - p.base; {
-	case queue <= max(tolerance, p.timeFor(requestBytes)):
-		p.grow()
+	case queue <= max(tolerance, p.noise, p.timeFor(requestBytes)):
+		p.grow(got)
+	case p.blameless(got, queue):
+		p.noise = queue * 5 / 4
+	case p.linkRate == 0 && got >= p.arrivals[1]*(1+maxGrowth/4) && queue < 3*firstTolerance:
+		// More comes in each step, so the link is not full yet.
 	case p.linkRate > 0 || queue > firstTolerance:
 		p.yield(got, queue)
 	}
+	p.askedBefore = asked
 	p.rate, *s = max(p.rate, minBytesPerSecond), step{began: now}
+}
+
+// blameless reports whether a delay cannot be this transfer's doing: all that it asked for
+// came, and that is less than the link has carried, or too little more to make such a queue.
+func (p *Pacer) blameless(got float64, queue time.Duration) bool {
+	return p.yields == 0 && got >= p.rate*fullShare &&
+		(p.rate < p.linkRate*(1-minYield/2) || p.growth == minGrowth && queue > firstTolerance)
 }
 
 // best returns the highest rate of arrivals that lasted for two steps, since
@@ -189,17 +209,17 @@ func (p *Pacer) yield(got float64, queue time.Duration) {
 	best, stays := p.best(), queue > p.queue*9/10
 	p.yields, p.queue = p.yields+1, queue
 	switch {
-	case p.yields == 1 && got >= best*fullShare:
+	case p.yields == 1 && got >= max(best, p.arrivals[1])*fullShare:
 		best = max(best, p.arrivals[0])
 		p.settleAt(best)
 	case p.yields == 1: // a link that carried less than it can may not be what held things up
-		p.linkRate, p.growth = max(p.linkRate, best), min(p.growth, regrowth)
+		p.linkRate, p.growth = max(p.linkRate, best), max(min(p.growth/3, regrowth), minGrowth)
 		p.resumeRate = min(p.rate, best)
 	case p.yields > maxYields && stays && got*fullShare <= p.rate && got >= p.rate*fullShare:
 		p.base, p.yields = p.base+queue, 1
 		return
 	default:
-		if best = min(p.linkRate, max(got, p.arrivals[1])); stays && best < p.resumeRate*fullShare {
+		if best = min(p.linkRate, max(got, p.arrivals[1])); p.yields >= maxYields && stays && best < p.resumeRate*fullShare {
 			p.settleAt(best) // the link has become slower, or is shared
 			clear(p.arrivals[2:])
 		}
@@ -213,11 +233,13 @@ func (p *Pacer) settleAt(linkRate float64) {
 }
 
 // grow never goes far beyond what has arrived, in case something else sets the pace.
-func (p *Pacer) grow() {
+func (p *Pacer) grow(got float64) {
 	best := p.best()
 	switch {
 	case p.yields > 0:
 		p.rate, p.yields = p.resumeRate, 0
+	case got < min(p.rate, p.askedBefore)*keptUpShare:
+		return
 	case best > p.linkRate*mistakenAt:
 		p.growth = min(2*p.growth, max(p.growth, 2*regrowth))
 	}

@@ -3,6 +3,7 @@ package pace
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -131,6 +132,21 @@ func TestATransferKeepsMovingOnABusyMachine(t *testing.T) {
 	used := l.transfer(t, func(at time.Duration) time.Duration { return at / probeInterval % 3 * 20 * time.Millisecond })
 	if rate := used * l.bytesPerSecond; rate < 0.9*minBytesPerSecond {
 		t.Errorf("%.0f MB/s", rate/1e6)
+	}
+}
+
+func TestJitterCostsATransferLittle(t *testing.T) {
+	for _, rtt := range []time.Duration{30 * time.Millisecond, 200 * time.Millisecond} {
+		for seed := range uint64(5) {
+			l := &link{bytesPerSecond: 125e6, rtt: rtt}
+			used := l.transfer(t, func(at time.Duration) time.Duration {
+				random := rand.New(rand.NewPCG(seed, uint64(at/(3*probeInterval))))
+				return time.Duration(random.ExpFloat64() * float64(8*time.Millisecond))
+			})
+			if t.Logf("%v, seed %d: %.0f%% used", rtt, seed, 100*used); used < 0.8 {
+				t.Error("want 80% of the link")
+			}
+		}
 	}
 }
 
