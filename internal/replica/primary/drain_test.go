@@ -83,3 +83,28 @@ func TestALongBacklogInASlowAppIsCutQuietly(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const each = 5 * patience / 2
+		var backlog []*attempt
+		for i := range maxRunningWrites {
+			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
+		}
+		most := 0
+		for range 5 * maxPromptWrites {
+			<-time.After(each)
+			r.primary.gate.mu.Lock()
+			most = max(most, len(r.primary.gate.running))
+			r.primary.gate.mu.Unlock()
+			r.finishSlow <- struct{}{}
+		}
+		close(r.finishSlow)
+		for _, a := range backlog {
+			<-a.done
+		}
+		if wait, deadline := time.Duration(most)*each, r.primary.gate.deadline; wait > deadline/2 {
+			r.t.Errorf("%d writes ran at once, and the last would wait %v of its %v", most, wait, deadline)
+		}
+	})
+}

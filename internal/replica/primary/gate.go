@@ -33,6 +33,8 @@ var errQueueFull = errors.New("too many writes are waiting")
 type gate struct {
 	// busy receives when a write is admitted.
 	busy chan struct{}
+	// deadline is how long the app may take over a write.
+	deadline time.Duration
 
 	mu      sync.Mutex
 	shuts   int
@@ -87,7 +89,7 @@ func (g *gate) admit() {
 	for g.shuts == 0 && len(g.waiting) > 0 && len(g.running) < maxRunningWrites {
 		now := time.Now()
 		if i := len(g.running) - maxPromptWrites; i >= 0 {
-			if wait := g.turnFor(g.running[i]).Sub(now); wait > 0 {
+			if wait := g.turnFor(g.running[i], now).Sub(now); wait > 0 {
 				g.admitAfter(wait)
 				return
 			}
@@ -110,9 +112,13 @@ func (g *gate) admit() {
 
 // turnFor returns when another write may join w and all that came after it. If
 // they seem only to queue, one at a time goes to see whether it can pass them.
-func (g *gate) turnFor(w *write) time.Time {
+func (g *gate) turnFor(w *write, now time.Time) time.Time {
+	newest := g.running[len(g.running)-1]
+	if i := len(g.running) - g.queue.room(g.deadline, now); i >= 0 && g.running[i].admittedAt.After(g.queue.passedBefore) {
+		return slices.MaxFunc([]time.Time{newest.admittedAt, g.queue.finishedAt}, time.Time.Compare).Add(stallTime)
+	}
 	if g.queue.explains(w.admittedAt) {
-		w = g.running[len(g.running)-1]
+		w = newest
 	}
 	return w.admittedAt.Add(patience)
 }

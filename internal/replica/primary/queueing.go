@@ -1,12 +1,24 @@
 package primary
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// trustedWrites is for how many writes an app that has answered quickly is expected to go on so.
 	trustedWrites = 256
 	// doubtWrites is what it costs that trust to let one more write into a queue that has stopped.
 	doubtWrites = 16
+
+	// However slow an app is, it is given no more writes than it has lately got through
+	// in a third of their deadline, or else minQueuedWrites. One that passes its deadline
+	// gets the app killed, and leaves all the others in doubt.
+	deadlineShare   = 3
+	minQueuedWrites = 2 * maxPromptWrites
+	rateSpan        = time.Second
+	// An app that has that many, and has finished none for stallTime, is given one more.
+	stallTime = 10 * patience
 )
 
 // queueing tells writes that wait for each other inside the app from writes that
@@ -24,6 +36,8 @@ type queueing struct {
 	// passedBefore is the time of admission before which a running write has been overtaken.
 	passedBefore time.Time
 	spentWrites  int
+	// lately counts the finished writes, each fading with its age at finishedAt.
+	lately float64
 }
 
 // explains reports whether a write that is still running may only be waiting its turn.
@@ -39,7 +53,16 @@ func (q *queueing) finished(admittedAt, now time.Time) {
 	if passed := admittedAt.Add(-patience); passed.After(q.passedBefore) {
 		q.passedBefore = passed
 	}
-	q.finishedAt = now
+	q.lately, q.finishedAt = q.latelyAt(now)+1, now
+}
+
+func (q *queueing) latelyAt(now time.Time) float64 {
+	return q.lately * math.Exp(-now.Sub(q.finishedAt).Seconds()/rateSpan.Seconds())
+}
+
+// room returns how many writes the app can be expected to finish well within their deadline.
+func (q *queueing) room(deadline time.Duration, now time.Time) int {
+	return max(minQueuedWrites, int(q.latelyAt(now)*deadline.Seconds()/rateSpan.Seconds()/deadlineShare))
 }
 
 // doubt notes that a write is let in behind a full queue.
