@@ -120,3 +120,9 @@ func FuzzGreeting(f *testing.F) {
 		}
 	})
 }
+
+func TestAnIdleConnectionOutlastsSeveralLostProbes(t *testing.T) {
+	if probes := (stalledAfter - keepAlive.Idle) / keepAlive.Interval; probes < 4 {
+		t.Errorf("%d probes fit before the kernel gives up", probes)
+	}
+}

@@ -216,8 +216,12 @@ func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 // vouchFor counts a peer's ping in place of a pong that is overdue, but not for
 // long: a connection that is stuck for good must end.
 func (m *Mesh) vouchFor(node id.Node) {
-	s, err := m.sessionWith(node)
-	if err != nil || s.pulse == nil {
+	r := m.remote(node)
+	if r == nil {
+		return
+	}
+	s := r.session.Load()
+	if s == nil || s.pulse == nil {
 		return
 	}
 	p := s.pulse

@@ -24,7 +24,9 @@ const (
 	stalledAfter = 10 * time.Second
 )
 
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: stalledAfter, Interval: time.Second}
+// The kernel gives up on an idle connection that has been silent for stalledAfter,
+// as soon as one probe is out. So they begin early enough for several to be lost.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: stalledAfter / 2, Interval: time.Second}
 
 func listen(addr string) (net.Listener, error) {
 	cfg := net.ListenConfig{Control: tuneSocket, KeepAliveConfig: keepAlive}
