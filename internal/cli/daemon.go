@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/node"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 const (
@@ -55,6 +56,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			f.Logger = f.log.logger(cmd)
 			defer tuneCollector()()
+			defer threads.Fit()()
 			f.Version = buildInfo().Version
 			return node.Run(cmd.Context(), f.Config)
 		},

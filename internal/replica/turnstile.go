@@ -3,9 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 // maxFetches is above what permits allow a site, so large copies never keep small ones waiting.
@@ -18,7 +19,7 @@ type turns struct {
 }
 
 func (t *turns) init() {
-	cpus := runtime.GOMAXPROCS(0)
+	cpus := threads.Most()
 	t.opens.free, t.starts.free, t.fetches.free = max(4, cpus), max(2, cpus), maxFetches
 }
 

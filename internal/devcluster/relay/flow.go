@@ -16,6 +16,8 @@ import (
 
 const (
 	maxPieceBytes = 64 << 10
+	// maxPromptBytes is the largest piece that the clock writes itself, while all others wait.
+	maxPromptBytes = 8 << 10
 	// windowBytes bounds what one flow has in flight. It fills 1 Gbit/s over a one-way delay of 260 ms.
 	windowBytes        = 32 << 20
 	pieceOverheadBytes = 64
@@ -122,20 +124,20 @@ func receive(raw syscall.RawConn, limit int) (data []byte, age time.Duration) {
 	return data, age
 }
 
-// transmit reports whether all of data could be written. Its system calls are raw, like
-// those of receive: an ordinary one would wake Go's monitor thread, which costs more than the call.
-func transmit(raw syscall.RawConn, data []byte) bool {
+// transmit returns what could not be written. Its system calls are raw, like those of
+// receive: an ordinary one would wake Go's monitor thread, which costs more than the call.
+func transmit(raw syscall.RawConn, data []byte, wait bool) (rest []byte) {
 	_ = raw.Write(func(fd uintptr) bool {
 		for len(data) > 0 {
 			n, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
 			if errno != 0 {
-				return errno != unix.EAGAIN
+				return errno != unix.EAGAIN || !wait
 			}
 			data = data[n:]
 		}
 		return true
 	})
-	return len(data) == 0
+	return data
 }
 
 func (f *flow) push(p piece) {
@@ -171,21 +173,37 @@ func (f *flow) deliver(ctx context.Context) {
 
 // deliverPiece reports whether the stream goes on.
 func (f *flow) deliverPiece(ctx context.Context, p piece) bool {
-	if f.clock.sleepUntil(ctx, p.due) != nil {
+	raw, err := f.target.SyscallConn()
+	if err != nil {
 		return false
 	}
-	if _, err := f.path.await(ctx); err != nil {
+	rest, begun := p.data, false
+	begin := func() {
+		if len(p.data) > 0 && len(p.data) <= maxPromptBytes && f.path.state.Load().open() && !f.conn.forgotten.Load() {
+			f.count(p)
+			rest, begun = transmit(raw, p.data, false), true
+		}
+	}
+	if f.clock.sleepThen(ctx, p.due, begin) != nil {
 		return false
 	}
-	if len(p.data) == 0 || f.conn.forgotten.Load() {
-		_ = f.target.CloseWrite() // it may be gone already
-		return false
+	if !begun {
+		if _, err := f.path.await(ctx); err != nil {
+			return false
+		}
+		if len(p.data) == 0 || f.conn.forgotten.Load() {
+			_ = f.target.CloseWrite() // it may be gone already
+			return false
+		}
+		f.count(p)
 	}
-	// Counted first, so that whoever has the bytes also finds them in the count.
+	return len(rest) == 0 || len(transmit(raw, rest, true)) == 0
+}
+
+// count comes before a piece is written, so that whoever has the bytes also finds them in the count.
+func (f *flow) count(p piece) {
 	link := f.path.link
 	link.bytes.Add(int64(len(p.data)))
 	link.writes.Add(1)
 	link.packets.Add(int64((len(p.data) + segmentBytes - 1) / segmentBytes))
-	raw, err := f.target.SyscallConn()
-	return err == nil && transmit(raw, p.data)
 }
