@@ -19,6 +19,7 @@ import (
 var (
 	journalMode = flag.String("journal", "wal", "SQLite's journal_mode in BenchmarkCapacity and BenchmarkPeak")
 	peakReads   = flag.Float64("peak-reads", requestsPerSecond-bookingsPerSecond, "reads a second in BenchmarkPeak: fewer suit a machine too small for all nodes and clients")
+	peakWrites  = flag.Float64("peak-writes", bookingsPerSecond, "writes a second in BenchmarkPeak: with -cold, even the bare app may manage fewer")
 	cold        = flag.Bool("cold", false, "empty the whole machine's page cache before those benchmarks, and leave out no warm-up")
 	fresh       = flag.Bool("fresh", false, "start those benchmarks the moment that the service is deployed, and leave out no warm-up")
 	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity and BenchmarkPeak, and compare")
@@ -53,8 +54,8 @@ func BenchmarkCapacity(b *testing.B) {
 // BenchmarkPeak is the main job's peak with no moves or faults, and with all
 // clients at the primary's site, against the bare app with its syncs off.
 func BenchmarkPeak(b *testing.B) {
-	table, peak := NewTable(b), load.Config{Rate: bookingsPerSecond + *peakReads, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters}
-	peak.Mix.Writes = bookingsPerSecond / peak.Rate
+	table, peak := NewTable(b), load.Config{Rate: *peakWrites + *peakReads, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters}
+	peak.Mix.Writes = *peakWrites / peak.Rate
 	var bare stretch
 	if *withBare {
 		bare = runBare(b, peak, "off")

@@ -113,6 +113,22 @@ func TestSQLiteUnderLoad(t *testing.T) {
 	}
 }
 
+// LMDB shares its files between processes, but its writer would not see a live reader's
+// transactions. It keeps a write lock for as long as it is open, which gives it away.
+func TestLMDBIsReadRightlyWhateverTheSpecSays(t *testing.T) {
+	lmdb := images.App{Name: "lmdbapp", Package: "./internal/replica/reader/testdata/lmdbapp"}
+	for _, kind := range []spec.Readers{spec.ReadersLive, spec.ReadersSnapshot} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			g := newRig(t, imageOf(t, lmdb), kind)
+			compareUnderLoad(g, "/value", 100, func() { g.post("/value", fmt.Sprint(rand.Uint64())) })
+			if kind == spec.ReadersLive {
+				g.wantEvent(EventDemoted, "keeps a write lock")
+			}
+		})
+	}
+}
+
 func TestOtherStoresUnderLoad(t *testing.T) {
 	for _, store := range apps.Kinds {
 		kinds := []spec.Readers{spec.ReadersSnapshot}
