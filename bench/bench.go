@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/threads"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -117,10 +118,14 @@ func Deploy(c *rig.Cluster, spec rig.Spec, seed, primary string) *rig.Service {
 }
 
 // CollectRarely keeps the garbage collector from making a load generator late, which
-// with so small a heap it would do many times a second. Restore it before checking a record.
+// with so small a heap it would do many times a second. It also fits the threads to the
+// load, as a node does. Restore it before checking a record.
 func CollectRarely() (restore func()) {
-	usual := debug.SetGCPercent(1000)
-	return func() { debug.SetGCPercent(usual) }
+	usual, stop := debug.SetGCPercent(1000), threads.Fit()
+	return func() {
+		stop()
+		debug.SetGCPercent(usual)
+	}
 }
 
 // Progressf prints at once, which a benchmark's log does not.

@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -56,10 +57,10 @@ func Fit() (stop func()) {
 			at, used = now, total
 		}
 	}()
-	return func() {
+	return sync.OnceFunc(func() {
 		close(stopping)
 		<-stopped
-	}
+	})
 }
 
 func cpuTime() time.Duration {
