@@ -25,7 +25,9 @@ whole address space, at every start. Ten lines of C make it with `CLONE_VM`. Tha
 
 A start takes 25.0–25.7 ms, against 25.3–27.5 ms before
 (`go test -tags seccomp -bench Start -benchtime 100x ./internal/container`, three runs each, alternating).
-`make test-examples` passed unchanged, PostgreSQL and PHP included.
+Quaystall's highest write rate was 2,077, 2,346 and 2,484/s at c7fbaa9, with these namespaces, the limits and the fair pools, against 2,240,
+2,250 and 2,403/s at 9240db3, without (`-bench 'Capacity$' -bare=false -state-mib 256 -length 12s`, alternating). That is no difference
+that these runs could show. `make test-examples` passed unchanged, PostgreSQL and PHP included.
 
 ## Bounding what an app writes
 
@@ -49,7 +51,7 @@ writes were first refused is told.
 
 The controllers of our machines are bound to v1, so `internal/container`'s tests were run in QEMU with nothing but v2, in a delegated
 group. On Debian's Linux 6.12 all pass, those of memory, processes and CPU included. On its 6.1 all pass but the one that demands a user
-namespace, which is the fallback working. That was one run each, before inotify and signals had limits. No whole cluster has run on v2.
+namespace, which is the fallback working. The mount's `ENOSPC` works on both. No whole cluster has run on v2.
 
 ## The way out
 
