@@ -42,12 +42,6 @@ const (
 	// more than that would only queue for it.
 	longBurst, maxHelpers = 24, 2
 
-	// An app that makes a file, or descends a tree that is not in the cache, waits for
-	// several answers in a row, and each takes less time than going to sleep and being
-	// woken. So the server stays awake for a while, unless it hears nothing for maxSilence.
-	awakeAfterNaming, awakeAfterRead = 2 * time.Millisecond, 100 * time.Microsecond
-	maxSilence                       = 150 * time.Microsecond
-
 	// A read of up to maxQuickReadBytes gets no goroutine if the last quickReadsTrusted
 	// of them each took under quickRead, and so found their blocks in memory.
 	maxQuickReadBytes = 32 << 10
@@ -64,11 +58,10 @@ type server struct {
 	*Device
 	fs         FileSystem
 	protocol   *fuse.ProtocolServer
-	began      time.Time
 	goroutines sync.WaitGroup
+	vigil      vigil
 
 	helpers    atomic.Int32
-	awakeUntil atomic.Int64 // since began
 	quickReads atomic.Int64 // in a row
 }
 
@@ -76,7 +69,7 @@ type server struct {
 // calls fs.OnUnmount, which must end all waits for locks, and returns when every request has.
 func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	options.MaxWrite = MaxDataBytes
-	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options), began: time.Now()}
+	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options)}
 	defer s.goroutines.Wait()
 	defer fs.OnUnmount()
 	d.bell.attend(s.converse)
@@ -84,34 +77,27 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 
 // converse takes requests while there are or may soon be any. It returns false once there never will be.
 func (s *server) converse() (connected bool) {
-	for heardAt := time.Since(s.began); ; {
-		taken, connected := s.drain()
-		now := time.Since(s.began)
-		if taken > 0 {
-			heardAt = now
+	connected = s.drain()
+	if connected && s.vigil.begin() {
+		defer s.vigil.end()
+		for connected && s.vigil.pause() {
+			connected = s.drain()
 		}
-		if !connected || now > heardAt+maxSilence || now > time.Duration(s.awakeUntil.Load()) {
-			return connected
-		}
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the app may have been woken on this CPU
 	}
-}
-
-func (s *server) stayAwake(length time.Duration) {
-	s.awakeUntil.Store(max(s.awakeUntil.Load(), int64(time.Since(s.began)+length)))
+	return connected
 }
 
 // drain takes requests until there is none.
-func (s *server) drain() (taken int, connected bool) {
+func (s *server) drain() (connected bool) {
 	in := buffers.Get().(*buffer)
 	defer buffers.Put(in)
-	for {
+	for taken := 0; ; {
 		n, err := s.read(in[:])
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
 			continue
 		case err != nil:
-			return taken, errors.Is(err, unix.EAGAIN)
+			return errors.Is(err, unix.EAGAIN)
 		}
 		if taken++; taken%longBurst == 0 {
 			s.addHelper()
@@ -140,9 +126,8 @@ func (s *server) dispatch(request []byte) {
 			s.answer(request)
 		})
 	default:
-		if s.answer(request); op == opUnlink || op == opRename || op == opCreate {
-			s.stayAwake(awakeAfterNaming)
-		}
+		s.answer(request)
+		s.vigil.answered(op)
 	}
 }
 
@@ -158,7 +143,7 @@ func (s *server) dispatchRead(request []byte) {
 	}
 	if small && s.quickReads.Load() >= quickReadsTrusted {
 		answer(request)
-		s.stayAwake(awakeAfterRead)
+		s.vigil.answered(opRead)
 		return
 	}
 	own := bytes.Clone(request)
