@@ -72,6 +72,7 @@ func measure(service *rig.Service, writers *rig.Load, length time.Duration) spel
 
 // encodingShare profiles the primary. It counts all that package patch does for
 // a cut: reading blocks, the search, decoding the result to check it, and the index.
+// Sending a part is not encoding, although patch calls back to have it done.
 func encodingShare(c *rig.Cluster, length time.Duration) float64 {
 	data := c.Admin(homeNode, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
 	if *primaryProfile != "" {
@@ -79,12 +80,14 @@ func encodingShare(c *rig.Cluster, length time.Duration) float64 {
 	}
 	p, err := profile.ParseData(data)
 	c.Must(err)
-	encodes := func(l *profile.Location) bool {
-		return slices.ContainsFunc(l.Line, func(line profile.Line) bool { return strings.Contains(line.Function.Name, "/state/patch.") })
+	within := func(name string) func(*profile.Location) bool {
+		return func(l *profile.Location) bool {
+			return slices.ContainsFunc(l.Line, func(line profile.Line) bool { return strings.Contains(line.Function.Name, name) })
+		}
 	}
 	var nanoseconds int64
 	for _, sample := range p.Sample {
-		if slices.ContainsFunc(sample.Location, encodes) {
+		if slices.ContainsFunc(sample.Location, within("/state/patch.")) && !slices.ContainsFunc(sample.Location, within("primary.(*Primary).propose")) {
 			nanoseconds += sample.Value[1]
 		}
 	}
