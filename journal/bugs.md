@@ -356,3 +356,27 @@ stay open, with the health check at 503, until those requests have finished. Reg
 With such nodes, and a second cluster on the same eight cores, that test then passed once and failed once, in another way: 696 attempts
 passed their clients' 5 s timeout. Both primaries had come to one node, and both handovers were made, one of them after 2.9 s. The
 checker found no broken promise. Overload is the likely cause, as the median read waited a second in an earlier such run; it was not proved.
+
+## primary: an answered write could be recorded as still running
+
+A cut puts results into the ledger while it waits for other writes. One that had handed in its result, and lost the processor before it
+left the gate, was then listed as running, which replaced its answer. The client got 200, and a retry 409 `in-doubt`. Found by reading.
+Regression test: `TestAWriteThatIsSlowToLeaveTheGateKeepsItsAnswer`.
+
+## primary: a retry across a deploy could be told that nothing had run
+
+A fingerprint depends on `idempotency.caller`. After a deploy that changed it, a retry got 422 `key-reused`, whose advice is to use a new
+key, and so to run the write twice. A retry is now also compared by the lists of the releases that the book remembers. A backup that is
+restored with another list still has this fault. Found by reading. Regression test: `TestARetryOutlivesAChangeOfWhoTheCallerIs`.
+
+## replica: a deploy and a failing primary could wait for each other
+
+The deploy held the lock for handovers while it waited for a primary to drain. A tenure whose primaries keep failing takes that lock
+before it starts another, so the service stayed down for as long as that member led. Found by reading. Regression test:
+`TestADeployThatWaitsForAPrimaryHoldsUpNoHandover`.
+
+## group: an unasked vote could be given twice in one term
+
+A ballot for the next term is kept without beginning that term. If its sender then lost its disk, no report showed the term, so it could
+resume in that very term and vote for another. It takes a lost disk within a partition, and no seed of the simulation found it. Found by
+reading. Regression test: `TestAReportCoversTheTermOfAnEarlyBallot`.

@@ -100,8 +100,6 @@ func (r *releaser) switchTo(ctx context.Context, pending release.Release) error 
 // stopPrimary lets the running writes finish and commit, so that none is left in
 // doubt. The last try waits for as long as a write may take.
 func (r *releaser) stopPrimary(ctx context.Context, next *probation) (err error) {
-	r.tenure.handingOver.Lock()
-	defer r.tenure.handingOver.Unlock()
 	for _, timeout := range append(drainTimeouts[:], r.member.spec().Limits.RequestTimeout+stepTimeout) {
 		if err = r.drainAndStop(ctx, next, timeout); !errors.Is(err, errUndrained) {
 			break
@@ -115,6 +113,9 @@ func (r *releaser) drainAndStop(ctx context.Context, next *probation, timeout ti
 	if err != nil {
 		return err
 	}
+	// Nothing below may wait for another primary, since the next may come only after a try at a handover.
+	r.tenure.handingOver.Lock()
+	defer r.tenure.handingOver.Unlock()
 	draining, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	resume, err := p.Drain(draining)
@@ -129,6 +130,8 @@ func (r *releaser) drainAndStop(ctx context.Context, next *probation, timeout ti
 	case r.tenure.probations <- next:
 		<-p.Done()
 		return nil
+	case <-p.Done():
+		return fmt.Errorf("%w: %w", errUndrained, p.Err())
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

@@ -314,7 +314,7 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	}
 	launcher.HeldFor = mount.HeldFor
 	p, err := primary.Start(primary.Config{
-		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Group: t, Proven: proven,
+		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Callers: t.releaser.book().Callers(), Group: t, Proven: proven,
 		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
 		Launch: func() (primary.App, error) {
 			defer t.member.host.turns.starts.enter(t.ctx, t.member.wakefulness.busyness)()

@@ -113,6 +113,20 @@ func TestAClaimIsOffTheDiskBeforeItIsUsed(t *testing.T) {
 	}
 }
 
+// A voter that has lost its disk resumes in the term after all that are reported.
+// If that were the term of a vote that it gave unasked, it could vote in it twice (I8).
+func TestAReportCoversTheTermOfAnEarlyBallot(t *testing.T) {
+	g := followerB(t)
+	g.LivenessChanged(0, "a")
+	vote := encode(&message{from: 3, to: 2, term: 3, body: &ballot{granted: true, last: Origin}})
+	if err := g.Receive(0, "c", vote); err != nil {
+		t.Fatal(err)
+	}
+	if term := g.report().term; term != 3 {
+		t.Errorf("it reports term %d, and holds a vote for term 3", term)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	for _, newBody := range bodies[1:] {
 		f.Add(fromA(2, newBody()), fromA(3, newBody()))

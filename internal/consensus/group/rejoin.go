@@ -90,8 +90,13 @@ func (g *Group) onHello(h *hello) {
 }
 
 func (g *Group) report() *report {
+	term := g.term
+	// Its sender may have forgotten that vote, and must not resume in the same term.
+	if b := g.election.early; b != nil {
+		term = max(term, b.term)
+	}
 	return &report{
-		boot: g.config.Boot, term: g.term, last: g.last(), roster: g.roster, pending: slices.Clone(g.pending),
+		boot: g.config.Boot, term: term, last: g.last(), roster: g.roster, pending: slices.Clone(g.pending),
 		lost: g.lost, votes: g.self != 0 && !g.barred(), leads: g.lead != nil && !g.blocked(),
 	}
 }

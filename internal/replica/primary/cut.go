@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/entry"
@@ -116,7 +117,12 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 	open := p.gate.shut()
 	defer open()
 	// These writes have finished, so the cut is sure to hold their effects.
-	if err := p.gate.settle(func() error { return p.record(nil, p.batches.takeResults()) }); err != nil {
+	var recorded []result
+	if err := p.gate.settle(func() error {
+		finished := p.batches.takeResults()
+		recorded = append(recorded, finished...)
+		return p.record(nil, finished)
+	}); err != nil {
 		return err
 	}
 
@@ -124,6 +130,10 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 	// opposite order means that none slips between the two lists.
 	running, quiet := p.gate.list(p.batches.upcoming())
 	b := p.batches.take()
+	// One that is on both must not have its result replaced.
+	running = slices.DeleteFunc(running, func(w *write) bool {
+		return slices.ContainsFunc(recorded, func(r result) bool { return r.key == w.key })
+	})
 	if err := p.record(running, b.results); err != nil {
 		return err
 	}

@@ -82,6 +82,8 @@ type Config struct {
 	// Release is the one that Spec and Launch belong to.
 	Release id.Release
 	Spec    spec.Spec
+	// Callers holds each idempotency.caller by which a write in the ledger may have been told from another.
+	Callers [][]string
 	Group   Group
 	// Head is the volume's writable view, at the committed version, and Mount shows it to the app.
 	Head    *volume.View

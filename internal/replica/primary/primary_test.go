@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
 // attempt is a request under way.
@@ -153,6 +154,37 @@ func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 			r.expect(r.send(context.Background(), &other), "key-reused")
 		}
 		r.expect(r.get(), "1")
+	})
+}
+
+// The first write's fingerprint has its cookie, and the next release's would not.
+func TestARetryOutlivesAChangeOfWhoTheCallerIs(t *testing.T) {
+	withRig(t, func(r *rig) {
+		post := func(key string, header http.Header) *attempt {
+			return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Header: header})
+		}
+		r.expect(post("old", http.Header{"Cookie": {"login=alice"}}), "1")
+		r.callers = append(r.callers, []string{"X-User"})
+		r.failOver()
+		r.expect(post("old", http.Header{"Cookie": {"login=alice"}}), "replayed 1")
+		r.expect(post("old", http.Header{"Cookie": {"login=mallory"}}), "key-reused")
+		r.expect(post("new", http.Header{"X-User": {"alice"}}), "2")
+		r.expect(post("new", http.Header{"X-User": {"mallory"}}), "key-reused")
+	})
+}
+
+// A write hands in its result and then leaves the gate, and may lose the processor in between.
+func TestAWriteThatIsSlowToLeaveTheGateKeepsItsAnswer(t *testing.T) {
+	withRig(t, func(r *rig) {
+		p, w := r.primary, &write{key: ledger.Key{Text: "a"}}
+		if err := p.gate.enter(context.Background(), w); err != nil {
+			r.t.Fatal(err)
+		}
+		<-p.batches.join(&result{w.key, ledger.Record{State: ledger.Answered}}).committed
+		p.gate.leave(w)
+		if record, err := p.ledger.Lookup(w.key); err != nil || record.State != ledger.Answered {
+			t.Errorf("the ledger has the write in state %d: %v", record.State, err)
+		}
 	})
 }
 

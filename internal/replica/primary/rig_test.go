@@ -30,6 +30,8 @@ type rig struct {
 	volume  *volume.Volume
 	service id.Service
 	primary *Primary
+	// callers has each release's idempotency.caller, oldest first.
+	callers [][]string
 
 	full       atomic.Bool
 	deposed    atomic.Bool
@@ -46,7 +48,7 @@ func newRig(t *testing.T) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{t: t, volume: v, finishSlow: make(chan struct{})}
+	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{})}
 	r.failOver()
 	return r
 }
@@ -64,10 +66,10 @@ func (r *rig) failOver() {
 		r.t.Fatal(err)
 	}
 	s := spec.Default()
-	s.Idempotency.Caller = []string{"cookie"}
+	s.Idempotency.Caller = r.callers[len(r.callers)-1]
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
-		Service: r.service, Spec: s, Group: r, Head: head, Mount: r, Encoder: r,
+		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{view: head, finishSlow: r.finishSlow, dead: make(chan struct{})}, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -93,7 +94,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	if record.State == ledger.Stale {
 		return nil, p.refuseStale(ctx)
 	} else if record.State != ledger.Absent {
-		return p.replay(w, record, arrived)
+		return p.replay(w, req, record, arrived)
 	}
 	if err := p.room(req); err != nil {
 		return nil, p.refuse(exchange.Full, err)
@@ -148,10 +149,10 @@ func (p *Primary) refuseStale(ctx context.Context) error {
 }
 
 // replay answers from a committed record.
-func (p *Primary) replay(w *write, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
+func (p *Primary) replay(w *write, req *exchange.Request, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
 	version := p.batches.committedVersion()
 	switch {
-	case record.Fingerprint != w.fingerprint:
+	case record.Fingerprint != w.fingerprint && !p.ranUnderEarlierRelease(req, record):
 		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
 	case record.State == ledger.Running:
 		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
@@ -164,6 +165,18 @@ func (p *Primary) replay(w *write, record ledger.Record, arrived time.Time) (*ex
 	}
 	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, time.Since(arrived)
 	return answer, nil
+}
+
+// ranUnderEarlierRelease recognises a retry of a write from before a deploy changed who
+// its caller is. Told that its key belongs to another request, the client would run it again.
+func (p *Primary) ranUnderEarlierRelease(req *exchange.Request, record ledger.Record) bool {
+	return slices.ContainsFunc(p.cfg.Callers, func(caller []string) bool {
+		if slices.Equal(caller, p.cfg.Spec.Idempotency.Caller) {
+			return false
+		}
+		earlier, err := fingerprint(req, caller)
+		return err == nil && earlier == record.Fingerprint
+	})
 }
 
 // runWrite takes a new write through the gate and the app, and holds its answer.

@@ -164,6 +164,17 @@ func (b Book) Images() (digests []string) {
 	return slices.Compact(digests)
 }
 
+// Callers returns the different values of idempotency.caller with which the service has run.
+func (b Book) Callers() (callers [][]string) {
+	for _, r := range b {
+		if r.State == Current || r.State == Superseded {
+			callers = append(callers, r.Spec.Idempotency.Caller)
+		}
+	}
+	slices.SortFunc(callers, slices.Compare)
+	return slices.CompactFunc(callers, slices.Equal)
+}
+
 // Begin returns the book in which a request is granted, and the release that
 // grants it. That is an earlier one if the request is a repeat, and the current
 // one if it changes nothing. Its only error is a [Refusal].
