@@ -103,8 +103,29 @@ func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 		for _, a := range backlog {
 			<-a.done
 		}
-		if wait, deadline := time.Duration(most)*each, r.primary.gate.deadline; wait > deadline/2 {
+		if wait, deadline := time.Duration(most)*each, r.primary.gate.queue.deadline; wait > deadline/2 {
 			r.t.Errorf("%d writes ran at once, and the last would wait %v of its %v", most, wait, deadline)
+		}
+	})
+}
+
+func TestAfterAMissedDeadlineABacklogIsLetInGently(t *testing.T) {
+	withRig(t, func(r *rig) {
+		<-r.post("fatal", "/broken").done
+		var backlog []*attempt
+		for i := range maxPromptWrites {
+			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
+		}
+		<-time.After(waryStallTime / 2)
+		r.primary.gate.mu.Lock()
+		running := len(r.primary.gate.running)
+		r.primary.gate.mu.Unlock()
+		if running != 1 {
+			r.t.Errorf("%d writes run at once", running)
+		}
+		close(r.finishSlow)
+		for _, a := range backlog {
+			<-a.done
 		}
 	})
 }

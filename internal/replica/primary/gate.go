@@ -33,8 +33,6 @@ var errQueueFull = errors.New("too many writes are waiting")
 type gate struct {
 	// busy receives when a write is admitted.
 	busy chan struct{}
-	// deadline is how long the app may take over a write.
-	deadline time.Duration
 
 	mu      sync.Mutex
 	shuts   int
@@ -42,7 +40,7 @@ type gate struct {
 	running []*write // oldest first
 	left    notify.Signal
 	queue   queueing
-	retry   *time.Timer // set while waiting for a write to turn slow
+	retry   *time.Timer // for the next write's turn
 }
 
 // enter returns nil once w counts as running, and the caller must then call leave.
@@ -79,7 +77,9 @@ func (g *gate) leave(w *write) (listedIn *batch) {
 	defer g.mu.Unlock()
 	i := slices.Index(g.running, w)
 	g.running = slices.Delete(g.running, i, i+1)
-	g.queue.finished(w.admittedAt, time.Now())
+	if g.queue.finished(w.admittedAt, time.Now()); w.abandoned {
+		g.queue.missed(time.Now())
+	}
 	g.left.Broadcast()
 	g.admit()
 	return w.listedIn
@@ -88,11 +88,11 @@ func (g *gate) leave(w *write) (listedIn *batch) {
 func (g *gate) admit() {
 	for g.shuts == 0 && len(g.waiting) > 0 && len(g.running) < maxRunningWrites {
 		now := time.Now()
+		if wait := g.nextTurn(now).Sub(now); wait > 0 {
+			g.admitAfter(wait)
+			return
+		}
 		if i := len(g.running) - maxPromptWrites; i >= 0 {
-			if wait := g.turnFor(g.running[i], now).Sub(now); wait > 0 {
-				g.admitAfter(wait)
-				return
-			}
 			g.queue.doubt(g.running[i].admittedAt)
 		} else if len(g.running) == 0 {
 			g.queue.idleAt = now
@@ -110,27 +110,33 @@ func (g *gate) admit() {
 	}
 }
 
-// turnFor returns when another write may join w and all that came after it. If
-// they seem only to queue, one at a time goes to see whether it can pass them.
-func (g *gate) turnFor(w *write, now time.Time) time.Time {
-	newest := g.running[len(g.running)-1]
-	if i := len(g.running) - g.queue.room(g.deadline, now); i >= 0 && g.running[i].admittedAt.After(g.queue.passedBefore) {
-		return slices.MaxFunc([]time.Time{newest.admittedAt, g.queue.finishedAt}, time.Time.Compare).Add(stallTime)
+// nextTurn returns when another write may join those that are running, if none leaves.
+func (g *gate) nextTurn(now time.Time) time.Time {
+	// admitted is when the nth newest of them was let in, or long ago if there are fewer.
+	admitted := func(n int) (at time.Time) {
+		if n <= len(g.running) {
+			at = g.running[len(g.running)-n].admittedAt
+		}
+		return at
 	}
-	if g.queue.explains(w.admittedAt) {
-		w = newest
+	if room, stall := g.queue.room(now); admitted(room).After(g.queue.passedBefore) {
+		return slices.MaxFunc([]time.Time{admitted(1), g.queue.finishedAt}, time.Time.Compare).Add(stall)
 	}
-	return w.admittedAt.Add(patience)
+	// If they seem only to queue, one at a time goes to see whether it can pass them.
+	if g.queue.explains(admitted(maxPromptWrites)) {
+		return admitted(1).Add(patience)
+	}
+	return admitted(maxPromptWrites).Add(patience)
 }
 
 func (g *gate) admitAfter(wait time.Duration) {
 	if g.retry != nil {
+		g.retry.Reset(wait)
 		return
 	}
 	g.retry = time.AfterFunc(wait, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.retry = nil
 		g.admit()
 	})
 }

@@ -144,7 +144,7 @@ func Start(cfg Config) (*Primary, error) {
 	p := &Primary{
 		cfg: cfg, ledger: book, started: time.Now(),
 		runner:    newRunner(cfg.Launch, cfg.Report),
-		gate:      gate{busy: make(chan struct{}, 1), deadline: cfg.Spec.Limits.RequestTimeout},
+		gate:      gate{busy: make(chan struct{}, 1), queue: queueing{deadline: cfg.Spec.Limits.RequestTimeout}},
 		batches:   newBatches(cfg.Head.Version()),
 		halts:     make(chan *halt),
 		dequeued:  make(chan struct{}, 1),

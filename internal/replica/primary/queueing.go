@@ -18,7 +18,9 @@ const (
 	minQueuedWrites = 2 * maxPromptWrites
 	rateSpan        = time.Second
 	// An app that has that many, and has finished none for stallTime, is given one more.
-	stallTime = 10 * patience
+	// It is longer for one that has missed a deadline within waryFor.
+	stallTime, waryStallTime = 10 * patience, time.Second
+	waryFor                  = time.Minute
 )
 
 // queueing tells writes that wait for each other inside the app from writes that
@@ -28,8 +30,11 @@ const (
 // or a few slow writes would hold up all the others.
 //
 // An app whose writes queue answers the first after a pause quickly, and the rest
-// in order. The zero value takes a new app for one of those.
+// in order. A new app is taken for one of those.
 type queueing struct {
+	// deadline is how long the app may take over a write.
+	deadline time.Duration
+
 	// idleAt is when a write last found the app with no other.
 	idleAt     time.Time
 	finishedAt time.Time
@@ -38,6 +43,9 @@ type queueing struct {
 	spentWrites  int
 	// lately counts the finished writes, each fading with its age at finishedAt.
 	lately float64
+	// withheld is how many of minQueuedWrites the app has yet to earn back, since it missed a deadline.
+	withheld int
+	missedAt time.Time
 }
 
 // explains reports whether a write that is still running may only be waiting its turn.
@@ -53,6 +61,9 @@ func (q *queueing) finished(admittedAt, now time.Time) {
 	if passed := admittedAt.Add(-patience); passed.After(q.passedBefore) {
 		q.passedBefore = passed
 	}
+	if q.withheld > 0 && now.Sub(admittedAt) < q.deadline/deadlineShare {
+		q.withheld--
+	}
 	q.lately, q.finishedAt = q.latelyAt(now)+1, now
 }
 
@@ -60,9 +71,23 @@ func (q *queueing) latelyAt(now time.Time) float64 {
 	return q.lately * math.Exp(-now.Sub(q.finishedAt).Seconds()/rateSpan.Seconds())
 }
 
-// room returns how many writes the app can be expected to finish well within their deadline.
-func (q *queueing) room(deadline time.Duration, now time.Time) int {
-	return max(minQueuedWrites, int(q.latelyAt(now)*deadline.Seconds()/rateSpan.Seconds()/deadlineShare))
+// room returns how many writes the app can be expected to finish well within
+// their deadline, and after how long with none finished it may have one more.
+func (q *queueing) room(now time.Time) (writes int, stall time.Duration) {
+	if now.Sub(q.missedAt) >= waryFor { // its writes may just be long
+		q.withheld = 0
+	}
+	writes = max(minQueuedWrites-q.withheld, int(q.latelyAt(now)*q.deadline.Seconds()/rateSpan.Seconds()/deadlineShare))
+	if q.withheld > 0 {
+		return writes, waryStallTime
+	}
+	return writes, stallTime
+}
+
+// missed notes a write that the app did not finish. The next run starts from one at a
+// time, or the same backlog would kill it too. Dying is no way of getting through writes.
+func (q *queueing) missed(now time.Time) {
+	q.withheld, q.lately, q.missedAt = minQueuedWrites-1, 0, now
 }
 
 // doubt notes that a write is let in behind a full queue.

@@ -33,7 +33,9 @@ func mountWarm(t *testing.T) *Mount {
 func TestHotBlocksAreCachedOnceTheAppOpensTheFile(t *testing.T) {
 	for _, spent := range []time.Duration{0, maxFillTime} {
 		m := mountWarm(t)
+		m.fs.warming.mu.Lock()
 		m.fs.warming.spent = spent
+		m.fs.warming.mu.Unlock()
 		app := startApp(t, "puppet", m.Dir())
 		app.must(create(0, "db"))
 		eventually(t, "65 pages in the cache", func() bool { return app.must(call{Op: "cached"}).Text == "65" })
