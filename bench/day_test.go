@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -60,7 +60,7 @@ type day struct {
 	record   *load.Record
 	report   *check.Report
 	waits    []check.Wait
-	censuses []census
+	censuses []roster
 	faults   []mark
 	events   []event.Event
 }
@@ -71,10 +71,10 @@ type mark struct {
 	Text string
 }
 
-// census is the members at one moment.
-type census struct {
+// roster is the members at one moment.
+type roster struct {
 	At      time.Duration
-	Members []replica.MemberStatus
+	Members []census.MemberStatus
 }
 
 // newDay deploys Quaystall at the first site, and tells it nothing more.
@@ -97,13 +97,13 @@ func (d *day) begin(curve demandCurve) {
 	d.b.Cleanup(d.stop)
 }
 
-// watch takes a census now and then, and reports each change as it happens.
+// watch notes the members now and then, and reports each change as it happens.
 func (d *day) watch(done <-chan struct{}) {
 	var last string
 	for tick := time.Tick(censusEvery); ; {
-		var status replica.Status
+		var status census.Status
 		if d.Cluster.TryJSON(&status, "status", d.Name) == nil && status.Primary.Node != "" {
-			d.censuses = append(d.censuses, census{d.clients.Elapsed(), status.Members})
+			d.censuses = append(d.censuses, roster{d.clients.Elapsed(), status.Members})
 			var shape string
 			for _, m := range status.Members {
 				shape += fmt.Sprintf(" %s:%s", m.Node, m.Role)
@@ -189,7 +189,7 @@ func (d *day) marks(kind string) (marks []mark) {
 // mostCopies counts those in transit, and those on a dead machine that the group still lists.
 func (d *day) mostCopies() (most int) {
 	for _, c := range d.censuses {
-		most = max(most, len(slices.DeleteFunc(slices.Clone(c.Members), func(m replica.MemberStatus) bool { return m.Role == replica.RoleWitness })))
+		most = max(most, len(slices.DeleteFunc(slices.Clone(c.Members), func(m census.MemberStatus) bool { return m.Role == census.RoleWitness })))
 	}
 	return most
 }

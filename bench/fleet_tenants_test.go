@@ -20,7 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
@@ -98,7 +98,7 @@ func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStat
 			return fleetTenant{}, err
 		}
 		request := admin.Deployment{Spec: string(text), ImageDigest: digest, ImageBytes: int64(packed.Len()), Primary: home.Site, Tenant: id.Tenant(name)}
-		deployed, err := f.client.Deploy(ctx, name, request, io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, request.ImageBytes), nil, func(replica.Progress) {})
+		deployed, err := f.client.Deploy(ctx, name, request, io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, request.ImageBytes), nil, func(operator.Progress) {})
 		if err != nil {
 			return fleetTenant{}, fmt.Errorf("deploy %s: %w", name, err)
 		}

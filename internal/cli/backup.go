@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/backup"
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -29,7 +29,7 @@ const maxManifestBytes = 8 * spec.MaxFileBytes
 type backupSummary struct {
 	Location string `json:"location"`
 	Bytes    int64  `json:"bytes"`
-	replica.Manifest
+	operator.Manifest
 }
 
 func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) error {
@@ -42,7 +42,7 @@ func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) er
 }
 
 // readManifest returns what a snapshot begins with, and the rest of it.
-func readManifest(snapshot io.Reader) (manifest replica.Manifest, rest io.Reader, err error) {
+func readManifest(snapshot io.Reader) (manifest operator.Manifest, rest io.Reader, err error) {
 	decoder := json.NewDecoder(io.LimitReader(snapshot, maxManifestBytes))
 	err = decoder.Decode(&manifest)
 	return manifest, io.MultiReader(decoder.Buffered(), snapshot), err

@@ -20,7 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 const shopSpec = "name: shop\nimage: ./shop.tar\nport: 80\nstate: /data\n"
@@ -163,7 +163,7 @@ func TestAFailedDeploySaysWhy(t *testing.T) {
 	sh := newShell(t)
 	sh.withCluster().Host.Edit(func(s *admintest.State) {
 		s.Creating = func(context.Context) error {
-			return &replica.AppError{Err: errors.New("the app exited"), Output: []string{"no such table"}}
+			return &operator.AppError{Err: errors.New("the app exited"), Output: []string{"no such table"}}
 		}
 	})
 	sh.run("deploy $DIR/driftwell.yaml", exitFailed, "the app exited", "| no such table")
@@ -175,11 +175,11 @@ func TestBarsEndHoweverFarTheyCame(t *testing.T) {
 	var screen bytes.Buffer
 	d := newDisplay(newRootCommand())
 	d.bars = mpb.New(mpb.WithOutput(&screen), mpb.WithAutoRefresh())
-	d.show(replica.Progress{Phase: "sending", Done: 3 << 20, Total: 2 << 20})
-	d.show(replica.Progress{Phase: "copying", Node: "paris", Done: 1 << 10, Total: 4 << 10})
-	d.show(replica.Progress{Phase: "starting"})
+	d.show(operator.Progress{Phase: "sending", Done: 3 << 20, Total: 2 << 20})
+	d.show(operator.Progress{Phase: "copying", Node: "paris", Done: 1 << 10, Total: 4 << 10})
+	d.show(operator.Progress{Phase: "starting"})
 	d.close()
-	d.show(replica.Progress{Phase: "too late"})
+	d.show(operator.Progress{Phase: "too late"})
 	for _, want := range []string{"2MiB of 2MiB", "copying (paris)", "1KiB of 4KiB", "starting"} {
 		if !strings.Contains(screen.String(), want) {
 			t.Errorf("the screen lacks %q:\n%s", want, &screen)

@@ -22,22 +22,22 @@ import (
 
 const maxTokenBytes = 4 << 10
 
-// operator is a cluster's configuration together with its authority.
-type operator struct {
+// issuer is a cluster's configuration together with its authority.
+type issuer struct {
 	path      string
 	config    credentials.ClientConfig
 	authority *credentials.Authority
 }
 
-// asOperator makes a command's body out of one that signs something about a node.
-func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) error) {
+// asIssuer makes a command's body out of one that signs something about a node.
+func asIssuer(cmd *cobra.Command, run func(*cobra.Command, issuer, id.Node) error) {
 	dir := cmd.Flags().String("authority", "", "the `directory` of the cluster's authority (default: the one beside --config, or named in it)")
 	cmd.Args = exactArgs("NODE")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if err := spec.CheckName(args[0]); err != nil {
 			return usageError{err}
 		}
-		var o operator
+		var o issuer
 		if o.path, o.config, err = loadConfig(cmd); err != nil {
 			return err
 		}
@@ -52,7 +52,7 @@ func asOperator(cmd *cobra.Command, run func(*cobra.Command, operator, id.Node) 
 }
 
 // authorityPath looks beside the configuration first, in case the two have moved together.
-func (o operator) authorityPath() string {
+func (o issuer) authorityPath() string {
 	beside := filepath.Join(filepath.Dir(o.path), authorityDir)
 	if _, err := os.Stat(beside); err == nil {
 		return beside
@@ -80,7 +80,7 @@ func newInviteCommand() *cobra.Command {
 	via := cmd.Flags().StringSlice("via", nil, "`addresses` at which the machine reaches some nodes' admin API (default: those in --config)")
 	asJSON := addJSONFlag(cmd)
 	requireFlags(cmd, "site")
-	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
 		if err := checkUnrevoked(o.config, node); err != nil {
 			return err
 		}
@@ -151,7 +151,7 @@ func newRemoveCommand() *cobra.Command {
 		Long:  "Drain a node, and then revoke it. No service loses redundancy on the way. The name cannot be used again.",
 	}
 	confirmed := addFinalityFlag(cmd)
-	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
 		client := admin.NewClient(o.config)
 		defer client.Close()
 		members, err := client.CatalogMembers(cmd.Context())
@@ -183,7 +183,7 @@ func newRevokeCommand() *cobra.Command {
 			"To its services that is a crash, which they repair. It works with the catalog down.",
 	}
 	confirmed := addFinalityFlag(cmd)
-	asOperator(cmd, func(cmd *cobra.Command, o operator, node id.Node) error {
+	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
 		if err := confirmed(node); err != nil {
 			return err
 		}
@@ -204,7 +204,7 @@ func addFinalityFlag(cmd *cobra.Command) (confirmed func(id.Node) error) {
 	}
 }
 
-func (o operator) revoke(cmd *cobra.Command, node id.Node) error {
+func (o issuer) revoke(cmd *cobra.Command, node id.Node) error {
 	revocation, err := o.authority.Issuer.Revoke(string(node))
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 const followInterval = 500 * time.Millisecond
@@ -18,7 +18,7 @@ func newLogsCommand() *cobra.Command {
 	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing, across moves and failovers; with --json, one object to a line")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		seen := replica.LogCursor{}
+		seen := operator.LogCursor{}
 		lines, err := client.Logs(cmd.Context(), args[0], seen)
 		if err != nil {
 			return err
@@ -35,7 +35,7 @@ func newLogsCommand() *cobra.Command {
 }
 
 // followLogs outlasts an outage of the cluster, but not the service or the token.
-func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen replica.LogCursor, asJSON bool) error {
+func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen operator.LogCursor, asJSON bool) error {
 	for reachable := true; ; {
 		select {
 		case <-cmd.Context().Done():
@@ -61,7 +61,7 @@ func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen repl
 }
 
 // printLogs also advances seen past the lines.
-func printLogs(cmd *cobra.Command, lines []replica.LogLine, seen replica.LogCursor, asJSON bool) (err error) {
+func printLogs(cmd *cobra.Command, lines []operator.LogLine, seen operator.LogCursor, asJSON bool) (err error) {
 	for _, line := range lines {
 		if missed := seen.Advance(line); missed > 0 {
 			note(cmd, "%d lines of %s were missed, because it keeps only its latest.", missed, line.Node)

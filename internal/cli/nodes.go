@@ -11,7 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 const (
@@ -104,7 +104,7 @@ func checkRedundant(ctx context.Context, client *admin.Client, name string) erro
 	if err != nil {
 		return fmt.Errorf("the service %s: %w", name, err)
 	}
-	if !status.Redundant || status.Primary == (replica.Place{}) {
+	if !status.Redundant || status.Primary == (census.Place{}) {
 		return fmt.Errorf("the service %s: %s", name, status.Problem)
 	}
 	return nil

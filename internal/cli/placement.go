@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 func newPlanCommand() *cobra.Command {
@@ -83,7 +83,7 @@ func newPermitsCommand() *cobra.Command {
 	return cmd
 }
 
-func printPlacement(cmd *cobra.Command, seen replica.Placement, asJSON bool) error {
+func printPlacement(cmd *cobra.Command, seen operator.Placement, asJSON bool) error {
 	if asJSON {
 		return printJSON(cmd, seen)
 	}
@@ -121,7 +121,7 @@ func printPlacement(cmd *cobra.Command, seen replica.Placement, asJSON bool) err
 	return printTable(cmd, []string{"SITE", "WRITES/S", "READS/S AT THE PRIMARY", "READS/S AT ANY COPY"}, rows)
 }
 
-func describeOrders(seen replica.Placement) string {
+func describeOrders(seen operator.Placement) string {
 	if !seen.Automatic {
 		return "manual, by the spec"
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -81,7 +81,7 @@ func newDisplay(cmd *cobra.Command) *display {
 	return d
 }
 
-func (d *display) show(p replica.Progress) {
+func (d *display) show(p operator.Progress) {
 	title := p.Phase
 	if p.Node != "" {
 		title += " (" + string(p.Node) + ")"
@@ -166,12 +166,12 @@ func (d *display) close() {
 
 // meter returns a writer that shows the bytes written to it as a phase's progress.
 func (d *display) meter(phase string, total int64) io.Writer {
-	return &meter{d, replica.Progress{Phase: phase, Total: total}}
+	return &meter{d, operator.Progress{Phase: phase, Total: total}}
 }
 
 type meter struct {
 	display  *display
-	progress replica.Progress
+	progress operator.Progress
 }
 
 func (m *meter) Write(p []byte) (int, error) {

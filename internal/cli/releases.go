@@ -13,7 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
@@ -42,7 +42,7 @@ func addRehearsalFlag(cmd *cobra.Command) *bool {
 }
 
 // roller asks for a release of the service that the first argument names.
-type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error)
+type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(operator.Progress)) (admin.Deployed, error)
 
 // rolling gives cmd the flags and the output of a command that makes a release.
 func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
@@ -81,7 +81,7 @@ func newRollbackCommand() *cobra.Command {
 		Args: exactArgs("NAME"),
 	}
 	to := cmd.Flags().Uint64("to", 0, "the `number` of the release (default: the last with another image or spec)")
-	return rolling(cmd, func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error) {
+	return rolling(cmd, func(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(operator.Progress)) (admin.Deployed, error) {
 		return client.RollBack(cmd.Context(), args[0], admin.Rollback{Rollout: rollout, To: id.Release(*to)}, progress)
 	})
 }
@@ -105,7 +105,7 @@ func newSecretsCommand() *cobra.Command {
 	return cmd
 }
 
-func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (_ admin.Deployed, err error) {
+func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(operator.Progress)) (_ admin.Deployed, err error) {
 	switch stdin := cmd.InOrStdin(); {
 	case isTerminal(stdin):
 		err = errors.New("secrets are read from stdin, and a terminal would show them; redirect a file or a pipe")
@@ -120,7 +120,7 @@ func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout
 	return client.ChangeSecrets(cmd.Context(), args[0], admin.SecretsChange{Rollout: rollout}, progress)
 }
 
-func unsetSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(replica.Progress)) (admin.Deployed, error) {
+func unsetSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(operator.Progress)) (admin.Deployed, error) {
 	return client.ChangeSecrets(cmd.Context(), args[0], admin.SecretsChange{Rollout: rollout, Unset: args[1:]}, progress)
 }
 

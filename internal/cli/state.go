@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/state/archive"
 )
 
@@ -91,7 +91,7 @@ func newVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-func printCopies(cmd *cobra.Command, copies []replica.CopyDigest) error {
+func printCopies(cmd *cobra.Command, copies []operator.CopyDigest) error {
 	var rows [][]string
 	for _, c := range copies {
 		rows = append(rows, []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)})

@@ -26,7 +26,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 const (
@@ -42,7 +42,7 @@ var web embed.FS
 // Cluster is what the dashboard may ask. It is an *[admin.Client].
 type Cluster interface {
 	Overview(ctx context.Context, of admin.Selection) (admin.Overview, error)
-	Status(ctx context.Context, name string) (replica.Status, error)
+	Status(ctx context.Context, name string) (census.Status, error)
 	Events(ctx context.Context, name string, limit int) ([]event.Event, error)
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/dashboard"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/browser"
 )
 
@@ -51,7 +51,7 @@ func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Over
 		if name := fmt.Sprintf("shop-%d", i); strings.Contains(name, of.Search) && (of.Service == "" || of.Service == name) {
 			if view.Selected++; view.Selected <= admin.MaxOverviewServices {
 				view.Services = append(view.Services, admin.ServiceOverview{
-					Name: name, State: catalog.Ready, Primary: replica.Place{Site: site(i % fleetSites)}, Members: 3, Traffic: demand(i + 4),
+					Name: name, State: catalog.Ready, Primary: census.Place{Site: site(i % fleetSites)}, Members: 3, Traffic: demand(i + 4),
 				})
 			}
 		}
@@ -66,13 +66,13 @@ func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Over
 	return view, nil
 }
 
-func (f *fleet) Status(_ context.Context, name string) (replica.Status, error) {
+func (f *fleet) Status(_ context.Context, name string) (census.Status, error) {
 	f.asked.Add(1)
-	return replica.Status{Name: name, Primary: replica.Place{Node: "a", Site: site(0)}, Problem: "redundancy is reduced", Members: []replica.MemberStatus{
-		{Node: "a", Site: site(0), Role: replica.RolePrimary, Up: true, Voter: true},
-		{Node: "b", Site: site(1), Role: replica.RoleWitness, Up: true, Voter: true, Lag: 17},
-		{Node: "c", Site: site(2), Role: replica.RoleCopying, Up: true, CopiedBytes: 1 << 30, TotalBytes: 8 << 30},
-		{Node: "d", Site: site(3), Role: replica.RoleBackup, Voter: true},
+	return census.Status{Name: name, Primary: census.Place{Node: "a", Site: site(0)}, Problem: "redundancy is reduced", Members: []census.MemberStatus{
+		{Node: "a", Site: site(0), Role: census.RolePrimary, Up: true, Voter: true},
+		{Node: "b", Site: site(1), Role: census.RoleWitness, Up: true, Voter: true, Lag: 17},
+		{Node: "c", Site: site(2), Role: census.RoleCopying, Up: true, CopiedBytes: 1 << 30, TotalBytes: 8 << 30},
+		{Node: "d", Site: site(3), Role: census.RoleBackup, Voter: true},
 	}}, nil
 }
 

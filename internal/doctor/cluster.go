@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
-	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 const connectTimeout = 3 * time.Second
 
 func (c Config) checkPorts() Finding {
-	if node.IsRunning(c.Dir) {
+	if datadir.IsHeld(c.Dir) {
 		return okf("the running node has its own")
 	}
 	for _, address := range c.Listen {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/node/datadir"
 )
 
 const (
@@ -26,10 +26,10 @@ const (
 )
 
 func (c Config) checkDirectory() Finding {
-	if err := node.CheckFormat(c.Dir); err != nil {
+	if err := datadir.CheckFormat(c.Dir); err != nil {
 		return failure(err, "see the upgrade notes in docs/operating.md")
 	}
-	if node.IsRunning(c.Dir) {
+	if datadir.IsHeld(c.Dir) {
 		return okf("a node is running in %s", c.Dir)
 	}
 	return okf("%s is free, and of no other format", c.Dir)

@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/gateway/geodns"
+	"github.com/driftwell/driftwell/internal/node/port"
 )
 
 // HTTPS configures the gateway's second port.
@@ -45,8 +43,7 @@ type front struct {
 	maxClients            int // of each of the gateway's ports
 
 	certificates *certs.Source
-	servers      []*http.Server
-	stragglers   stragglers
+	servers      port.Servers
 }
 
 // A port never fills up: requests may hold only so many of its connections, and
@@ -67,7 +64,7 @@ func (n *node) listen(what, address string) (net.Listener, error) {
 }
 
 func (n *node) claimFront() error {
-	clients, err := maxClients()
+	clients, err := port.MaxClients()
 	if err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
@@ -77,12 +74,12 @@ func (n *node) claimFront() error {
 			return err
 		}
 		clients /= 2
-		f.secure = limitClients(f.secure, clients)
+		f.secure = port.LimitClients(f.secure, clients)
 	}
 	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
 		return err
 	}
-	f.plain, f.maxClients = limitClients(f.plain, clients), clients
+	f.plain, f.maxClients = port.LimitClients(f.plain, clients), clients
 	if n.DNS.Listen == "" {
 		return nil
 	}
@@ -126,27 +123,27 @@ func (n *node) openCertificates() (err error) {
 	return err
 }
 
-// serveFront runs the servers until [front.stop], and the rest until ctx ends.
+// serveFront runs the servers until [port.Servers.Stop], and the rest until ctx ends.
 func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 	f, plain := &n.front, n.gateway.Server()
-	plain.Handler = f.stragglers.count(plain.Handler)
-	f.servers = append(f.servers, plain)
+	plain.Handler = f.servers.Count(plain.Handler)
+	f.servers.Add(plain)
 	if f.secure != nil {
 		if n.HTTPS.Only {
 			plain.Handler = gateway.RedirectToHTTPS(plain.Handler)
 		}
 		plain.Handler = f.certificates.Challenges(plain.Handler)
 		secure := n.gateway.Server()
-		secure.Handler, secure.TLSConfig = f.stragglers.count(secure.Handler), f.certificates.TLS()
+		secure.Handler, secure.TLSConfig = f.servers.Count(secure.Handler), f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
-		shedIdle(secure, f.crowdedAt())
-		f.servers = append(f.servers, secure)
+		port.ShedIdle(secure, f.crowdedAt())
+		f.servers.Add(secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(f.secure, "", "")) })
 	}
-	clients := explainRefusals(plain, f.plain)
-	shedIdle(plain, f.crowdedAt())
+	clients := port.ExplainRefusals(plain, f.plain)
+	port.ShedIdle(plain, f.crowdedAt())
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{
@@ -155,16 +152,4 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		})
 		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })
 	}
-}
-
-// stop lets requests finish until ctx ends, and then cuts off the rest.
-func (f *front) stop(ctx context.Context) error {
-	f.stragglers.await(ctx)
-	errs := make([]error, len(f.servers))
-	var stopping sync.WaitGroup
-	for i, server := range f.servers {
-		stopping.Go(func() { errs[i] = errors.Join(server.Shutdown(ctx), server.Close()) })
-	}
-	stopping.Wait()
-	return errors.Join(errs...)
 }

@@ -27,19 +27,27 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/demand"
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/node/datadir"
+	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 // finishTimeout is how long a stopping node waits for requests in flight.
 const finishTimeout = 10 * time.Second
+
+// maxAdminClients keeps strangers from taking descriptors through the admin port.
+const maxAdminClients = 4096
 
 // Config describes one node. Addresses are host:port.
 type Config struct {
@@ -100,6 +108,7 @@ type node struct {
 	host    *replica.Host
 	gateway *gateway.Gateway
 	admin   *admin.Server
+	demand  *demand.Tally
 	metrics *metrics
 }
 
@@ -126,12 +135,12 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // claim takes what another process might hold, before anything is touched.
 func (n *node) claim() error {
-	lock, err := lockDir(n.Dir)
+	lock, err := datadir.Lock(n.Dir)
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
-	if err := stampFormat(n.Dir); err != nil {
+	if err := datadir.StampFormat(n.Dir); err != nil {
 		return err
 	}
 	if n.adminListener, err = n.listen("the admin API", n.Admin); err != nil {
@@ -172,11 +181,11 @@ func (n *node) join() (err error) {
 // reachable returns a listener's address, with the advertised host in place of
 // a wildcard.
 func (n *node) reachable(listener net.Listener) string {
-	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	host, number, _ := net.SplitHostPort(listener.Addr().String())
 	if net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(n.Advertise)
 	}
-	return net.JoinHostPort(host, port)
+	return net.JoinHostPort(host, number)
 }
 
 func (n *node) openHost() error {
@@ -186,10 +195,10 @@ func (n *node) openHost() error {
 	}
 	n.closers = append(n.closers, runtime.Close)
 	runtime.Outbound = &outbound.Policy{Rules: n.Outbound, Cluster: n.clusterAddresses}
-	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: replica.ImageReserveBytes}); err != nil {
+	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: room.ImageReserveBytes}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}
-	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: replica.SpoolReserveBytes}); err != nil {
+	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: room.SpoolReserveBytes}); err != nil {
 		return fmt.Errorf("open the spool: %w", err)
 	}
 	vault, err := release.NewVault(n.Credentials.SecretsKey)
@@ -209,6 +218,7 @@ func (n *node) openHost() error {
 
 func (n *node) openFrontDoors() {
 	n.metrics = newMetrics(n)
+	n.demand = &demand.Tally{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
 	meter := new(traffic.Meter)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool,
@@ -221,12 +231,16 @@ func (n *node) openFrontDoors() {
 			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
 			if o.Attempts > 0 {
-				n.host.CountRequest(o.Service, o.Write, o.AnyCopy)
+				n.demand.Count(o.Service, o.Write, o.AnyCopy)
 			}
 		},
 	})
+	services := struct {
+		*replica.Host
+		*operator.Client
+	}{n.host, &operator.Client{Self: n.name, Peers: n.peers, Catalog: n.catalog}}
 	n.admin = admin.NewServer(admin.Config{
-		Credentials: n.Credentials, Catalog: n.catalog, Desk: n.desk, Peers: n.peers, Host: n.host, Images: n.images, Vault: n.host.Vault,
+		Credentials: n.Credentials, Catalog: n.catalog, Desk: n.desk, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
@@ -240,17 +254,18 @@ func (n *node) serve(stop context.Context) error {
 	members, stopMembers := context.WithCancel(cluster)
 	defer stopMembers()
 	back := n.admin.HTTPServer()
-	shedIdle(back, maxAdminClients*7/8)
+	port.ShedIdle(back, maxAdminClients*7/8)
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
 	parts.Go(func() error { n.desk.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
+	parts.Go(func() error { n.demand.Run(members); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	n.serveFront(members, parts)
 	parts.Go(func() error {
-		return untilClosed(back.ServeTLS(limitClients(n.adminListener, maxAdminClients), "", ""))
+		return untilClosed(back.ServeTLS(port.LimitClients(n.adminListener, maxAdminClients), "", ""))
 	})
 	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.front.plain.Addr()))
 
@@ -266,7 +281,7 @@ func (n *node) serve(stop context.Context) error {
 	}
 	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
-	if err := n.front.stop(finishing); err != nil {
+	if err := n.front.servers.Stop(finishing); err != nil {
 		n.Logger.Warn("some requests did not finish in time", "error", err)
 	}
 	if stop.Err() != nil {

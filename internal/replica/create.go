@@ -11,7 +11,10 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -22,16 +25,6 @@ const (
 	stallTimeout = time.Minute
 	lastLogLines = 20
 )
-
-// AppError reports an app that did not become healthy.
-type AppError struct {
-	Err error
-	// Output is the last that it printed.
-	Output []string
-}
-
-func (e *AppError) Error() string { return e.Err.Error() }
-func (e *AppError) Unwrap() error { return e.Err }
 
 // Founding is what a new service begins with.
 type Founding struct {
@@ -45,7 +38,7 @@ type Founding struct {
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
 // redundancy. After an error the caller deletes the record, which erases the rest.
-func (h *Host) Create(ctx context.Context, record catalog.Service, founding Founding, progress func(Progress)) error {
+func (h *Host) Create(ctx context.Context, record catalog.Service, founding Founding, progress func(operator.Progress)) error {
 	m, err := h.found(record.ID.Name, func() (*member, error) {
 		m := newMember(h, record)
 		if err := m.createVolume(ctx, founding); err != nil {
@@ -56,7 +49,7 @@ func (h *Host) Create(ctx context.Context, record catalog.Service, founding Foun
 	if err != nil {
 		return err
 	}
-	progress(Progress{Phase: "starting the app", Node: h.Self})
+	progress(operator.Progress{Phase: "starting the app", Node: h.Self})
 	if err := m.awaitHealthy(ctx); err != nil {
 		return err
 	}
@@ -147,7 +140,7 @@ func (m *member) awaitHealthy(ctx context.Context) error {
 				}
 			}
 		}
-		if !sleep(ctx, progressPoll/10) {
+		if !notify.Sleep(ctx, operator.ProgressPoll/10) {
 			return context.Cause(ctx)
 		}
 	}
@@ -155,25 +148,25 @@ func (m *member) awaitHealthy(ctx context.Context) error {
 }
 
 func (m *member) appError(err error) error {
-	return &AppError{Err: err, Output: m.output.Tail(lastLogLines)}
+	return &operator.AppError{Err: err, Output: m.output.Tail(lastLogLines)}
 }
 
-func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) error {
-	last, deadline := map[Progress]bool{}, time.Now().Add(stallTimeout)
+func (m *member) awaitRedundant(ctx context.Context, progress func(operator.Progress)) error {
+	last, deadline := map[operator.Progress]bool{}, time.Now().Add(stallTimeout)
 	for {
 		m.use(1)
-		c, err := m.host.takeCensus(ctx, m.id.Name)
+		c, err := census.Take(ctx, m.host.Peers, m.host.Catalog, m.host.Self, m.id.Name)
 		if err != nil {
 			return err
 		}
-		status, serving := c.status(), c.reports[c.best].Serving
-		if status.Redundant && serving && len(c.record.Members) >= m.spec().Voters() {
+		status, serving := c.Status(), c.Reports[c.Best].Serving
+		if status.Redundant && serving && len(c.Record.Members) >= m.spec().Voters() {
 			return nil
 		}
-		now := map[Progress]bool{}
+		now := map[operator.Progress]bool{}
 		for _, member := range status.Members {
-			if member.Role == RoleCopying {
-				now[Progress{Phase: "copying", Node: member.Node, Done: member.CopiedBytes, Total: member.TotalBytes}] = true
+			if member.Role == census.RoleCopying {
+				now[operator.Progress{Phase: "copying", Node: member.Node, Done: member.CopiedBytes, Total: member.TotalBytes}] = true
 			}
 		}
 		for p := range now {
@@ -189,7 +182,7 @@ func (m *member) awaitRedundant(ctx context.Context, progress func(Progress)) er
 			}
 			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec().Voters(), status.Problem)
 		}
-		if !sleep(ctx, progressPoll) {
+		if !notify.Sleep(ctx, operator.ProgressPoll) {
 			return context.Cause(ctx)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -103,7 +104,7 @@ func (s *store) equipLoop(ctx context.Context, equipped id.Release, follower syn
 			equipped = current.Number
 		} else if ctx.Err() == nil {
 			s.member.logger.Warn("this copy cannot run the current release yet", "error", err)
-			sleep(ctx, maxRestartDelay)
+			notify.Sleep(ctx, maxRestartDelay)
 		}
 	}
 	return nil

@@ -13,18 +13,14 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/room"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/transfer/pace"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const (
-	// copyReserveBytes is the free disk at which a copy stops, well before the
-	// node's log or its other members would feel the want of it.
-	copyReserveBytes = writeReserveBytes + 64<<20
-	// copyStallTimeout gives up on a source that is up but sends nothing.
-	copyStallTimeout = 30 * time.Second
-)
+// copyStallTimeout gives up on a source that is up but sends nothing.
+const copyStallTimeout = 30 * time.Second
 
 var errCopyStalled = errors.New("the source has stopped sending")
 
@@ -37,7 +33,7 @@ func (m *machine) Fetch(ctx context.Context, from []id.Node) (mark []byte, err e
 	if err := m.drop(false); err != nil {
 		member.logger.Warn("closing a copy that is to be replaced", "error", err)
 	}
-	defer member.host.turns.fetches.enter(ctx, member.wakefulness.busyness)()
+	defer member.host.turns.fetches.Enter(ctx, member.wakefulness.Busyness)()
 	defer m.progress.Store(nil)
 	err = errors.New("no member with a full copy is reachable")
 	for _, source := range backupsFirst(from, m.stay.group().Status().Leader) {
@@ -62,12 +58,12 @@ func backupsFirst(sources []id.Node, primary id.Node) []id.Node {
 }
 
 func isFull(err error) bool {
-	return errors.Is(err, errDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
+	return errors.Is(err, room.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
 }
 
 func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, error) {
 	member, h := m.stay.member, m.stay.member.host
-	if err := h.spares.take(member.id, member.volumeDir(), member.markUntrusted); err != nil {
+	if err := h.spares.Take(member.id, member.volumeDir(), member.markUntrusted); err != nil {
 		return nil, fmt.Errorf("reuse a dropped copy: %w", err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -81,7 +77,7 @@ func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, 
 	v, err := transfer.Receive(ctx, disk.OS{}, member.volumeDir(),
 		transfer.Options{Volume: member.volumeOptions(), Pace: h.paceFrom(source)},
 		func(ctx context.Context) (io.ReadWriteCloser, error) {
-			stream, err := h.openStream(ctx, source, methodCopy, member.id.String())
+			stream, err := h.Peers.StreamAbout(ctx, source, methodCopy, member.id.String())
 			return watchedStream{stream, stalled}, err
 		},
 		func(p transfer.Progress) { last = p; m.progress.Store(&p) })
@@ -122,11 +118,24 @@ func (h *Host) paceFrom(source id.Node) transfer.Pace {
 		return h.Peers.LatestRTT(source)
 	})
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
-		if h.freeBytes() < copyReserveBytes {
-			if h.sweepSpares(spareReserveBytes); h.freeBytes() < copyReserveBytes {
-				return nil, errDiskFull
+		if h.freeBytes() < room.CopyReserveBytes {
+			if h.sweepSpares(spareReserveBytes); h.freeBytes() < room.CopyReserveBytes {
+				return nil, room.ErrDiskFull
 			}
 		}
 		return pacer.Admit(ctx, bytes)
 	}
+}
+
+func (h *Host) sendCopy(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	service, err := id.ParseService(subject)
+	if err != nil {
+		return err
+	}
+	defer h.hold(service)()
+	s, err := h.store(service)
+	if err != nil {
+		return err
+	}
+	return transfer.Send(ctx, s.volume, stream)
 }

@@ -61,3 +61,5 @@ func (t *tenure) stepDown(ctx context.Context, why error, fits func(id.Node) boo
 	}
 	return errors.New("no other full copy is ready to lead")
 }
+
+func anyNode(id.Node) bool { return true }

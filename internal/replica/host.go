@@ -9,6 +9,9 @@
 // them when it stops. While a member sleeps, its store and tenure are closed: see
 // sleep.go and shelf.go.
 //
+// What needs none of those types has a package of its own below this one. A Host
+// answers the questions of [census] and the commands of [operator], which any node may put.
+//
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
 // [Host.Create] or [Host.Recover], so no loss of a disk can found it twice.
@@ -27,6 +30,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/atlas"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/disk"
@@ -37,6 +41,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/replica/spare"
 )
 
 // Catalog is the node's mirror of the catalog. Its reads never block.
@@ -77,9 +82,8 @@ type Config struct {
 type Host struct {
 	Config
 	logs     logKeeper
-	spares   spares
-	tally    tally
-	atlas    atlas
+	spares   spare.Store
+	atlas    *atlas.Atlas
 	turns    turns
 	activity fair.Activity
 
@@ -96,13 +100,13 @@ type Host struct {
 // NewHost returns a Host that answers its peers. It must then be run.
 func NewHost(cfg Config) (*Host, error) {
 	h := &Host{
-		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: spares{dir: filepath.Join(cfg.Dir, "spares")},
-		members: map[id.Service]*member{}, founding: map[string]bool{},
+		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: spare.Store{Dir: filepath.Join(cfg.Dir, "spares")},
+		turns: newTurns(), members: map[id.Service]*member{}, founding: map[string]bool{},
 	}
 	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
 		return nil, err
 	}
-	h.turns.init()
+	h.atlas = atlas.New(atlas.Config{Site: h.Site, Peers: h.Peers, Nodes: h.Catalog.Nodes, FreeDiskBytes: h.freeBytes})
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(h.livenessChanged)
 	h.handlePeers()
@@ -112,7 +116,6 @@ func NewHost(cfg Config) (*Host, error) {
 // Run follows the catalog until ctx ends, and then stops every member cleanly.
 func (h *Host) Run(ctx context.Context) error {
 	var chores sync.WaitGroup
-	chores.Go(func() { h.reportDemand(ctx) })
 	chores.Go(func() { h.keepTime(ctx) })
 	chores.Go(func() { h.makeRounds(ctx) })
 	chores.Go(func() { h.followNodes(ctx) })
@@ -176,7 +179,7 @@ func (h *Host) retire(m *member, removed bool) {
 	defer close(m.done)
 	if removed {
 		// The log stays: its last roster keeps former members from reviving an old group.
-		if err := errors.Join(h.spares.keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
+		if err := errors.Join(h.spares.Keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
 			m.logger.Warn("erasing a copy that left its group", "error", err)
 		}
 	}
@@ -223,12 +226,6 @@ func (h *Host) allMembers() []*member {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return slices.Collect(maps.Values(h.members))
-}
-
-// freeBytes is zero for a disk that cannot even be asked.
-func (h *Host) freeBytes() int64 {
-	free, _ := disk.OS{}.Free(h.Dir)
-	return free
 }
 
 func (h *Host) servicesDir() string { return filepath.Join(h.Dir, "services") }

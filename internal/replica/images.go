@@ -47,7 +47,7 @@ func (m *member) image(ctx context.Context, digest string, likely ...id.Node) (*
 	}
 	sources := append(likely, m.contacts()...)
 	if s := m.stay.Load(); s != nil {
-		sources = append(sources, nodesOf(s.driver.Status())...)
+		sources = append(sources, s.driver.Status().Nodes()...)
 	}
 	for _, node := range h.Catalog.Nodes() {
 		sources = append(sources, node.Name)
@@ -64,7 +64,7 @@ func (m *member) image(ctx context.Context, digest string, likely ...id.Node) (*
 }
 
 func (h *Host) fetchImage(ctx context.Context, source id.Node, digest string) error {
-	stream, err := h.openStream(ctx, source, methodImage, digest)
+	stream, err := h.Peers.StreamAbout(ctx, source, methodImage, digest)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (h *Host) fetchImage(ctx context.Context, source id.Node, digest string) er
 	return h.Images.Put(digest, stream)
 }
 
-func (h *Host) sendImage(_ context.Context, digest string, stream servedStream) error {
+func (h *Host) sendImage(_ context.Context, digest string, stream io.ReadWriteCloser) error {
 	pack, err := h.Images.Open(digest)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (m *machine) open(ctx context.Context) (mark []byte, err error) {
 	if member.distrusted() {
 		return nil, nil
 	}
-	defer member.host.turns.opens.enter(ctx, member.wakefulness.busyness)()
+	defer member.host.turns.opens.Enter(ctx, member.wakefulness.Busyness)()
 	v, err := volume.Open(disk.OS{}, member.volumeDir(), member.volumeOptions())
 	if err == nil {
 		mark, err = m.adopt(ctx, v)
@@ -125,7 +125,7 @@ func (m *machine) erase() error {
 		return nil
 	}
 	member := m.stay.member
-	return errors.Join(m.drop(false), member.host.spares.keep(member.id, member.volumeDir()))
+	return errors.Join(m.drop(false), member.host.spares.Keep(member.id, member.volumeDir()))
 }
 
 // Apply implements [driver.Machine].

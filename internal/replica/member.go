@@ -21,6 +21,8 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/room"
+	"github.com/driftwell/driftwell/internal/replica/wake"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -64,9 +66,9 @@ type member struct {
 	roster atomic.Pointer[[]id.Node]
 	// changed is broadcast when the stay, the leader or the primary changes.
 	changed notify.Signal
-	demand  demand
+	demand  heardDemand
 
-	wakefulness wakefulness
+	wakefulness wake.State
 
 	attendant *notify.Worker
 	life      life
@@ -131,7 +133,7 @@ func (m *member) tendStay() (err error) {
 	}
 	if err = s.observe(); err != nil {
 		s.end(err)
-		m.roster.Store(new(nodesOf(s.driver.Status())))
+		m.roster.Store(new(s.driver.Status().Nodes()))
 		m.stay.Store(nil)
 		m.changed.Broadcast()
 	}
@@ -160,7 +162,7 @@ func (m *member) stayAway(ctx context.Context, d time.Duration) bool {
 				m.host.Peers.Send(node, m.id.String(), driver.Absence())
 			}
 		}
-		if !sleep(ctx, absenceInterval) {
+		if !notify.Sleep(ctx, absenceInterval) {
 			return false
 		}
 	}
@@ -178,14 +180,6 @@ func (m *member) contacts() []id.Node {
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
-}
-
-func nodesOf(status driver.Status) []id.Node {
-	nodes := make([]id.Node, len(status.Members))
-	for i, member := range status.Members {
-		nodes[i] = member.Node
-	}
-	return nodes
 }
 
 // alert has the member's steward look at the group, even if the member sleeps.
@@ -211,7 +205,7 @@ func (m *member) makeDir() error {
 func (m *member) volumeOptions() volume.Options {
 	return volume.Options{
 		QuotaBytes: m.spec().Resources.DiskBytes,
-		MaySpill:   func() bool { return m.host.freeBytes() >= floorBytes },
+		MaySpill:   func() bool { return m.host.freeBytes() >= room.FloorBytes },
 	}
 }
 

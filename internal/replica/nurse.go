@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/id"
 )
 
 // An app that keeps failing may be failing only on this node. These count its
@@ -41,7 +39,7 @@ func (t *tenure) nurse(ctx context.Context) {
 		case stats.AppFailures >= giveUpAppAfter && stats.AppError != nil && !t.member.gaveUpLately():
 			why := fmt.Errorf("the app keeps failing here: %w", stats.AppError)
 			// A handover that succeeds may end ctx before it returns.
-			if err := t.stepDown(ctx, why, func(id.Node) bool { return true }); err != nil && ctx.Err() == nil {
+			if err := t.stepDown(ctx, why, anyNode); err != nil && ctx.Err() == nil {
 				t.member.logger.Info("no other copy can try the app", "error", err)
 			} else {
 				t.member.gaveUpAt.Store(new(time.Now()))

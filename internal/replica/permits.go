@@ -56,7 +56,7 @@ func (p *permits) obtain(ctx context.Context, to mover.Node, urgent bool) error 
 		return nil // the planner has just obtained it, and asking again may cross an ocean several times
 	}
 	// The room that is kept for repairs goes to the services that are in use.
-	permit := p.describe(ctx, to.Name, to.Site, urgent && p.tenure.member.wakefulness.awake.Load())
+	permit := p.describe(ctx, to.Name, to.Site, urgent && p.tenure.member.wakefulness.Awake())
 	err := p.grant(ctx, permit)
 	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
 		return fmt.Errorf("no permit for a copy at %s: %w", to.Name, err)
@@ -80,7 +80,7 @@ func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urge
 		}
 	}
 	if len(sources) > 0 {
-		permit.From = p.host.chart(ctx).network.Nearest(site, sources)
+		permit.From = p.host.atlas.Chart(ctx).Network.Nearest(site, sources)
 	}
 	return permit
 }

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/atlas"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
-	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/replica/room"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -24,17 +26,6 @@ const (
 	// minMemoryBytes is what a copy is taken to need, if the spec asks for less.
 	minMemoryBytes = 256 << 20
 )
-
-// Placement is what a service's planner sees, and what it would do now.
-type Placement struct {
-	Name string `json:"name"`
-	// Automatic is what the spec says. Without it there is no outlook.
-	Automatic bool             `json:"automatic"`
-	Primary   Place            `json:"primary"`
-	Copies    []Place          `json:"copies"`
-	Orders    placement.Orders `json:"orders"`
-	placement.Outlook
-}
 
 // placer runs a primary's planner, and hands its steps to the steward as plans.
 // Its state is guarded by the steward's mu.
@@ -82,7 +73,7 @@ func (p *placer) run(ctx context.Context) {
 				p.member.logger.Info("a planned step was not taken", "error", err)
 			}
 		}
-		sleep(ctx, placement.ReportInterval*3/4)
+		notify.Sleep(ctx, placement.ReportInterval*3/4)
 	}
 }
 
@@ -123,16 +114,16 @@ func (p *placer) save() error {
 	return err
 }
 
-func (p *placer) look(ctx context.Context) Placement {
+func (p *placer) look(ctx context.Context) operator.Placement {
 	h := p.member.host
-	chart := h.chart(ctx)
+	chart := h.atlas.Chart(ctx)
 	p.steward.mu.Lock()
 	defer p.steward.mu.Unlock()
 	g := p.steward.survey()
-	seen := Placement{Name: p.member.id.Name, Automatic: p.automatic(), Primary: Place{h.Self, h.Site}, Orders: p.memory().Orders}
+	seen := operator.Placement{Name: p.member.id.Name, Automatic: p.automatic(), Primary: census.Place{Node: h.Self, Site: h.Site}, Orders: p.memory().Orders}
 	for _, n := range g.Nodes {
 		if n.Full {
-			seen.Copies = append(seen.Copies, Place{n.Name, n.Site})
+			seen.Copies = append(seen.Copies, census.Place{Node: n.Name, Site: n.Site})
 		}
 	}
 	if !seen.Automatic {
@@ -151,20 +142,20 @@ func (p *placer) look(ctx context.Context) Placement {
 	return seen
 }
 
-func (p *placer) situation(g mover.Group, chart chart) placement.Situation {
+func (p *placer) situation(g mover.Group, chart atlas.Chart) placement.Situation {
 	declared, stats := p.member.spec(), p.tenure.store.volume.Stats()
 	stateBytes := stats.StateBytes + stats.SystemBytes
 	s := placement.Situation{
-		Now: time.Now(), Network: chart.network, History: &p.member.demand.history,
+		Now: time.Now(), Network: chart.Network, History: &p.member.demand.history,
 		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: obstacle(g),
 		Needs: placement.Resources{
-			DiskBytes:   stateBytes*5/4 + copyReserveBytes,
+			DiskBytes:   room.ForCopy(stateBytes),
 			MemoryBytes: max(declared.Resources.MemoryBytes, minMemoryBytes), CPUs: declared.Resources.CPUs,
 		},
 	}
 	for _, n := range g.Nodes {
-		free, known := chart.free[n.Name]
-		full := known && free.DiskBytes < 2*writeReserveBytes
+		free, known := chart.Free[n.Name]
+		full := known && free.DiskBytes < 2*room.WriteReserveBytes
 		s.Nodes = append(s.Nodes, placement.Node{
 			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
 		})
@@ -251,43 +242,6 @@ func (p *placer) yield(ctx context.Context, r mover.Request) error {
 		}
 		return o.Copied(time.Now(), r.Site, r.Verb == mover.AddCopyAt)
 	})
-}
-
-type placementRequest struct {
-	Service id.Service
-	Order   placement.Order
-}
-
-// Placement gives a service's planner an order, unless that is zero, and returns
-// what it then sees. It works on any node.
-func (h *Host) Placement(ctx context.Context, name string, order placement.Order) (seen Placement, err error) {
-	if record, _ := h.Catalog.Service(name); order != (placement.Order{}) && record.Spec.Placement != spec.PlacementAuto {
-		return seen, fmt.Errorf("the spec of %s says `placement: %s`, so there is no planner to take the order", name, spec.PlacementManual)
-	}
-	_, err = h.atPrimary(ctx, name, func(c *census, primary id.Node) (err error) {
-		seen, err = peer.CallJSON[Placement](ctx, h.Peers, primary, methodPlacement, placementRequest{c.record.ID, order})
-		return err
-	})
-	return seen, err
-}
-
-func (h *Host) localPlacement(ctx context.Context, r placementRequest) (Placement, error) {
-	t, err := h.tenure(r.Service)
-	if err != nil {
-		return Placement{}, err
-	}
-	if r.Order != (placement.Order{}) {
-		ordering, cancel := context.WithTimeout(ctx, stepTimeout)
-		defer cancel()
-		t.steward.mu.Lock()
-		err := t.placer.order(ordering, r.Order.Apply)
-		t.steward.mu.Unlock()
-		if err != nil {
-			return Placement{}, err
-		}
-		t.member.record("placement-ordered", r.Order.String())
-	}
-	return t.placer.look(ctx), nil
 }
 
 // placement returns the planner's committed memory.

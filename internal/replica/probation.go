@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -29,7 +30,7 @@ func (r *releaser) rehearse(ctx context.Context, pending release.Release) (err e
 	view := r.tenure.store.volume.View()
 	defer view.Close()
 	mount, err := capture.New(filepath.Join(r.host.mountsDir(r.member.id), sourceRehearsal), view, capture.Options{
-		Crowded: r.tenure.stay.room.crowded, Logger: r.member.logger,
+		Crowded: r.tenure.stay.room.Crowded, Logger: r.member.logger,
 	})
 	if err != nil {
 		return err
@@ -45,7 +46,7 @@ func (r *releaser) rehearse(ctx context.Context, pending release.Release) (err e
 		err = started.Close()
 	}
 	if unhealthy != nil {
-		return &AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(lastLogLines)}
+		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(lastLogLines)}
 	}
 	return err
 }
@@ -88,7 +89,7 @@ func (r *releaser) switchTo(ctx context.Context, pending release.Release) error 
 		case <-released:
 		case err := <-trial.ended:
 			if failure, ok := errors.AsType[*primary.UnprovenError](err); ok {
-				return &AppError{Err: failure.Err, Output: trial.output.Tail(lastLogLines)}
+				return &operator.AppError{Err: failure.Err, Output: trial.output.Tail(lastLogLines)}
 			}
 			return err
 		case <-ctx.Done():

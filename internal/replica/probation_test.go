@@ -16,7 +16,7 @@ func TestADeployThatWaitsForAPrimaryHoldsUpNoHandover(t *testing.T) {
 	tenure := &tenure{member: m, ctx: ctx}
 	stopped := make(chan error)
 	go func() { stopped <- newReleaser(tenure).stopPrimary(ctx, &probation{}) }()
-	for !m.wakefulness.awake.Load() { // waiting for a primary wakes the member
+	for !m.wakefulness.Awake() { // waiting for a primary wakes the member
 		runtime.Gosched()
 	}
 	if !tenure.handingOver.TryLock() {

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 )
 
@@ -25,7 +26,7 @@ func (s *stay) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {
-		version, ok := s.freshness.within(bootclock.Now(), bound, s.askCommitted)
+		version, ok := s.freshness.Within(bootclock.Now(), bound, s.askCommitted)
 		if !ok {
 			return nil, &exchange.Refused{
 				Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound", Version: store.version(),
@@ -83,7 +84,7 @@ func (s *stay) askCommitted() (id.Version, error) {
 	if leader == "" {
 		return 0, errNotPrimary
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	return peer.CallJSON[id.Version](ctx, s.member.host.Peers, leader, methodCommitted, s.member.id)
+	return peer.CallJSON[id.Version](ctx, s.member.host.Peers, leader, operator.MethodCommitted, s.member.id)
 }

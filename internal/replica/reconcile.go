@@ -59,7 +59,7 @@ func (h *Host) reconcile(record catalog.Service) {
 	if m := h.member(record.ID); m != nil && record.State != catalog.Deleted {
 		m.published.Store(new(record.Spec))
 		m.alert()
-	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || exists(h.serviceDir(record.ID)) {
+	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || disk.Exists(h.serviceDir(record.ID)) {
 		h.join(record.ID)
 	}
 }

@@ -11,6 +11,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -26,7 +29,6 @@ const (
 
 // The phases of a deploy, as its progress names them.
 const (
-	phaseStaging    = "sending the image to the members"
 	phaseRehearsing = "rehearsing on a private copy of the state"
 	phaseSwitching  = "starting the new release"
 )
@@ -151,11 +153,11 @@ func (r *releaser) publish(ctx context.Context) error {
 func (r *releaser) stage(ctx context.Context, next release.Release, from id.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 	defer cancel()
-	members := nodesOf(r.tenure.stay.group().Status())
+	members := r.tenure.stay.group().Status().Nodes()
 	var failures []error
-	for _, reply := range askAll[struct{}](ctx, r.host, members, methodStage, stageRequest{r.member.id, next.ImageDigest, from}) {
-		if reply.err != nil {
-			failures = append(failures, reply.err)
+	for _, reply := range peer.CallAll[struct{}](ctx, r.host.Peers, members, methodStage, stageRequest{r.member.id, next.ImageDigest, from}) {
+		if reply.Err != nil {
+			failures = append(failures, reply.Err)
 		}
 	}
 	if holders := len(members) - len(failures); holders <= next.Spec.F {
@@ -197,7 +199,7 @@ func (r *releaser) run(ctx context.Context) {
 		}
 		if last = r.conclude(ctx, pending, last); last != nil && ctx.Err() == nil {
 			r.member.logger.Info("an attempt at a release was interrupted", "release", pending.Number, "error", last)
-			sleep(ctx, stepRetry)
+			notify.Sleep(ctx, stepRetry)
 		}
 	}
 }
@@ -211,9 +213,9 @@ func (r *releaser) conclude(ctx context.Context, pending release.Release, last e
 	if pending.Attempts < maxReleaseAttempts {
 		err = r.attempt(ctx, pending)
 	} else {
-		err = &AppError{Err: errors.Join(fmt.Errorf("it was interrupted %d times", pending.Attempts), last)}
+		err = &operator.AppError{Err: errors.Join(fmt.Errorf("it was interrupted %d times", pending.Attempts), last)}
 	}
-	failure, failed := errors.AsType[*AppError](err)
+	failure, failed := errors.AsType[*operator.AppError](err)
 	if !failed || ctx.Err() != nil {
 		return err
 	}
@@ -228,7 +230,7 @@ func (r *releaser) conclude(ctx context.Context, pending release.Release, last e
 	return nil
 }
 
-// attempt returns an [*AppError] if the release itself is at fault.
+// attempt returns an [*operator.AppError] if the release itself is at fault.
 func (r *releaser) attempt(ctx context.Context, pending release.Release) error {
 	if err := r.edit(ctx, func(b release.Book) (release.Book, error) { return b.Attempt(pending.Number), nil }); err != nil {
 		return err

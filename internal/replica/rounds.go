@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 
 // keepTime is the one timer that all of a node's sleeping members share.
 func (h *Host) keepTime(ctx context.Context) {
-	for sleep(ctx, tickInterval) {
+	for notify.Sleep(ctx, tickInterval) {
 		h.sweepSpares(spareReserveBytes)
 		now, freeBytes := time.Now(), h.freeBytes()
 		for _, m := range h.allMembers() {
@@ -40,10 +41,10 @@ func (h *Host) keepTime(ctx context.Context) {
 // makeRounds visits one member after another, to look for rot in what nobody
 // reads (I5). A visit also lets a sleeping primary's steward look at its group.
 func (h *Host) makeRounds(ctx context.Context) {
-	for began := time.Now(); sleep(ctx, max(minVisitGap, scrubRest-time.Since(began))); {
+	for began := time.Now(); notify.Sleep(ctx, max(minVisitGap, scrubRest-time.Since(began))); {
 		began = time.Now()
 		for _, m := range h.allMembers() {
-			if s := m.stay.Load(); s != nil && !sleep(ctx, max(minVisitGap, s.visit(ctx))) {
+			if s := m.stay.Load(); s != nil && !notify.Sleep(ctx, max(minVisitGap, s.visit(ctx))) {
 				return
 			}
 		}
@@ -56,7 +57,7 @@ func (s *stay) visit(ctx context.Context) time.Duration {
 	if err := s.scrubLog(ctx); err != nil {
 		s.fail(fmt.Errorf("scrub: %w", err))
 	}
-	if s.member.wakefulness.awake.Load() {
+	if s.member.wakefulness.Awake() {
 		return time.Since(began) // its store has a scrub of its own
 	}
 	shelf := &s.machine.shelf
@@ -73,7 +74,7 @@ func (s *stay) visit(ctx context.Context) time.Duration {
 // scrubLog finds rot in entries that the group would otherwise count on until
 // the very crash after which they are needed.
 func (s *stay) scrubLog(ctx context.Context) error {
-	log := s.room.log
+	log := s.room.Log
 	for next, end := log.First(), log.Last()+1; next < end; {
 		next = max(next, log.First())
 		entries, err := log.Entries(next, min(next+logScrubStepEntries, end), logScrubStepBytes)
@@ -81,7 +82,7 @@ func (s *stay) scrubLog(ctx context.Context) error {
 			return err
 		}
 		// Without entries, the log was truncated meanwhile.
-		if next += id.Index(len(entries)); len(entries) == 0 || next < end && !sleep(ctx, scrubStepInterval) {
+		if next += id.Index(len(entries)); len(entries) == 0 || next < end && !notify.Sleep(ctx, scrubStepInterval) {
 			break
 		}
 	}

@@ -94,7 +94,7 @@ func (s *stay) serveNearby(ctx context.Context, req *exchange.Request) (*exchang
 // redirect says why a member without a primary of its own cannot take req.
 func (s *stay) redirect(req *exchange.Request) *exchange.Refused {
 	h, status := s.member.host, s.driver.Status()
-	refusal := &exchange.Refused{Members: nodesOf(status)}
+	refusal := &exchange.Refused{Members: status.Nodes()}
 	leader := status.Leader
 	if heir := s.heir.Load(); heir != nil && leader == "" && heir.term == status.Term && h.Peers.Alive(heir.node) {
 		leader = heir.node // it will have been elected by the time that the request reaches it

@@ -82,7 +82,7 @@ func (s *shelf) err() error {
 // or a site is lost, there is such work for many members at once.
 func (s *shelf) holdInTurn() {
 	if m := s.machine.stay.member; s.closed.Load() {
-		defer m.host.turns.opens.enter(s.ctx, m.wakefulness.busyness)()
+		defer m.host.turns.opens.Enter(s.ctx, m.wakefulness.Busyness)()
 	}
 	s.hold()
 }
@@ -115,7 +115,7 @@ func (s *shelf) attend() {
 		return
 	}
 	const afterAllOthers = -1
-	defer s.machine.stay.member.host.turns.opens.enter(s.ctx, func() int64 { return afterAllOthers })()
+	defer s.machine.stay.member.host.turns.opens.Enter(s.ctx, func() int64 { return afterAllOthers })()
 	s.shelve()
 }
 
@@ -131,7 +131,7 @@ func (s *shelf) shelve() {
 	// A hold that comes meanwhile either sees this, or is seen below.
 	s.closed.Store(true)
 	defer func() { s.closed.Store(s.label.Load() != nil) }()
-	if s.holds.Load() > 0 || s.idleTicks.Load() < shelveAfterTicks || m.stay.member.wakefulness.awake.Load() || !m.atRest(store) {
+	if s.holds.Load() > 0 || s.idleTicks.Load() < shelveAfterTicks || m.stay.member.wakefulness.Awake() || !m.atRest(store) {
 		return
 	}
 	mark, err := store.follower.Checkpoint()

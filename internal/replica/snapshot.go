@@ -2,82 +2,26 @@ package replica
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const (
-	// maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
-	maxSourceLag = 1000
-	// quietWait is how long a snapshot or an export waits for running writes to finish.
-	quietWait = 5 * time.Second
-)
+// quietWait is how long a snapshot or an export waits for running writes to finish.
+const quietWait = 5 * time.Second
 
-// Manifest begins a snapshot, as JSON. Straight after it come the packed image, a
-// tar of the state and a tar of the ledger, all of one committed version.
-type Manifest struct {
-	Service id.Service `json:"service"`
-	Version id.Version `json:"version"`
-	Release id.Release `json:"release"`
-	Time    time.Time  `json:"time"`
-	// Spec is the YAML that the tenant wrote.
-	Spec        string `json:"spec"`
-	ImageDigest string `json:"image_digest"`
-	ImageBytes  int64  `json:"image_bytes"`
-	StateBytes  int64  `json:"state_bytes"`
-	// Secrets are only named. No snapshot holds their values, in any form.
-	Secrets []string `json:"secrets,omitempty"`
-}
-
-type snapshotRequest struct {
-	Service id.Service
-	AtLeast id.Version
-}
-
-// Snapshot writes all that it takes to run a service again elsewhere, with every
-// write that was acknowledged before the call. Writes go on meanwhile.
-func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
-	var stream io.ReadCloser
-	_, err := h.atPrimary(ctx, name, func(c *census, primary id.Node) error {
-		version, err := peer.CallJSON[id.Version](ctx, h.Peers, primary, methodCommitted, c.record.ID)
-		if err == nil {
-			subject, _ := json.Marshal(snapshotRequest{c.record.ID, version}) // a string and numbers
-			stream, err = h.openStream(ctx, h.snapshotSource(c, primary), methodSnapshot, string(subject))
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = stream.Close() }()
-	_, err = io.Copy(w, stream)
-	return err
-}
-
-// snapshotSource spares the primary's disk and links, if a backup is fit to be read.
-func (h *Host) snapshotSource(c *census, primary id.Node) id.Node {
-	fit := slices.DeleteFunc(c.status().Members, func(m MemberStatus) bool { return m.Role != RoleBackup || !m.Up || m.Lag > maxSourceLag })
-	if len(fit) == 0 {
-		return primary
-	}
-	return slices.MinFunc(fit, func(a, b MemberStatus) int { return cmp.Compare(h.Peers.RTT(a.Node), h.Peers.RTT(b.Node)) }).Node
-}
-
-func (h *Host) sendSnapshot(ctx context.Context, subject string, stream servedStream) error {
-	var request snapshotRequest
+func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	var request operator.SnapshotRequest
 	if err := json.Unmarshal([]byte(subject), &request); err != nil {
 		return err
 	}
@@ -146,7 +90,7 @@ func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) 
 		return err
 	}
 	stateBytes, _, _ := view.Usage()
-	manifest, err := json.Marshal(Manifest{
+	manifest, err := json.Marshal(operator.Manifest{
 		Service: m.id, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
 		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(),
 	})
@@ -172,4 +116,26 @@ func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 		return fmt.Errorf("restore the request IDs: %w", err)
 	}
 	return nil
+}
+
+func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	service, err := id.ParseService(subject)
+	if err != nil {
+		return err
+	}
+	defer h.hold(service)()
+	t, err := h.tenure(service)
+	if err != nil {
+		return err
+	}
+	view, err := t.view(ctx)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	w := bufio.NewWriterSize(stream, streamBufferBytes)
+	if err := archive.Export(ctx, view, w); err != nil {
+		return err
+	}
+	return w.Flush()
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 var (
@@ -24,6 +27,8 @@ const (
 	// removedLinger is how long a member that was removed goes on listening. It
 	// may have been started by the very message that precedes its return.
 	removedLinger = 5 * time.Second
+	// smallCommitBytes tells a commit that a client waits for from a part of a flood.
+	smallCommitBytes = 64 << 10
 )
 
 // stay is one run of a member, from its joining the group until it stops or
@@ -45,15 +50,15 @@ type stay struct {
 	// founding is set until the first primary of a new group has started.
 	founding atomic.Bool
 	// leader is the last that the member knew of.
-	leader atomic.Pointer[Place]
+	leader atomic.Pointer[census.Place]
 	// nodes are those of the roster, and witness is this member's kind in it.
 	nodes   atomic.Pointer[[]id.Node]
 	witness atomic.Bool
 	// heir is from the last handover that this member tried, if any.
 	heir      atomic.Pointer[offer]
-	freshness freshness
+	freshness reader.Freshness
 
-	room     *room
+	room     *room.Room
 	nudgedAt atomic.Pointer[time.Time]
 	// Only the host's tick uses these.
 	retainedBytes int64
@@ -63,8 +68,8 @@ type stay struct {
 // startStay joins the group, or with found begins it from the volume on disk.
 func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	h := m.host
-	if h.freeBytes() < floorBytes {
-		return nil, errDiskFull
+	if h.freeBytes() < room.FloorBytes {
+		return nil, room.ErrDiskFull
 	}
 	if err := m.makeDir(); err != nil {
 		return nil, err
@@ -76,11 +81,11 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	s := &stay{
 		member: m, logs: logs, started: make(chan struct{}),
 	}
-	s.room = &room{freeBytes: h.freeBytes, log: s.log(), limitBytes: func() int64 { return m.spec().Limits.LogBytes }}
-	s.retainedBytes = s.room.retainBytes(h.freeBytes())
+	s.room = &room.Room{FreeBytes: h.freeBytes, Log: s.log(), LimitBytes: func() int64 { return m.spec().Limits.LogBytes }}
+	s.retainedBytes = s.room.RetainBytes(h.freeBytes())
 	s.machine = newMachine(ctx, s)
 	s.nodes.Store(new([]id.Node))
-	s.leader.Store(&Place{})
+	s.leader.Store(&census.Place{})
 	mark, err := s.machine.open(ctx)
 	if err != nil {
 		return nil, err
@@ -121,11 +126,11 @@ func (s *stay) observe() error {
 	status := s.driver.Status()
 	for _, m := range status.Members {
 		if m.Node == status.Leader {
-			s.leader.Store(&Place{m.Node, m.Site})
+			s.leader.Store(&census.Place{Node: m.Node, Site: m.Site})
 		}
 	}
 	s.admitted.Store(status.Admitted && status.HasCopy)
-	s.nodes.Store(new(nodesOf(status)))
+	s.nodes.Store(new(status.Nodes()))
 	s.witness.Store(status.Kind == driver.Witness)
 	if err := s.fault(); err != nil {
 		return err
@@ -171,12 +176,12 @@ func (s *stay) livenessChanged(node id.Node) {
 // leave hands over, if the member leads and is in use. Otherwise nobody waits for the election.
 func (s *stay) leave() {
 	t := s.machine.tenure.Load()
-	if t == nil || !s.member.wakefulness.awake.Load() {
+	if t == nil || !s.member.wakefulness.Awake() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
-	if err := t.stepDown(ctx, errShutdown, func(id.Node) bool { return true }); err != nil {
+	if err := t.stepDown(ctx, errShutdown, anyNode); err != nil {
 		s.member.logger.Warn("stopping without a handover", "error", err)
 	}
 }
@@ -203,3 +208,17 @@ type network struct {
 }
 
 func (n network) Send(to id.Node, msg []byte) { n.Mesh.Send(to, n.topic, msg) }
+
+// receive drops entries for which there is no room. The leader sends them again.
+func (s *stay) receive(from id.Node, msg []byte) {
+	if s.witness.Load() {
+		s.member.use(1) // it has no other sign of its group's life
+	}
+	appends := driver.Appends(msg)
+	if appends && len(msg) <= smallCommitBytes {
+		s.member.pace.Work()
+	}
+	if !appends || s.room.ForEntry(len(msg)) == nil {
+		s.driver.Receive(from, msg)
+	}
+}

@@ -14,7 +14,10 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 const (
@@ -62,9 +65,9 @@ func (s *steward) run(ctx context.Context) {
 			return
 		case err != nil:
 			s.member.logger.Info("a change to the group did not succeed", "error", err)
-			sleep(ctx, stepRetry)
+			notify.Sleep(ctx, stepRetry)
 			continue
-		case action == mover.Wait && s.member.wakefulness.awake.Load():
+		case action == mover.Wait && s.member.wakefulness.Awake():
 			poll = time.After(stewardPoll)
 		case action == mover.Wait:
 			poll = time.After(sleepyPoll)
@@ -85,9 +88,9 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if errors.Is(s.tenure.stay.room.forWrite(0), errDiskFull) {
-		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*writeReserveBytes }
-		if s.tenure.stepDown(ctx, errDiskFull, roomy) == nil {
+	if errors.Is(s.tenure.stay.room.ForWrite(0), room.ErrDiskFull) {
+		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*room.WriteReserveBytes }
+		if s.tenure.stepDown(ctx, room.ErrDiskFull, roomy) == nil {
 			return mover.Wait, nil
 		}
 	}
@@ -157,9 +160,9 @@ func (s *steward) take(ctx context.Context, step mover.Step) error {
 }
 
 // request commits the plan that grants r, in place of any other.
-func (s *steward) request(ctx context.Context, r mover.Request) (planReply, error) {
+func (s *steward) request(ctx context.Context, r mover.Request) (operator.PlanReply, error) {
 	if spec := s.member.spec(); !spec.AllowsSite(r.Site) {
-		return planReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", r.Site, spec.Sites)}, nil
+		return operator.PlanReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", r.Site, spec.Sites)}, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -172,12 +175,12 @@ func (s *steward) request(ctx context.Context, r mover.Request) (planReply, erro
 	}
 	plan, refusal := s.survey().Resolve(r)
 	if refusal != nil {
-		return planReply{Refusal: refusal.Error()}, nil
+		return operator.PlanReply{Refusal: refusal.Error()}, nil
 	}
 	if err := s.tenure.placer.yield(ctx, r); err != nil {
-		return planReply{}, err
+		return operator.PlanReply{}, err
 	}
-	return planReply{Plan: plan}, s.commitPlan(ctx, plan)
+	return operator.PlanReply{Plan: plan}, s.commitPlan(ctx, plan)
 }
 
 func (s *steward) commitPlan(ctx context.Context, plan mover.Plan) error {
@@ -197,7 +200,7 @@ func (s *steward) publish(ctx context.Context) {
 		changed, released := s.member.changed.Wait(), s.tenure.store.released.Wait()
 		err := errors.Join(s.publishOnce(ctx), s.tenure.releaser.publish(ctx))
 		if s.published.Store(err == nil); err != nil {
-			sleep(ctx, stepRetry)
+			notify.Sleep(ctx, stepRetry)
 			continue
 		}
 		select {
@@ -210,7 +213,7 @@ func (s *steward) publish(ctx context.Context) {
 
 // hints returns the members, and whether the catalog has them or the primary wrong.
 func (s *steward) hints() (members []id.Node, stale bool) {
-	members = nodesOf(s.tenure.stay.group().Status())
+	members = s.tenure.stay.group().Status().Nodes()
 	slices.Sort(members)
 	record, _ := s.host.Catalog.Service(s.member.id.Name)
 	return members, record.Primary != s.host.Self || !slices.Equal(record.Members, members) || record.Revision <= 1
@@ -221,8 +224,8 @@ func (s *steward) publishOnce(ctx context.Context) error {
 		return nil
 	}
 	s.published.Store(false)
-	if !s.member.wakefulness.awake.Load() {
-		sleep(ctx, rand.N(time.Duration(len(s.host.Catalog.Nodes())+1)*hintDelayPerNode))
+	if !s.member.wakefulness.Awake() {
+		notify.Sleep(ctx, rand.N(time.Duration(len(s.host.Catalog.Nodes())+1)*hintDelayPerNode))
 	}
 	members, _ := s.hints()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/wake"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -90,7 +91,7 @@ func newStore(ctx context.Context, owner *stay, v *volume.Volume) (*store, error
 		func() error { return s.checkpointLoop(ctx, owner.checkpointed) },
 		func() error { return s.scrubLoop(ctx, &m.wakefulness) },
 		func() error {
-			if !m.wakefulness.await(ctx) {
+			if !m.wakefulness.Await(ctx) {
 				return nil
 			}
 			s.indexing.Store(true)
@@ -145,7 +146,7 @@ func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byt
 			return nil
 		}
 		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.volume.Stats().CheckpointDue; {
-			if !sleep(ctx, checkpointPoll) {
+			if !notify.Sleep(ctx, checkpointPoll) {
 				return nil
 			}
 		}
@@ -161,7 +162,7 @@ func (s *store) checkpointLoop(ctx context.Context, checkpointed func(mark []byt
 		case errors.Is(err, syscall.ENOSPC) && s.volume.Err() == nil:
 			// The last checkpoint still stands, and so does the log since.
 			s.committed.Broadcast()
-			sleep(ctx, time.Second)
+			notify.Sleep(ctx, time.Second)
 		default:
 			return fmt.Errorf("checkpoint: %w", err)
 		}
@@ -177,8 +178,8 @@ func (s *store) bloated() bool {
 }
 
 // scrubLoop leaves a sleeping member to the host's rounds.
-func (s *store) scrubLoop(ctx context.Context, w *wakefulness) error {
-	for rest := scrubStepInterval; w.await(ctx) && sleep(ctx, rest); {
+func (s *store) scrubLoop(ctx context.Context, w *wake.State) error {
+	for rest := scrubStepInterval; w.Await(ctx) && notify.Sleep(ctx, rest); {
 		began := time.Now()
 		if err := s.scrub(ctx); err != nil {
 			return err
@@ -195,7 +196,7 @@ func (s *store) scrub(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("scrub: %w", err)
 		}
-		if wrapped || !sleep(ctx, scrubStepInterval) {
+		if wrapped || !notify.Sleep(ctx, scrubStepInterval) {
 			return nil
 		}
 	}
@@ -224,14 +225,4 @@ func (s *store) letGo() {
 	s.reader.Close()
 	s.follower.Reset()
 	s.encoder.Close()
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

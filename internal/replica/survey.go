@@ -8,6 +8,8 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 const (
@@ -33,7 +35,7 @@ type surveyor struct {
 }
 
 type datedReport struct {
-	report
+	census.Report
 	askedAt time.Time
 	valid   bool
 }
@@ -46,7 +48,7 @@ func (r datedReport) overdue() bool {
 func newSurveyor(t *tenure) surveyor {
 	return surveyor{
 		tenure: t, host: t.member.host,
-		downSince: t.office.downSince, shunnedAt: map[id.Node]time.Time{}, reports: map[id.Node]datedReport{},
+		downSince: t.downSince, shunnedAt: map[id.Node]time.Time{}, reports: map[id.Node]datedReport{},
 	}
 }
 
@@ -58,7 +60,7 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable,
 	}
 	stats := s.tenure.store.volume.Stats()
-	neededBytes := (stats.StateBytes+stats.SystemBytes)*5/4 + copyReserveBytes
+	neededBytes := room.ForCopy(stats.StateBytes + stats.SystemBytes)
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
 		n.RTT = s.host.Peers.RTT(n.Name)
@@ -146,12 +148,12 @@ func (s *surveyor) refresh(ctx context.Context, g mover.Group, step mover.Step) 
 }
 
 // ask returns a node's recent report, or the zero one if it does not answer.
-func (s *surveyor) ask(ctx context.Context, node id.Node) report {
+func (s *surveyor) ask(ctx context.Context, node id.Node) census.Report {
 	if s.reports[node].overdue() {
-		r, err := s.host.askReport(ctx, node, s.tenure.member.id)
+		r, err := census.Ask(ctx, s.host.Peers, node, s.tenure.member.id)
 		s.reports[node] = datedReport{r, time.Now(), err == nil}
 	}
-	return s.reports[node].report
+	return s.reports[node].Report
 }
 
 // removing keeps a node whose member would not run from being chosen again at once.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/entry"
@@ -127,7 +126,7 @@ func (t *tenure) current() *primary.Primary {
 // Propose implements [primary.Group]. A flood waits here for its neighbours' sake,
 // which the primary takes as it would a narrow link.
 func (t *tenure) Propose(data []byte) error {
-	if delay := t.member.pace.Delay(time.Now(), len(data)); delay > 0 && !sleep(t.ctx, delay) {
+	if delay := t.member.pace.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(t.ctx, delay) {
 		return errNotPrimary
 	}
 	return t.stay.group().Propose(t.term, data)
@@ -138,7 +137,7 @@ func (t *tenure) Confirm(ctx context.Context) error { return t.stay.group().Conf
 
 // keepPrimary runs a primary whenever the member is awake.
 func (t *tenure) keepPrimary(ctx context.Context) {
-	for t.member.wakefulness.await(ctx) && t.serveUntilIdle(ctx) {
+	for t.member.wakefulness.Await(ctx) && t.serveUntilIdle(ctx) {
 		t.member.record("asleep", fmt.Sprintf("stopped the app at version %d, until the next request", t.store.version()))
 	}
 }
@@ -161,14 +160,14 @@ func (t *tenure) serveUntilIdle(ctx context.Context) bool {
 			failures = 0
 		}
 		// A handover also ends the primary, a moment before it ends the tenure.
-		if !sleep(ctx, primaryRestartDelay) {
+		if !notify.Sleep(ctx, primaryRestartDelay) {
 			return false
 		}
 		t.member.record("primary-restarted", fmt.Sprintf("going back to the last committed version: %v", err))
 		// The cause may be this node's alone, such as a mount that cannot be made.
 		if failures >= maxPrimaryRestarts {
 			failures = 0
-			if t.stepDown(ctx, fmt.Errorf("the primary keeps failing here: %w", err), func(id.Node) bool { return true }) == nil {
+			if t.stepDown(ctx, fmt.Errorf("the primary keeps failing here: %w", err), anyNode) == nil {
 				return false
 			}
 		}
@@ -184,7 +183,7 @@ func (t *tenure) serveUntilIdle(ctx context.Context) bool {
 func (t *tenure) passBarrier(ctx context.Context) bool {
 	applied := t.barrier.Wait()
 	for t.Propose(entry.Entry{Kind: entry.Barrier}.Encode()) != nil {
-		if !sleep(ctx, primaryRestartDelay) {
+		if !notify.Sleep(ctx, primaryRestartDelay) {
 			return false
 		}
 	}
@@ -248,8 +247,8 @@ func (t *tenure) runPrimary(ctx context.Context, trial *probation) (next *probat
 func (t *tenure) watchPrimary(ctx context.Context, p *primary.Primary) (next *probation, err error) {
 	for ctx.Err() == nil && p.Err() == nil && next == nil {
 		var retry <-chan time.Time
-		changed := t.member.wakefulness.changed.Wait()
-		if !t.member.wakefulness.awake.Load() {
+		changed := t.member.wakefulness.Changed()
+		if !t.member.wakefulness.Awake() {
 			if t.putToSleep(ctx, p) {
 				return nil, errAsleep
 			}
@@ -279,12 +278,12 @@ func (t *tenure) putToSleep(ctx context.Context, p *primary.Primary) bool {
 	defer cancel()
 	resume, err := p.Drain(ctx)
 	defer resume()
-	for err == nil && !t.member.wakefulness.awake.Load() {
+	for err == nil && !t.member.wakefulness.Awake() {
 		if t.appliedAll() {
 			p.Stop()
 			return true
 		}
-		if !sleep(ctx, lastCutPoll) {
+		if !notify.Sleep(ctx, lastCutPoll) {
 			break
 		}
 	}
@@ -302,7 +301,7 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	}
 	mount, err := capture.New(filepath.Join(t.member.host.mountsDir(t.member.id), "primary"), head, capture.Options{
 		Locks: launcher.Spec.Readers == spec.ReadersLive, Logger: t.member.logger,
-		OverdraftBytes: capture.UsualOverdraftBytes, Crowded: t.stay.room.crowded, Hot: t.hotBlocks,
+		OverdraftBytes: capture.UsualOverdraftBytes, Crowded: t.stay.room.Crowded, Hot: t.hotBlocks,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -317,10 +316,10 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Callers: t.releaser.book().Callers(), Group: t, Proven: proven,
 		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
 		Launch: func() (primary.App, error) {
-			defer t.member.host.turns.starts.enter(t.ctx, t.member.wakefulness.busyness)()
+			defer t.member.host.turns.starts.Enter(t.ctx, t.member.wakefulness.Busyness)()
 			return launcher.Start(mount.Dir())
 		},
-		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.forProposal, Report: t.report,
+		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.ForProposal, Report: t.report,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, mount.Close())

@@ -2,17 +2,14 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -23,65 +20,7 @@ const (
 	pinWait = 30 * time.Second
 )
 
-// Verification is the result of reading every full copy at one version.
-type Verification struct {
-	Version id.Version `json:"version"`
-	// Identical is set if every copy could be read and all are the same.
-	Identical bool         `json:"identical"`
-	Copies    []CopyDigest `json:"copies"`
-}
-
-// CopyDigest is one copy's part in a Verification.
-type CopyDigest struct {
-	Node id.Node `json:"node"`
-	Site id.Site `json:"site"`
-	// Digest is the SHA-256 of all its files and of the ledger, read from its disk.
-	Digest string `json:"digest,omitempty"`
-	Error  string `json:"error,omitempty"`
-}
-
-// pinRequest names one verification.
-type pinRequest struct {
-	Service id.Service
-	Name    string
-}
-
-type digestReply struct {
-	Version id.Version
-	Digest  string
-}
-
-// Verify compares all of a service's full copies. An entry in the log tells them
-// which version to keep for it, so writes go on meanwhile.
-func (h *Host) Verify(ctx context.Context, name string) (Verification, error) {
-	request := pinRequest{Name: rand.Text()}
-	c, err := h.atPrimary(ctx, name, func(c *census, primary id.Node) error {
-		request.Service = c.record.ID
-		_, err := peer.CallJSON[struct{}](ctx, h.Peers, primary, methodPin, request)
-		return err
-	})
-	if err != nil {
-		return Verification{}, err
-	}
-	holders := slices.DeleteFunc(c.status().Members, func(m MemberStatus) bool { return m.Role != RolePrimary && m.Role != RoleBackup })
-	nodes := make([]id.Node, len(holders))
-	for i, m := range holders {
-		nodes[i] = m.Node
-	}
-	v := Verification{Identical: true}
-	replies := askAll[digestReply](ctx, h, nodes, methodDigest, request)
-	for i, r := range replies {
-		result := CopyDigest{Node: r.node, Site: holders[i].Site, Digest: r.value.Digest}
-		if r.err != nil {
-			result.Error = r.err.Error()
-		}
-		v.Copies, v.Version = append(v.Copies, result), max(v.Version, r.value.Version)
-		v.Identical = v.Identical && r.err == nil && r.value == replies[0].value
-	}
-	return v, nil
-}
-
-func (h *Host) pinCopies(_ context.Context, request pinRequest) (struct{}, error) {
+func (h *Host) pinCopies(_ context.Context, request operator.PinRequest) (struct{}, error) {
 	t, err := h.tenure(request.Service)
 	if err != nil {
 		return struct{}{}, err
@@ -89,22 +28,22 @@ func (h *Host) pinCopies(_ context.Context, request pinRequest) (struct{}, error
 	return struct{}{}, t.Propose(entry.Entry{Kind: entry.Verify, Payload: []byte(request.Name)}.Encode())
 }
 
-func (h *Host) digest(ctx context.Context, request pinRequest) (digestReply, error) {
+func (h *Host) digest(ctx context.Context, request operator.PinRequest) (operator.DigestReply, error) {
 	defer h.hold(request.Service)()
 	s, err := h.store(request.Service)
 	if err != nil {
-		return digestReply{}, err
+		return operator.DigestReply{}, err
 	}
 	view, err := s.awaitPin(ctx, request.Name)
 	if err != nil {
-		return digestReply{}, err
+		return operator.DigestReply{}, err
 	}
 	defer view.Close()
 	sum, err := view.Digest(ctx)
 	if err != nil {
-		return digestReply{}, err
+		return operator.DigestReply{}, err
 	}
-	return digestReply{view.Version(), hex.EncodeToString(sum[:])}, nil
+	return operator.DigestReply{Version: view.Version(), Digest: hex.EncodeToString(sum[:])}, nil
 }
 
 var errBehind = errors.New("the copy is too far behind")

@@ -21,7 +21,7 @@ import (
 	_ "github.com/mattn/go-sqlite3"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -65,7 +65,7 @@ func deployBounded(t *testing.T, disk string, changes rig.Spec, flags ...string)
 	c := rig.Up(t, topology)
 	spec := rig.Hostile("blobs").With(rig.Spec{"limits": rig.Spec{"body": "2GiB", "request_timeout": "5m"}}).With(changes)
 	b := &bounded{Service: c.Deploy(spec, append(flags, "--primary", "paris")...), t: t}
-	b.Await("a backup at "+standbyNode, func(s replica.Status) bool { return memberAt(s, standbyNode).Role == replica.RoleBackup })
+	b.Await("a backup at "+standbyNode, func(s census.Status) bool { return memberAt(s, standbyNode).Role == census.RoleBackup })
 	b.samples = c.SampleEvery(100 * time.Millisecond)
 	return b
 }
@@ -358,7 +358,7 @@ func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
 	b.narrow(2, "amsterdam")
 	saved := b.floodUntilFull(func(int64) string { return "same" }, blobBytes, "log is full")
 
-	status := b.Await("the reason", func(s replica.Status) bool { return strings.Contains(s.Problem, "log is full") })
+	status := b.Await("the reason", func(s census.Status) bool { return strings.Contains(s.Problem, "log is full") })
 	written := uint64(saved * blobBytes)
 	if got := uint64(b.Cluster.Sample().Link("paris", "amsterdam").Bytes); got > written/2 {
 		t.Errorf("writes kept pace with the slow backup, which got %d bytes of %d", got, written)
@@ -384,7 +384,7 @@ func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
 
 	b.narrow(0, "amsterdam")
 	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=1000"))
-	b.Await("no lag", func(s replica.Status) bool { return memberAt(s, standbyNode).Lag == 0 })
+	b.Await("no lag", func(s census.Status) bool { return memberAt(s, standbyNode).Lag == 0 })
 	b.checkBounds()
 }
 

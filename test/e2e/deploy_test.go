@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -132,14 +132,14 @@ func TestEachFHasItsVotersAtDifferentSites(t *testing.T) {
 	c := rig.Up(t, topology)
 	for f := range 3 {
 		s := c.Deploy(rig.Hostile("renames").With(rig.Spec{"name": fmt.Sprint("f", f), "f": f}), "--primary", "a")
-		var status replica.Status
+		var status census.Status
 		c.Must(c.TryJSON(&status, "status", s.Name))
 		sites, copies := map[string]bool{}, 0
 		for _, m := range status.Members {
 			if m.Voter {
 				sites[string(m.Site)] = true
 			}
-			if m.Role == replica.RolePrimary || m.Role == replica.RoleBackup {
+			if m.Role == census.RolePrimary || m.Role == census.RoleBackup {
 				copies++
 			}
 		}

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -22,8 +23,8 @@ func trio(t *testing.T) (*rig.Cluster, *rig.Service) {
 	topology.RTTMillis["london"]["paris"] = 2
 	c := rig.UpWith(t, devcluster.Options{Topology: topology, Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
 	s := c.Deploy(rig.Quaystall(), "--primary", "london")
-	s.Await("a backup at paris", func(status replica.Status) bool {
-		return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Site == "paris" && m.Role == replica.RoleBackup })
+	s.Await("a backup at paris", func(status census.Status) bool {
+		return slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Site == "paris" && m.Role == census.RoleBackup })
 	})
 	return c, s
 }
@@ -41,10 +42,10 @@ func book(s *rig.Service, node string, stall int, key string) (answer rig.Answer
 }
 
 // awaitStuck demands that the service refuses, says why, and is not recovered without a yes.
-func awaitStuck(s *rig.Service, at string, why ...string) (plan replica.Recovery) {
+func awaitStuck(s *rig.Service, at string, why ...string) (plan operator.Recovery) {
 	c := s.Cluster
 	c.T.Helper()
-	s.Await("the reason", func(status replica.Status) bool {
+	s.Await("the reason", func(status census.Status) bool {
 		return !status.Redundant && strings.Contains(status.Problem, "driftwell recover") &&
 			!slices.ContainsFunc(why, func(word string) bool { return !strings.Contains(status.Problem, word) })
 	})

@@ -17,7 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -116,7 +116,7 @@ func TestANodeJoinsRenewsAndIsRemoved(t *testing.T) {
 	c.Run("node", "remove", oslo.Name)
 	clients.Writes(100)
 	status := service.AwaitRedundant()
-	if listed(c, oslo.Name) || slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Site == "oslo" }) {
+	if listed(c, oslo.Name) || slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Site == "oslo" }) {
 		t.Errorf("the node is still listed, or a member: %+v", status)
 	}
 	expectNoFailure(t, clients)
@@ -168,7 +168,7 @@ func TestARevokedPrimaryIsShutOutWithTheCatalogDown(t *testing.T) {
 	clients.Notef("revoke oslo-1")
 	c.Run("node", "revoke", "oslo-1")
 	expectRefusals()
-	service.Await("another primary", func(s replica.Status) bool { return s.Primary.Node != "" && s.Primary.Node != "oslo-1" })
+	service.Await("another primary", func(s census.Status) bool { return s.Primary.Node != "" && s.Primary.Node != "oslo-1" })
 	clients.Writes(100)
 	for _, node := range others {
 		c.Must(c.PowerOff(t.Context(), node.Name))

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -154,9 +154,9 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 		}
 	}
 
-	var backup replica.MemberStatus
+	var backup census.MemberStatus
 	for _, m := range s.AwaitRedundant().Members {
-		if m.Role == replica.RoleBackup {
+		if m.Role == census.RoleBackup {
 			backup = m
 		}
 	}

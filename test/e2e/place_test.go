@@ -15,7 +15,8 @@ import (
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -45,13 +46,13 @@ func deployFollowed(c *rig.Cluster, changes rig.Spec, flags ...string) *followed
 }
 
 func (f *followed) awaitPrimaryIn(region string) {
-	f.Await("a primary in the "+region, func(s replica.Status) bool { return strings.HasPrefix(string(s.Primary.Site), region) })
+	f.Await("a primary in the "+region, func(s census.Status) bool { return strings.HasPrefix(string(s.Primary.Site), region) })
 }
 
 // awaitWaiting returns once the planner wants a step, and is kept from it for that reason.
-func (f *followed) awaitWaiting(kind placement.Kind, why string) (seen replica.Placement) {
+func (f *followed) awaitWaiting(kind placement.Kind, why string) (seen operator.Placement) {
 	f.Cluster.Eventually(fmt.Sprintf("a step to %s that waits because of %q", kind, why), func() error {
-		seen = replica.Placement{}
+		seen = operator.Placement{}
 		err := f.Cluster.TryJSON(&seen, "plan", f.Name)
 		if err == nil && !slices.ContainsFunc(seen.Steps, func(s placement.Step) bool { return s.Kind == kind && strings.Contains(s.Waiting, why) }) {
 			err = fmt.Errorf("the plan is %+v", seen)
@@ -191,12 +192,12 @@ func TestAPlannedMoveDoesNotWaitForACopy(t *testing.T) {
 	for _, site := range []string{"east1", "east2"} {
 		c.Must(c.Slow(t.Context(), site, "west1", devcluster.Slowness{Mbit: 2}))
 	}
-	copying := func(status replica.Status) bool { return memberAt(status, "west1-1").Role == replica.RoleCopying }
+	copying := func(status census.Status) bool { return memberAt(status, "west1-1").Role == census.RoleCopying }
 
 	c.Run("placement", "pin", s.Name, "--primary", "west1")
 	s.Await("a copy in transit", copying)
 	c.Run("placement", "pin", s.Name, "--primary", "east2")
-	s.Await("a move beside the copy", func(status replica.Status) bool { return status.Primary.Site == "east2" && copying(status) })
+	s.Await("a move beside the copy", func(status census.Status) bool { return status.Primary.Site == "east2" && copying(status) })
 	c.Must(c.Heal(t.Context()))
 	s.Verify()
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -66,7 +66,7 @@ func at(s *rig.Service, level consistency.Level) *rig.Service {
 func deployEverywhere(c *rig.Cluster, spec rig.Spec) *rig.Service {
 	service := c.Deploy(spec, "--primary", "london")
 	for _, m := range service.AwaitRedundant().Members {
-		if m.Role == replica.RoleWitness {
+		if m.Role == census.RoleWitness {
 			c.Run("copy", "add", service.Name, "--site", string(m.Site))
 		}
 	}
@@ -88,8 +88,8 @@ func bookOnce(s *rig.Service, node, key string) (token string) {
 }
 
 func awaitCopiesLevel(s *rig.Service) {
-	s.Await("all copies at one version", func(status replica.Status) bool {
-		return !slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Version != status.Version })
+	s.Await("all copies at one version", func(status census.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Version != status.Version })
 	})
 }
 
@@ -225,7 +225,7 @@ func TestACutOffSiteServesWithinItsStalenessBound(t *testing.T) {
 		for _, node := range sites {
 			c.Must(c.Isolate(t.Context(), node, false))
 		}
-		s.Await("the primary to step down", func(status replica.Status) bool { return status.Primary.Node == "" })
+		s.Await("the primary to step down", func(status census.Status) bool { return status.Primary.Node == "" })
 		for _, node := range sites {
 			awaitLocalRead(s, node, "", 1)
 		}

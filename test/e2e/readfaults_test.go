@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -44,13 +44,13 @@ func TestEveryLevelKeepsItsPromiseUnderFaults(t *testing.T) {
 			}
 
 			nemesis := faults.New(service, runs[consistency.Session], rand.Uint64())
-			nemesis.Alone(faults.Pause, replica.RolePrimary)
-			nemesis.Alone(faults.Isolate, replica.RoleBackup)
-			nemesis.Alone(faults.Mute, replica.RolePrimary)
-			nemesis.Alone(faults.OldDisk, replica.RoleBackup)
-			nemesis.Alone(faults.AppCrash, replica.RolePrimary)
-			nemesis.Alone(faults.PowerLoss, replica.RolePrimary)
-			nemesis.Alone(faults.Move, replica.RoleBackup)
+			nemesis.Alone(faults.Pause, census.RolePrimary)
+			nemesis.Alone(faults.Isolate, census.RoleBackup)
+			nemesis.Alone(faults.Mute, census.RolePrimary)
+			nemesis.Alone(faults.OldDisk, census.RoleBackup)
+			nemesis.Alone(faults.AppCrash, census.RolePrimary)
+			nemesis.Alone(faults.PowerLoss, census.RolePrimary)
+			nemesis.Alone(faults.Move, census.RoleBackup)
 			for range *readStorms {
 				nemesis.Storm(faults.All)
 			}

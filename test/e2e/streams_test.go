@@ -11,7 +11,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -81,7 +82,7 @@ func TestBoundsHoldThroughALargeBodyEachWay(t *testing.T) {
 // follower is `logs --follow`, and what it has printed.
 type follower struct {
 	mu    sync.Mutex
-	lines []replica.LogLine
+	lines []operator.LogLine
 }
 
 func follow(s *rig.Service) *follower {
@@ -91,7 +92,7 @@ func follow(s *rig.Service) *follower {
 	s.Cluster.Must(cmd.Start())
 	go func() {
 		for lines := bufio.NewScanner(out); lines.Scan(); {
-			var line replica.LogLine
+			var line operator.LogLine
 			if json.Unmarshal(lines.Bytes(), &line) == nil {
 				f.mu.Lock()
 				f.lines = append(f.lines, line)
@@ -137,7 +138,7 @@ func TestLogsAreFollowedAtEveryCopyAndAcrossFailovers(t *testing.T) {
 		await(text, primary+" primary")
 		if round < 2 {
 			c.Must(c.Kill(t.Context(), primary))
-			s.Await("a failover", func(status replica.Status) bool {
+			s.Await("a failover", func(status census.Status) bool {
 				return status.Primary.Node != "" && string(status.Primary.Node) != primary
 			})
 			c.Must(c.Start(t.Context(), primary))
@@ -145,7 +146,7 @@ func TestLogsAreFollowedAtEveryCopyAndAcrossFailovers(t *testing.T) {
 		}
 	}
 	for _, m := range s.AwaitRedundant().Members {
-		if tries := 0; m.Role == replica.RoleBackup {
+		if tries := 0; m.Role == census.RoleBackup {
 			c.Eventually("a reader", func() error {
 				tries++
 				if by := s.Expect("200", string(m.Node), fmt.Sprint("GET /echo?log=read-", tries), "").Header.Get("Driftwell-Served-By"); by != string(m.Site) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 const (
@@ -44,9 +44,9 @@ func (n *Nemesis) Storm(faults []Fault) (struck int) {
 }
 
 // aim picks a node, with a liking for the primary and its fellow members.
-func (n *Nemesis) aim(status *replica.Status) string {
+func (n *Nemesis) aim(status *census.Status) string {
 	// Asking takes seconds while nodes are silent, so a storm that has gone too far keeps its old view.
-	var now replica.Status
+	var now census.Status
 	if n.survivable() && n.cluster.TryJSON(&now, "status", n.service.Name) == nil && now.Primary.Node != "" {
 		*status = now
 	}

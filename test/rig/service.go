@@ -10,7 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -78,10 +78,10 @@ func (c *Cluster) Deploy(spec Spec, flags ...string) *Service {
 }
 
 // Await waits for a status that is as wanted, and returns it.
-func (s *Service) Await(what string, wanted func(replica.Status) bool) (status replica.Status) {
+func (s *Service) Await(what string, wanted func(census.Status) bool) (status census.Status) {
 	s.Cluster.T.Helper()
 	s.Cluster.Eventually(what, func() error {
-		status = replica.Status{}
+		status = census.Status{}
 		if err := s.Cluster.TryJSON(&status, "status", s.Name); err != nil || wanted(status) {
 			return err
 		}
@@ -93,15 +93,15 @@ func (s *Service) Await(what string, wanted func(replica.Status) bool) (status r
 // Primary waits for the service to have a primary, and returns its node.
 func (s *Service) Primary() string {
 	s.Cluster.T.Helper()
-	return string(s.Await("a primary", func(status replica.Status) bool { return status.Primary.Node != "" }).Primary.Node)
+	return string(s.Await("a primary", func(status census.Status) bool { return status.Primary.Node != "" }).Primary.Node)
 }
 
 // AwaitRedundant waits until the service could lose f members, and no member is missing or copying.
-func (s *Service) AwaitRedundant() replica.Status {
+func (s *Service) AwaitRedundant() census.Status {
 	s.Cluster.T.Helper()
-	return s.Await("full redundancy", func(status replica.Status) bool {
+	return s.Await("full redundancy", func(status census.Status) bool {
 		for _, m := range status.Members {
-			if !m.Up || m.Role == replica.RoleCopying {
+			if !m.Up || m.Role == census.RoleCopying {
 				return false
 			}
 		}

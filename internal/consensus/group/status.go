@@ -129,3 +129,12 @@ func (g *Group) Status() Status {
 	}
 	return s
 }
+
+// Nodes returns the members' nodes, in the order of the members.
+func (s Status) Nodes() []id.Node {
+	nodes := make([]id.Node, len(s.Members))
+	for i, member := range s.Members {
+		nodes[i] = member.Node
+	}
+	return nodes
+}

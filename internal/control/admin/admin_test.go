@@ -19,7 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 const (
@@ -50,7 +50,7 @@ func start(t *testing.T) fixture {
 func (f fixture) deploy(ctx context.Context, text string, primary id.Site, tar io.Reader) (admin.Deployed, error) {
 	request := admin.Deployment{Spec: text, ImageDigest: digest, Primary: primary}
 	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
-	return f.client.Deploy(ctx, "shop", request, image, tar, func(replica.Progress) {})
+	return f.client.Deploy(ctx, "shop", request, image, tar, func(operator.Progress) {})
 }
 
 func (f fixture) mustDeploy(primary id.Site) admin.Deployed {
@@ -176,7 +176,7 @@ func TestAFailedDeployLeavesNothing(t *testing.T) {
 	f := start(t)
 	f.Host.Edit(func(s *admintest.State) {
 		s.Creating = func(context.Context) error {
-			return &replica.AppError{Err: errors.New("never healthy"), Output: []string{"no such table"}}
+			return &operator.AppError{Err: errors.New("never healthy"), Output: []string{"no such table"}}
 		}
 	})
 	_, err := f.deploy(t.Context(), shop, "b", nil)
@@ -256,7 +256,7 @@ func TestDrain(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("b")
 	wantError(t, f.client.Drain(t.Context(), "z", nil), admin.NotFound, "z")
-	check(t, f.client.Drain(t.Context(), "b", func(replica.Progress) {
+	check(t, f.client.Drain(t.Context(), "b", func(operator.Progress) {
 		f.Host.Edit(func(s *admintest.State) { s.Primary, s.Members = "c", []id.Node{"c"} })
 	}))
 	if f.Host.State().Primary != "c" {

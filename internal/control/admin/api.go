@@ -26,7 +26,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
@@ -79,13 +80,13 @@ func describe(err error) *Error {
 	if known, ok := errors.AsType[*Error](err); ok {
 		described.Code = known.Code
 	}
-	if app, ok := errors.AsType[*replica.AppError](err); ok {
+	if app, ok := errors.AsType[*operator.AppError](err); ok {
 		described.Output = app.Output
 	}
 	switch {
 	case errors.Is(err, catalog.ErrConflict), errors.As(err, new(release.Refusal)):
 		described.Code = Conflict
-	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded), errors.Is(err, replica.ErrUnsettled):
+	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded), errors.Is(err, operator.ErrUnsettled):
 		described.Code = Unavailable
 	}
 	return described
@@ -117,8 +118,8 @@ type Summary struct {
 	Release     id.Release     `json:"release"`
 	Image       string         `json:"image"`
 	// Primary is the last that was published, and may be out of date.
-	Primary replica.Place `json:"primary"`
-	Hosts   []string      `json:"hosts"`
+	Primary census.Place `json:"primary"`
+	Hosts   []string     `json:"hosts"`
 }
 
 // Deployment is a request to deploy.
@@ -154,9 +155,9 @@ type plan struct {
 
 // update is one line of a stream. It has exactly one of its fields.
 type update[T any] struct {
-	Progress *replica.Progress `json:"progress,omitempty"`
-	Result   *T                `json:"result,omitempty"`
-	Error    *Error            `json:"error,omitempty"`
+	Progress *operator.Progress `json:"progress,omitempty"`
+	Result   *T                 `json:"result,omitempty"`
+	Error    *Error             `json:"error,omitempty"`
 }
 
 // A download's trailer says how it ended, since a tar that is cut off between

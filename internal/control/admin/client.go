@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 const (
@@ -192,7 +192,7 @@ func call[T any](ctx context.Context, c *Client, address, method, path string, r
 }
 
 // follow makes a request that is answered by a stream of updates.
-func follow[T any](ctx context.Context, c *Client, address, path string, body io.Reader, progress func(replica.Progress)) (result T, err error) {
+func follow[T any](ctx context.Context, c *Client, address, path string, body io.Reader, progress func(operator.Progress)) (result T, err error) {
 	response, err := c.send(ctx, address, "POST", path, body)
 	if err != nil {
 		return result, err

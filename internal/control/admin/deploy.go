@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
@@ -18,7 +19,7 @@ var errDeploying = errorf(Conflict, "a deploy of that name is already running; w
 
 // deploy founds a service on this node. The body is a [Deployment], and straight
 // after it the packed image and then any tar to import.
-func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deployed, error) {
+func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	request, payload, err := readJSON[Deployment](r)
 	if err != nil {
 		return Deployed{}, err
@@ -67,7 +68,7 @@ func (s *Server) deploy(r *http.Request, progress func(replica.Progress)) (Deplo
 
 // found stores the image and starts the service. It gives up if the client goes
 // or another node abandons the deploy.
-func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, first release.Request, payload io.Reader, progress func(replica.Progress)) error {
+func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, first release.Request, payload io.Reader, progress func(operator.Progress)) error {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {

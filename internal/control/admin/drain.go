@@ -11,7 +11,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // drain marks a node, and watches its services leave. Each primary moves its own
 // members, so the drain goes on if this node or the operator does not.
-func (s *Server) drain(r *http.Request, progress func(replica.Progress)) (done struct{}, err error) {
+func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done struct{}, err error) {
 	ctx := r.Context()
 	node, err := s.setDraining(r, true)
 	if err != nil {
@@ -68,10 +69,10 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 
 // heldBy returns those of the services that have a member at node, and how
 // far their new copies have come.
-func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying replica.Progress) {
+func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress) {
 	var asking sync.WaitGroup
 	slots := make(chan struct{}, maxStatusCalls)
-	holds, statuses := make([]bool, len(services)), make([]replica.Status, len(services))
+	holds, statuses := make([]bool, len(services)), make([]census.Status, len(services))
 	for i, service := range services {
 		slots <- struct{}{}
 		asking.Go(func() {
@@ -92,16 +93,16 @@ func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Se
 }
 
 // holds goes by the primary's word, or by the catalog's hint if there is none.
-func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, replica.Status) {
+func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, census.Status) {
 	record, _ := s.Catalog.Service(name)
 	if record.State == catalog.Deleted {
-		return false, replica.Status{}
+		return false, census.Status{}
 	}
 	status, err := s.Host.Status(ctx, name)
 	if err != nil || status.Primary.Node == "" {
 		return slices.Contains(record.Members, node), status
 	}
-	return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.Node == node }), status
+	return slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Node == node }), status
 }
 
 func names(services []catalog.Service) string {

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 const (
@@ -57,7 +57,7 @@ type Overview struct {
 type ServiceOverview struct {
 	Name        string            `json:"name"`
 	State       catalog.State     `json:"state"`
-	Primary     replica.Place     `json:"primary"`
+	Primary     census.Place      `json:"primary"`
 	Consistency consistency.Level `json:"consistency"`
 	Members     int               `json:"members"`
 	MembersDown int               `json:"members_down"`
@@ -219,7 +219,7 @@ func (s *Server) survey(query trafficQuery) Overview {
 		}
 		if site := siteOf[service.Primary]; site != nil {
 			site.Primaries++
-			row.Primary = replica.Place{Node: service.Primary, Site: site.Name}
+			row.Primary = census.Place{Node: service.Primary, Site: site.Name}
 		}
 		view.Selected++
 		view.Troubled += min(row.MembersDown, 1)

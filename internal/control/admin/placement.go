@@ -5,21 +5,21 @@ import (
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/control/placement"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
-func (s *Server) placement(ctx context.Context, name string) (replica.Placement, error) {
+func (s *Server) placement(ctx context.Context, name string) (operator.Placement, error) {
 	return s.Host.Placement(ctx, name, placement.Order{})
 }
 
-func (s *Server) orderPlacement(r *http.Request) (replica.Placement, error) {
+func (s *Server) orderPlacement(r *http.Request) (operator.Placement, error) {
 	service, err := s.ready(r)
 	if err != nil {
-		return replica.Placement{}, err
+		return operator.Placement{}, err
 	}
 	order, _, err := readJSON[placement.Order](r)
 	if err != nil {
-		return replica.Placement{}, err
+		return operator.Placement{}, err
 	}
 	switch order.Verb {
 	case placement.Pin:
@@ -29,7 +29,7 @@ func (s *Server) orderPlacement(r *http.Request) (replica.Placement, error) {
 		err = errorf(Invalid, "%q is not an order; use pin, pause or resume", order.Verb)
 	}
 	if err != nil {
-		return replica.Placement{}, err
+		return operator.Placement{}, err
 	}
 	return s.Host.Placement(r.Context(), service.ID.Name, order)
 }
@@ -39,13 +39,13 @@ func (s *Server) permits(r *http.Request) ([]placement.Permit, error) {
 }
 
 // Placement returns what a service's planner sees, and what it would do now.
-func (c *Client) Placement(ctx context.Context, name string) (replica.Placement, error) {
-	return ask[replica.Placement](ctx, c, "GET", servicePath(name)+"/placement", nil)
+func (c *Client) Placement(ctx context.Context, name string) (operator.Placement, error) {
+	return ask[operator.Placement](ctx, c, "GET", servicePath(name)+"/placement", nil)
 }
 
 // OrderPlacement pins, pauses or resumes a service's placement.
-func (c *Client) OrderPlacement(ctx context.Context, name string, o placement.Order) (replica.Placement, error) {
-	return ask[replica.Placement](ctx, c, "PUT", servicePath(name)+"/placement", o)
+func (c *Client) OrderPlacement(ctx context.Context, name string, o placement.Order) (operator.Placement, error) {
+	return ask[operator.Placement](ctx, c, "PUT", servicePath(name)+"/placement", o)
 }
 
 // Permits returns the permits for copies that are held now.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -70,7 +70,7 @@ func (s *Server) releases(ctx context.Context, name string) ([]Release, error) {
 
 // redeploy gives a ready service a new image or spec. The body is a [Deployment],
 // and straight after it the packed image, unless the service runs that already.
-func (s *Server) redeploy(r *http.Request, progress func(replica.Progress)) (Deployed, error) {
+func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	service, err := s.ready(r)
 	if err != nil {
 		return Deployed{}, err
@@ -95,7 +95,7 @@ func (s *Server) redeploy(r *http.Request, progress func(replica.Progress)) (Dep
 	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "deploy", Code: code}, progress)
 }
 
-func (s *Server) rollBack(r *http.Request, progress func(replica.Progress)) (Deployed, error) {
+func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	service, err := s.ready(r)
 	if err != nil {
 		return Deployed{}, err
@@ -119,7 +119,7 @@ func (s *Server) rollBack(r *http.Request, progress func(replica.Progress)) (Dep
 	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
 }
 
-func (s *Server) changeSecrets(r *http.Request, progress func(replica.Progress)) (Deployed, error) {
+func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	service, err := s.ready(r)
 	if err != nil {
 		return Deployed{}, err
@@ -175,7 +175,7 @@ func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ 
 }
 
 // roll has a service's group carry out a request, and then tells every node.
-func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Rollout, request release.Request, progress func(replica.Progress)) (Deployed, error) {
+func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Rollout, request release.Request, progress func(operator.Progress)) (Deployed, error) {
 	name := service.ID.Name
 	request, err := s.seal(name, rollout, request)
 	if err != nil {

@@ -16,7 +16,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 // clearTimeout bounds a client's effort to clear up after its own deploy.
@@ -32,7 +33,7 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 }
 
 // Drain marks a node as draining, and waits until it holds nothing.
-func (c *Client) Drain(ctx context.Context, node id.Node, progress func(replica.Progress)) error {
+func (c *Client) Drain(ctx context.Context, node id.Node, progress func(operator.Progress)) error {
 	_, err := atAnyNode(ctx, c, func(address string) (struct{}, error) {
 		return follow[struct{}](ctx, c, address, drainPath(node), nil, progress)
 	})
@@ -58,38 +59,38 @@ func (c *Client) Events(ctx context.Context, name string, limit int) ([]event.Ev
 }
 
 // Status returns how a service's group stands.
-func (c *Client) Status(ctx context.Context, name string) (replica.Status, error) {
-	status, err := ask[replica.Status](ctx, c, "GET", servicePath(name), nil)
+func (c *Client) Status(ctx context.Context, name string) (census.Status, error) {
+	status, err := ask[census.Status](ctx, c, "GET", servicePath(name), nil)
 	if err != nil || status.Problem == "" {
 		return status, err
 	}
 	// The problem may be that the node was cut off a moment before it was chosen.
 	// By now it knows, and will be passed over.
-	return ask[replica.Status](ctx, c, "GET", servicePath(name), nil)
+	return ask[census.Status](ctx, c, "GET", servicePath(name), nil)
 }
 
 // Logs returns the recent output of a service's containers that comes after a cursor.
-func (c *Client) Logs(ctx context.Context, name string, after replica.LogCursor) ([]replica.LogLine, error) {
+func (c *Client) Logs(ctx context.Context, name string, after operator.LogCursor) ([]operator.LogLine, error) {
 	cursor, err := json.Marshal(after)
 	if err != nil {
 		return nil, err
 	}
-	return ask[[]replica.LogLine](ctx, c, "GET", servicePath(name)+"/logs?after="+url.QueryEscape(string(cursor)), nil)
+	return ask[[]operator.LogLine](ctx, c, "GET", servicePath(name)+"/logs?after="+url.QueryEscape(string(cursor)), nil)
 }
 
 // Verify compares all of a service's copies at one version.
-func (c *Client) Verify(ctx context.Context, name string) (replica.Verification, error) {
-	return ask[replica.Verification](ctx, c, "GET", servicePath(name)+"/comparison", nil)
+func (c *Client) Verify(ctx context.Context, name string) (operator.Verification, error) {
+	return ask[operator.Verification](ctx, c, "GET", servicePath(name)+"/comparison", nil)
 }
 
 // PlanRecovery says what recovering a stuck service would do, and does nothing.
-func (c *Client) PlanRecovery(ctx context.Context, name string) (replica.Recovery, error) {
-	return ask[replica.Recovery](ctx, c, "GET", servicePath(name)+"/recovery", nil)
+func (c *Client) PlanRecovery(ctx context.Context, name string) (operator.Recovery, error) {
+	return ask[operator.Recovery](ctx, c, "GET", servicePath(name)+"/recovery", nil)
 }
 
 // Recover carries out a plan, and so accepts the loss that it warns of.
-func (c *Client) Recover(ctx context.Context, name string, plan replica.Recovery) (replica.Status, error) {
-	return order[replica.Status](ctx, c, "POST", servicePath(name)+"/recovery", plan)
+func (c *Client) Recover(ctx context.Context, name string, plan operator.Recovery) (census.Status, error) {
+	return order[census.Status](ctx, c, "POST", servicePath(name)+"/recovery", plan)
 }
 
 // Delete removes a service and its data. With force it does so even if the
@@ -105,13 +106,13 @@ func (c *Client) Delete(ctx context.Context, name string, force bool) error {
 
 // Change moves a service's primary, or adds or drops a copy, and waits for it. A
 // change names an outcome, so asking again through another node does no harm.
-func (c *Client) Change(ctx context.Context, name string, change mover.Request, progress func(replica.Progress)) (replica.Status, error) {
+func (c *Client) Change(ctx context.Context, name string, change mover.Request, progress func(operator.Progress)) (census.Status, error) {
 	request, err := json.Marshal(change)
 	if err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
-	return atAnyNode(ctx, c, func(address string) (replica.Status, error) {
-		return follow[replica.Status](ctx, c, address, servicePath(name)+"/changes", bytes.NewReader(request), progress)
+	return atAnyNode(ctx, c, func(address string) (census.Status, error) {
+		return follow[census.Status](ctx, c, address, servicePath(name)+"/changes", bytes.NewReader(request), progress)
 	})
 }
 
@@ -121,7 +122,7 @@ func (c *Client) Export(ctx context.Context, name string, unpack func(tar io.Rea
 	return c.download(ctx, servicePath(name)+"/state", unpack)
 }
 
-// Snapshot is [Client.Export] for all that [replica.Manifest] describes.
+// Snapshot is [Client.Export] for all that [operator.Manifest] describes.
 func (c *Client) Snapshot(ctx context.Context, name string, keep func(snapshot io.Reader) error) error {
 	return c.download(ctx, servicePath(name)+"/snapshot", keep)
 }
@@ -149,7 +150,7 @@ func (c *Client) download(ctx context.Context, path string, unpack func(io.Reade
 // Deploy returns once a new service of that name answers with full redundancy, or
 // an existing one runs what was asked for. image is packed, and state, if it is
 // set, is a tar to import.
-func (c *Client) Deploy(ctx context.Context, name string, request Deployment, image *io.SectionReader, state io.Reader, progress func(replica.Progress)) (Deployed, error) {
+func (c *Client) Deploy(ctx context.Context, name string, request Deployment, image *io.SectionReader, state io.Reader, progress func(operator.Progress)) (Deployed, error) {
 	request.ID, request.ImageBytes, request.Import = rand.Text(), image.Size(), state != nil
 	planned, err := ask[plan](ctx, c, "POST", "/v1/plans", request)
 	if err != nil {
@@ -171,7 +172,7 @@ func (c *Client) Deploy(ctx context.Context, name string, request Deployment, im
 	return c.found(ctx, name, planned.Founder, request, payload, progress)
 }
 
-func (c *Client) found(ctx context.Context, name string, founder catalog.Node, request Deployment, payload io.Reader, progress func(replica.Progress)) (Deployed, error) {
+func (c *Client) found(ctx context.Context, name string, founder catalog.Node, request Deployment, payload io.Reader, progress func(operator.Progress)) (Deployed, error) {
 	header, err := json.Marshal(request)
 	if err != nil {
 		return Deployed{}, err

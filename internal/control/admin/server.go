@@ -22,25 +22,27 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
-// Host runs services. It is a *[replica.Host].
+// Host runs services. It is a *[replica.Host] and an *[operator.Client] together.
 type Host interface {
-	Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(replica.Progress)) error
-	Deploy(ctx context.Context, name string, request release.Request, progress func(replica.Progress)) (replica.Deployed, error)
+	Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) error
+	Deploy(ctx context.Context, name string, request release.Request, progress func(operator.Progress)) (operator.Deployed, error)
 	Releases(ctx context.Context, name string) (release.Book, error)
 	ImagesInUse() []string
-	Status(ctx context.Context, name string) (replica.Status, error)
+	Status(ctx context.Context, name string) (census.Status, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
 	Snapshot(ctx context.Context, name string, w io.Writer) error
-	Verify(ctx context.Context, name string) (replica.Verification, error)
-	Logs(ctx context.Context, name string, after replica.LogCursor) ([]replica.LogLine, error)
-	Change(ctx context.Context, name string, request mover.Request, progress func(replica.Progress)) error
-	Placement(ctx context.Context, name string, order placement.Order) (replica.Placement, error)
+	Verify(ctx context.Context, name string) (operator.Verification, error)
+	Logs(ctx context.Context, name string, after operator.LogCursor) ([]operator.LogLine, error)
+	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
+	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
 	Retire(ctx context.Context, name string) error
-	PlanRecovery(ctx context.Context, name string) (replica.Recovery, error)
-	Recover(ctx context.Context, name string, plan replica.Recovery) error
+	PlanRecovery(ctx context.Context, name string) (operator.Recovery, error)
+	Recover(ctx context.Context, name string, plan operator.Recovery) error
 }
 
 // Images is a node's store of images.
@@ -166,7 +168,7 @@ func answer[T any](work func(*http.Request) (T, error)) http.Handler {
 
 // stream serves a function's progress, and then its result. Progress is dropped
 // rather than let a slow client hold up the work.
-func stream[T any](work func(*http.Request, func(replica.Progress)) (T, error)) http.Handler {
+func stream[T any](work func(*http.Request, func(operator.Progress)) (T, error)) http.Handler {
 	const backlog = 256
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
@@ -177,7 +179,7 @@ func stream[T any](work func(*http.Request, func(replica.Progress)) (T, error)) 
 			_ = json.NewEncoder(w).Encode(u)
 			_ = control.Flush()
 		}
-		progress, finished := make(chan replica.Progress, backlog), make(chan struct{})
+		progress, finished := make(chan operator.Progress, backlog), make(chan struct{})
 		var sending sync.WaitGroup
 		sending.Go(func() {
 			for {
@@ -191,7 +193,7 @@ func stream[T any](work func(*http.Request, func(replica.Progress)) (T, error)) 
 				}
 			}
 		})
-		result, err := work(r, func(p replica.Progress) {
+		result, err := work(r, func(p operator.Progress) {
 			select {
 			case progress <- p:
 			default:

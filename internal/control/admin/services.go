@@ -12,7 +12,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 // retireTimeout allows a group to fail over before a delete gives up on it.
@@ -62,7 +63,7 @@ func (s *Server) summarize(service catalog.Service) Summary {
 		State:       service.State,
 		Release:     service.Release,
 		Image:       service.ImageDigest,
-		Primary:     replica.Place{Node: service.Primary, Site: primary.Site},
+		Primary:     census.Place{Node: service.Primary, Site: primary.Site},
 		Hosts:       append([]string{service.ID.Name + "." + s.Domain}, service.Spec.Hosts...),
 	}
 }
@@ -80,12 +81,12 @@ func (s *Server) list(r *http.Request) ([]Summary, error) {
 	return summaries, nil
 }
 
-func (s *Server) logs(r *http.Request) ([]replica.LogLine, error) {
+func (s *Server) logs(r *http.Request) ([]operator.LogLine, error) {
 	service, err := s.named(r)
 	if err != nil {
 		return nil, err
 	}
-	var after replica.LogCursor
+	var after operator.LogCursor
 	if err := json.Unmarshal([]byte(cmp.Or(r.FormValue("after"), "{}")), &after); err != nil {
 		return nil, errorf(Invalid, "the cursor cannot be read: %v", err)
 	}
@@ -125,36 +126,36 @@ func (w *watchedWriter) Write(p []byte) (int, error) {
 	return w.Writer.Write(p)
 }
 
-func (s *Server) change(r *http.Request, progress func(replica.Progress)) (replica.Status, error) {
+func (s *Server) change(r *http.Request, progress func(operator.Progress)) (census.Status, error) {
 	service, err := s.ready(r)
 	if err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	request, _, err := readJSON[mover.Request](r)
 	if err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	if err := checkSite(service.Spec, s.Catalog.Nodes(), request.Site); err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	if err := s.Host.Change(r.Context(), service.ID.Name, request, progress); err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	return s.Host.Status(r.Context(), service.ID.Name)
 }
 
-func (s *Server) recover(r *http.Request) (replica.Status, error) {
+func (s *Server) recover(r *http.Request) (census.Status, error) {
 	service, err := s.ready(r)
 	if err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
-	plan, _, err := readJSON[replica.Recovery](r)
+	plan, _, err := readJSON[operator.Recovery](r)
 	if err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	name := service.ID.Name
 	if err := s.Host.Recover(r.Context(), name, plan); err != nil {
-		return replica.Status{}, err
+		return census.Status{}, err
 	}
 	// The service is back either way, and mirrors also follow the catalog.
 	if recovered, err := s.Catalog.Fetch(r.Context(), name); err == nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 // asTenant creates a tenant, and returns the fixture with its client.
@@ -32,7 +32,7 @@ func (f fixture) asTenant(name id.Tenant, terms tenant.Terms) (fixture, admin.Is
 func (f fixture) deployNamed(name, more string) error {
 	request := admin.Deployment{Spec: strings.Replace(shop, "shop", name, 1) + more, ImageDigest: digest}
 	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
-	_, err := f.client.Deploy(f.t.Context(), name, request, image, nil, func(replica.Progress) {})
+	_, err := f.client.Deploy(f.t.Context(), name, request, image, nil, func(operator.Progress) {})
 	return err
 }
 

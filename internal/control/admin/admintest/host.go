@@ -13,6 +13,8 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
@@ -50,7 +52,7 @@ func (h *Host) State() (state State) {
 }
 
 // Create keeps the tar.
-func (h *Host) Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(replica.Progress)) (err error) {
+func (h *Host) Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) (err error) {
 	var tar []byte
 	if founding.State != nil {
 		if tar, err = io.ReadAll(founding.State); err != nil {
@@ -59,7 +61,7 @@ func (h *Host) Create(ctx context.Context, service catalog.Service, founding rep
 	}
 	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
 	h.Edit(func(s *State) { s.Book = release.Found(founding.First, time.Now()) })
-	progress(replica.Progress{Phase: "starting the app", Node: service.Founder})
+	progress(operator.Progress{Phase: "starting the app", Node: service.Founder})
 	if creating := h.State().Creating; creating != nil {
 		return creating(ctx)
 	}
@@ -67,12 +69,12 @@ func (h *Host) Create(ctx context.Context, service catalog.Service, founding rep
 }
 
 // Deploy makes each release current at once, and publishes none.
-func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ func(replica.Progress)) (deployed replica.Deployed, err error) {
+func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ func(operator.Progress)) (deployed operator.Deployed, err error) {
 	h.Edit(func(s *State) {
 		var granted release.Release
 		s.Book, granted, err = s.Book.Begin(request, time.Now())
 		s.Book = s.Book.Promote(granted.Number)
-		deployed = replica.Deployed{Number: granted.Number, Book: s.Book, Unchanged: granted.State == release.Current}
+		deployed = operator.Deployed{Number: granted.Number, Book: s.Book, Unchanged: granted.State == release.Current}
 	})
 	return deployed, err
 }
@@ -84,11 +86,11 @@ func (h *Host) Releases(context.Context, string) (release.Book, error) { return 
 func (h *Host) ImagesInUse() []string { return nil }
 
 // Status lists the primary and the members.
-func (h *Host) Status(context.Context, string) (replica.Status, error) {
+func (h *Host) Status(context.Context, string) (census.Status, error) {
 	s := h.State()
-	status := replica.Status{Primary: replica.Place{Node: s.Primary, Site: id.Site(s.Primary)}}
+	status := census.Status{Primary: census.Place{Node: s.Primary, Site: id.Site(s.Primary)}}
 	for _, member := range s.Members {
-		status.Members = append(status.Members, replica.MemberStatus{Node: member})
+		status.Members = append(status.Members, census.MemberStatus{Node: member})
 	}
 	return status, nil
 }
@@ -103,43 +105,43 @@ func (h *Host) Export(_ context.Context, _ string, tar io.Writer) error {
 
 // Snapshot writes a manifest, and then what Export does.
 func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
-	if err := json.NewEncoder(w).Encode(replica.Manifest{Service: id.Service{Name: name}}); err != nil {
+	if err := json.NewEncoder(w).Encode(operator.Manifest{Service: id.Service{Name: name}}); err != nil {
 		return err
 	}
 	return h.Export(ctx, name, w)
 }
 
 // Verify finds what the state says.
-func (h *Host) Verify(context.Context, string) (replica.Verification, error) {
-	return replica.Verification{Identical: !h.State().Differ}, nil
+func (h *Host) Verify(context.Context, string) (operator.Verification, error) {
+	return operator.Verification{Identical: !h.State().Differ}, nil
 }
 
 // Logs returns a line that would clear a terminal.
-func (h *Host) Logs(context.Context, string, replica.LogCursor) ([]replica.LogLine, error) {
-	return []replica.LogLine{{Node: h.State().Primary, Line: app.Line{Time: time.Now(), Text: "hello\x1b[2J"}}}, nil
+func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]operator.LogLine, error) {
+	return []operator.LogLine{{Node: h.State().Primary, Line: app.Line{Time: time.Now(), Text: "hello\x1b[2J"}}}, nil
 }
 
 // Change takes every request for a move.
-func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(replica.Progress)) error {
+func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(operator.Progress)) error {
 	h.Edit(func(s *State) { s.Primary = id.Node(request.Site) })
 	return nil
 }
 
 // Placement shows the order that it was given, and no other.
-func (h *Host) Placement(_ context.Context, name string, order placement.Order) (replica.Placement, error) {
-	return replica.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
+func (h *Host) Placement(_ context.Context, name string, order placement.Order) (operator.Placement, error) {
+	return operator.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
 }
 
 // Retire only fails or succeeds.
 func (h *Host) Retire(context.Context, string) error { return h.State().Failure }
 
 // PlanRecovery always has a plan.
-func (h *Host) PlanRecovery(context.Context, string) (replica.Recovery, error) {
-	return replica.Recovery{From: h.State().Primary, Warning: "Later writes may be lost."}, nil
+func (h *Host) PlanRecovery(context.Context, string) (operator.Recovery, error) {
+	return operator.Recovery{From: h.State().Primary, Warning: "Later writes may be lost."}, nil
 }
 
 // Recover notes that it was called.
-func (h *Host) Recover(context.Context, string, replica.Recovery) error {
+func (h *Host) Recover(context.Context, string, operator.Recovery) error {
 	h.Edit(func(s *State) { s.Recovered = true })
 	return nil
 }

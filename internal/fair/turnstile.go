@@ -1,0 +1,62 @@
+package fair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+)
+
+// Turnstile lets a few through at a time, the busiest first. Each turn looks at all
+// who wait, so it is for slow work, of which a service has a piece or two at once.
+type Turnstile struct {
+	mu      sync.Mutex
+	free    int
+	waiting []*waiter
+}
+
+// NewTurnstile returns one with so many places.
+func NewTurnstile(places int) *Turnstile { return &Turnstile{free: places} }
+
+type waiter struct {
+	// busyness is asked at each turn, since a request may have come meanwhile.
+	busyness func() int64
+	admitted chan struct{}
+}
+
+// Enter returns at the caller's turn, or when ctx ends. Either way leave must be called.
+func (t *Turnstile) Enter(ctx context.Context, busyness func() int64) (leave func()) {
+	w := &waiter{busyness, make(chan struct{})}
+	t.mu.Lock()
+	t.waiting = append(t.waiting, w)
+	t.admit()
+	t.mu.Unlock()
+	select {
+	case <-w.admitted:
+	case <-ctx.Done():
+	}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		select {
+		case <-w.admitted:
+			t.free++
+			t.admit()
+		default:
+			t.remove(w)
+		}
+	}
+}
+
+func (t *Turnstile) admit() {
+	for ; t.free > 0 && len(t.waiting) > 0; t.free-- {
+		first := slices.MaxFunc(t.waiting, func(a, b *waiter) int { return cmp.Compare(a.busyness(), b.busyness()) })
+		t.remove(first)
+		close(first.admitted)
+	}
+}
+
+func (t *Turnstile) remove(w *waiter) {
+	i := slices.Index(t.waiting, w)
+	t.waiting = slices.Delete(t.waiting, i, i+1)
+}

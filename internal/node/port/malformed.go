@@ -1,0 +1,95 @@
+package port
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+// ExplainRefusals turns the plain-text errors with which net/http refuses a
+// malformed request, before any handler sees it, into Driftwell's problem JSON.
+// server must serve the listener that is returned.
+//
+// net/http has no hook for this. Its own errors are told from an app's answers
+// by being written while no handler has the connection's current request.
+func ExplainRefusals(server *http.Server, listener net.Listener) net.Listener {
+	type connKey struct{}
+	handler := server.Handler
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Context().Value(connKey{}).(*explainingConn).handled.Store(true)
+		handler.ServeHTTP(w, r)
+	})
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			conn.(*explainingConn).handled.Store(false)
+		}
+	}
+	return explainingListener{listener}
+}
+
+type explainingListener struct{ net.Listener }
+
+func (l explainingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &explainingConn{Conn: conn}, nil
+}
+
+type explainingConn struct {
+	net.Conn
+	handled atomic.Bool
+}
+
+func (c *explainingConn) Write(p []byte) (int, error) {
+	if c.handled.Load() {
+		return c.Conn.Write(p)
+	}
+	refusal, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(p)), nil)
+	if err != nil || refusal.StatusCode < http.StatusBadRequest {
+		return c.Conn.Write(p)
+	}
+	return len(p), writeProblem(c.Conn, refusal)
+}
+
+// CloseWrite lets net/http half-close, so that a client that is still sending
+// gets to read why it was refused.
+func (c *explainingConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+func writeProblem(w io.Writer, refusal *http.Response) error {
+	status, code := refusal.StatusCode, "bad-request"
+	if status >= http.StatusInternalServerError {
+		status, code = http.StatusNotImplemented, "unsupported-protocol"
+	}
+	body, err := json.Marshal(map[string]any{
+		"type": "urn:driftwell:error:" + code, "title": http.StatusText(status), "status": status, "code": code,
+		"detail": "The request is not HTTP that Driftwell can read (" + refusal.Status + "). Nothing ran.",
+	})
+	if err != nil {
+		return err
+	}
+	problem := http.Response{
+		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		Header:        http.Header{"Content-Type": {"application/problem+json"}, "Driftwell-Error": {code}},
+		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	buffered := bufio.NewWriter(w)
+	if err := problem.Write(buffered); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}

@@ -1,0 +1,69 @@
+package port
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/controltest"
+)
+
+var check = controltest.Check
+
+func TestMalformedRequestsGetProblems(t *testing.T) {
+	// An app may well answer with what looks like one of net/http's refusals.
+	const lookalike = "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n"
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(lookalike)))
+		w.(http.Flusher).Flush()
+		_, _ = io.WriteString(w, lookalike)
+	}))
+	server.Config.MaxHeaderBytes = 1 << 10
+	server.Listener = ExplainRefusals(server.Config, server.Listener)
+	server.Start()
+	defer server.Close()
+
+	for request, want := range map[string]int{
+		"nonsense\r\n\r\n":                                                    400,
+		"GET / HTTP/1.1\r\n\r\n":                                              400,
+		"GET /%zz HTTP/1.1\r\nHost: a\r\n\r\n":                                400,
+		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n":            400,
+		"GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", 16<<10) + "\r\n\r\n": 431,
+		"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: zip\r\n\r\n":        501,
+		"GET / HTTP/3.0\r\nHost: a\r\n\r\n":                                   501,
+	} {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		check(t, err)
+		_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n"+request)
+		check(t, err)
+		answers := bufio.NewReader(conn)
+		if _, body := read(t, answers); body != lookalike {
+			t.Errorf("the app's answer became %q", body)
+		}
+		response, body := read(t, answers)
+		var problem struct {
+			Status int
+			Code   string
+		}
+		check(t, json.Unmarshal([]byte(body), &problem))
+		if response.StatusCode != want || problem.Status != want || problem.Code == "" || response.Header.Get("Driftwell-Error") != problem.Code {
+			t.Errorf("%.60q: got %d %v %s", request, response.StatusCode, response.Header, body)
+		}
+		check(t, conn.Close())
+	}
+}
+
+func read(t *testing.T, answers *bufio.Reader) (*http.Response, string) {
+	t.Helper()
+	response, err := http.ReadResponse(answers, nil)
+	check(t, err)
+	body, err := io.ReadAll(response.Body)
+	check(t, err)
+	return response, string(body)
+}

@@ -1,0 +1,50 @@
+package reader
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bound = 100 * time.Second
+		var f Freshness
+		answers := make(chan id.Version, 1) // zero for a failure
+		want := func(seconds time.Duration, version id.Version) {
+			t.Helper()
+			got, ok := f.Within(seconds*time.Second, bound, func() (id.Version, error) {
+				if version := <-answers; version != 0 {
+					return version, nil
+				}
+				return 0, errors.New("cut off")
+			})
+			if got != version || ok != (version != 0) {
+				t.Errorf("at %d s: got version %d, %v; want %d", seconds, got, ok, version)
+			}
+		}
+		answer := func(version id.Version) {
+			answers <- version
+			synctest.Wait()
+		}
+
+		want(0, 0)
+		want(20, 0)
+		answer(5) // to the ask at 0
+		want(30, 5)
+		answer(8)
+		want(40, 5) // the oldest that will do
+		want(97, 8)
+		answer(0)
+		want(125, 8)
+		answer(0)
+		want(127, 0)
+		want(300, 0)
+		answer(9) // too late to count
+		want(300, 0)
+		answer(0)
+	})
+}
