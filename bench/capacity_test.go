@@ -192,9 +192,9 @@ func (s stretch) waits(kind load.Kind, floor time.Duration) check.Spread {
 // timeline returns the writes' p99 excess, in milliseconds, in each of so many parts of the stretch.
 func (s stretch) timeline(parts int) (p99 []float64) {
 	step := (s.to - s.from) / time.Duration(parts)
-	for range parts {
-		s.to = s.from + step
-		p99, s.from = append(p99, millisOf(s.waits(load.Write, writeFloor).P99)), s.to
+	for i := range time.Duration(parts) {
+		part := stretch{from: s.from + i*step, to: s.from + (i+1)*step, all: s.all}
+		p99 = append(p99, millisOf(part.waits(load.Write, writeFloor).P99))
 	}
 	return p99
 }

@@ -47,6 +47,7 @@ type drafts struct {
 func (e *Encoder) WorkAhead(ctx context.Context, head *volume.View, wanted func() bool) {
 	var workers errgroup.Group
 	workers.SetLimit(min(aheadWorkers, e.options.Workers))
+	defer e.drafts.drop()                 // or they would keep an old version's tree in memory
 	defer func() { _ = workers.Wait() }() // each draft has its own error
 	for ripe := head.Ripe(); ; {
 		select {
@@ -92,6 +93,12 @@ func (ds *drafts) pause() (begun []*draft) {
 	defer ds.mu.Unlock()
 	begun, ds.list, ds.paused = ds.list, nil, true
 	return begun
+}
+
+func (ds *drafts) drop() {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	ds.list = nil
 }
 
 func (ds *drafts) resume() {

@@ -54,12 +54,12 @@ func TestALargeCutIsMostlyEncodedBeforeItIsSealed(t *testing.T) {
 
 		ctx, cancel := context.WithCancel(t.Context())
 		var working sync.WaitGroup
+		defer working.Wait()
+		defer cancel()
 		working.Go(func() { primary.encoder.WorkAhead(ctx, primary.head, func() bool { return true }) })
 		synctest.Wait()
 		primary.write("db", 0, data)
 		synctest.Wait()
-		cancel()
-		working.Wait()
 		primary.write("db", 5, []byte("too late for its draft"))
 
 		parts := primary.cut()
