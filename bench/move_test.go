@@ -168,8 +168,10 @@ func (m moveRun) reportHandovers(all span, events []event.Event) {
 func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
 	around, inDoubt := span{fault.from - time.Second, fault.to}, map[uint32]bool{}
+	// Only a write that reached the lost primary has that excuse. Cutting the power takes a moment.
+	running := span{around.from, fault.from + oceanRTT}
 	for _, a := range record.Attempts {
-		if around.holds(a.Due) && a.Traits.Has(load.Timed) && a.Code == string(exchange.InDoubt) {
+		if running.holds(a.Due) && a.Traits.Has(load.Timed) && a.Code == string(exchange.InDoubt) {
 			inDoubt[a.Request] = true
 		}
 	}

@@ -65,7 +65,7 @@ func TestOutcomes(t *testing.T) {
 		"unknown, then deleted":      {"POST", "", inTurn(unknown, refusing(exchange.Deleted)), 504, codeOutcomeUnknown, 1},
 		"own key is stale":           {"POST", "", inTurn(refusing(exchange.StaleKey), ok), 200, "", 2},
 		"unknown, then stale":        {"POST", "", inTurn(unknown, refusing(exchange.StaleKey), ok), 200, "", 2},
-		"unknown, much later stale":  {"POST", "", inTurn(unknown, staleAfter(exchange.KeepOwnKeys), ok), 409, exchange.InDoubt, 1},
+		"unknown, much later stale":  {"POST", "", inTurn(unknown, staleAfter(exchange.KeepOwnKeys/2+time.Second), ok), 409, exchange.InDoubt, 1},
 		"client's own key is stale":  {"POST", exchange.OwnKey(2, 1), inTurn(refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
 		"answer gone":                {"POST", "k", final(exchange.AnswerGone), 409, exchange.AnswerGone, 1},
 		"key reused":                 {"POST", "k", final(exchange.KeyReused), 422, exchange.KeyReused, 1},

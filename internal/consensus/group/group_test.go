@@ -3,9 +3,13 @@ package group
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -124,6 +128,72 @@ func TestAReportCoversTheTermOfAnEarlyBallot(t *testing.T) {
 	}
 	if term := g.report().term; term != 3 {
 		t.Errorf("it reports term %d, and holds a vote for term 3", term)
+	}
+}
+
+// deliver passes a message from one of the three voters to member 2, and syncs.
+func deliver(t *testing.T, g *Group, now time.Duration, from id.Member, term id.Term, b body) {
+	t.Helper()
+	err := g.Receive(now, threeVoters.member(from).Node, encode(&message{from: from, to: 2, term: term, body: b}))
+	for point, due := g.Unsynced(); due; point, due = g.Unsynced() {
+		g.Synced(now, point)
+	}
+	if err := errors.Join(err, g.Err()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The simulation's usual seeds reach neither this case nor the next.
+func TestALeaderThatCommitsItsOwnRemovalTellsTheOthers(t *testing.T) {
+	g, without := followerB(t), threeVoters.clone()
+	without.At, without.Members = Position{2, 2}, slices.Delete(without.Members, 1, 2)
+	change, err := proto.Marshal(&pb.ConfChangeV2{Context: encode(without)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	deliver(t, g, 0, 1, 2, &appendEntries{prev: Origin, commit: 1, entries: []wal.Entry{{Term: 2, Type: entryRoster, Data: change}}})
+	g.LivenessChanged(0, "a")
+	for _, now := range []time.Duration{time.Second, 2 * time.Second} { // the first member is given its chance
+		deliver(t, g, now, 3, 2, &canvass{last: Origin, roster: threeVoters, free: true})
+	}
+	deliver(t, g, 2*time.Second, 3, 3, &ballot{granted: true, last: Origin})
+	deliver(t, g, 2*time.Second, 3, 3, &ack{index: 3, voter: true})
+	g.Outbox()
+	deliver(t, g, 2*time.Second, 1, 3, &ack{index: 3, voter: true})
+	told := map[id.Node]bool{}
+	for _, p := range g.Outbox() {
+		var m message
+		if decode(p.Data, &m) == nil && m.body.tag() == tagNews {
+			told[p.To] = true
+		}
+	}
+	if s := g.Standing(); !s.Removed || len(told) != 2 {
+		t.Errorf("it told %v, and stands as %+v", told, s)
+	}
+}
+
+func TestABarComesDownWhenTheLogThatSetItIsGone(t *testing.T) {
+	config := configOfB(t)
+	config.Boot = 9
+	if err := errors.Join(config.Log.SetState(encode(&durable{term: 2, roster: threeVoters})), config.Log.Reset(Origin.Index, Origin.Term)); err != nil {
+		t.Fatal(err)
+	}
+	g, err := Start(config, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var now time.Duration
+	for _, longest := range []Position{{5, 2}, Origin} {
+		for range 3 {
+			now += maxRetryInterval + time.Second
+			asked := hello{boot: 9, round: g.survey.round}
+			deliver(t, g, now, 1, 2, &report{answers: asked, boot: Boot(longest.Index), term: 2, last: longest, roster: threeVoters})
+			deliver(t, g, now, 3, 2, &report{answers: asked, boot: 3, term: 2, last: Origin, roster: threeVoters})
+			g.Tick(now + maxRetryInterval)
+		}
+		if g.self != 2 || g.barred() != (longest != Origin) {
+			t.Errorf("with %v the longest log, it is member %d and its bar is %v", longest, g.self, g.bar)
+		}
 	}
 }
 
