@@ -56,9 +56,10 @@ type node struct {
 	up, paused bool
 	backlog    []func() // what arrived during a pause
 
-	wal     *wal.WAL
-	machine machine
-	mark    []byte // of the machine's checkpoint; nil if it has no state
+	wal       *wal.WAL
+	machine   machine
+	foresight foresight
+	mark      []byte // of the machine's checkpoint; nil if it has no state
 
 	run           int // counts Groups
 	group         *group.Group
@@ -176,6 +177,7 @@ func (n *node) kill() {
 
 func (n *node) drop() {
 	n.run++
+	n.foresight = foresight{}
 	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
 }
 
@@ -269,6 +271,7 @@ func (n *node) step(input func(*group.Group)) {
 	}
 	n.scheduleSync()
 	n.scheduleTask()
+	n.scheduleForesight()
 }
 
 // propose returns the group's refusal, if there is one.

@@ -52,7 +52,9 @@ type Config struct {
 	// GroupOnly replicates a hash in place of a service. Entries then cost so
 	// little that the group gets ten times as many.
 	GroupOnly bool
-	Bug       Bug
+	// Foresees has a service's backups decode entries ahead of their commit.
+	Foresees bool
+	Bug      Bug
 	// Trace, if set, is told each fault and event.
 	Trace io.Writer
 }

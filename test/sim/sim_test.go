@@ -90,6 +90,11 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 		"replaced", "recovered", "resumed", "handover", "removed", "plan")
 }
 
+func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{Foresees: true}, "foreseen", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
+}
+
 func TestASeedReplays(t *testing.T) {
 	t.Parallel()
 	first := chosenSeed()

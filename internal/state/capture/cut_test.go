@@ -37,6 +37,11 @@ func runRelay() error {
 	if err := unix.Ftruncate(fds["mapped"], 8); err != nil {
 		return err
 	}
+	if slices.Contains(os.Args, "trickle") { // only large files do
+		if err := errors.Join(unix.Ftruncate(fds["written"], 1<<20), unix.Ftruncate(fds["mapped"], 1<<20)); err != nil {
+			return err
+		}
+	}
 	mapping, err := unix.Mmap(fds["mapped"], 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err := errors.Join(err, unix.Close(fds["mapped"])); err != nil {
 		return err
@@ -88,11 +93,18 @@ func startRelay(t *testing.T, args ...string) (*primary, *app) {
 
 func TestCutsAreAtomic(t *testing.T) {
 	t.Parallel()
-	for _, pace := range []string{"rest", "run"} {
+	for _, pace := range []string{"rest", "run", "trickle"} {
 		t.Run(pace, func(t *testing.T) {
 			p, relay := startRelay(t, pace)
 			// Count only cuts that found something new, or a slow relay would pass.
 			for fresh, last := 0, uint64(0); fresh < 500; {
+				if pace == "trickle" {
+					p.Trickle()
+					eventually(t, "a mapped page has come before the cut", func() bool {
+						laps, _ := relayLaps(p.head)
+						return laps[1] > last
+					})
+				}
 				check(t, p.Cut(t.Context(), relay, func() error {
 					laps, possible := relayLaps(p.head)
 					if !possible {

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// foresight is how far a run of a Group has got with decoding entries ahead of their commit.
+type foresight struct {
+	scheduled bool
+	through   id.Index
+}
+
+// scheduleForesight does as a driver does. Time passes between reading the entries
+// and showing them, in which the log may replace them or the role may change.
+func (n *node) scheduleForesight() {
+	f := &n.foresight
+	from, through := n.group.Uncommitted(f.through)
+	if !n.w.Foresees || f.scheduled || from > through {
+		return
+	}
+	entries, err := group.ReadEntries(n.log(), from, through)
+	if !n.check(err) {
+		return
+	}
+	f.scheduled = true
+	n.later(n.w.upTo(2*time.Millisecond), func() {
+		f.scheduled = false
+		follower := n.machine.(*replica).follower
+		if follower == nil {
+			return
+		}
+		for _, e := range entries {
+			ok, err := follower.Foresee(group.Position{Index: e.Index - 1, Term: e.Term}.Mark(), e.Data, e.Mark)
+			if !n.check(err) || !ok {
+				return
+			}
+			f.through = e.Index
+			n.w.Counts["foreseen"]++
+		}
+	})
+}
