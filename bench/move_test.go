@@ -3,6 +3,7 @@ package bench
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -167,17 +168,20 @@ func (m moveRun) reportHandovers(all span, events []event.Event) {
 
 func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
-	around, inDoubt := span{fault.from - time.Second, fault.to}, map[uint32]bool{}
-	// Only a write that reached the lost primary has that excuse. Cutting the power takes a moment.
+	around, unanswered := span{fault.from - time.Second, fault.to}, unansweredIn(record)
+	maps.DeleteFunc(unanswered, func(_ uint32, last load.Attempt) bool { return !around.holds(last.Due) })
+	// Only a write that reached the lost machine has an excuse. Cutting the power takes a moment.
 	running := span{around.from, fault.from + oceanRTT}
-	for _, a := range record.Attempts {
-		if running.holds(a.Due) && a.Traits.Has(load.Timed) && a.Code == string(exchange.InDoubt) {
-			inDoubt[a.Request] = true
+	inDoubt, keyless := 0, 0
+	for _, last := range unanswered {
+		if running.holds(last.Due) && last.Code == string(exchange.InDoubt) {
+			inDoubt++
+		} else if last.Kind == load.Write && last.Fate == load.Lost && !last.Traits.Has(load.Keyed) && record.Header.Gateways[last.Gateway].Site == "tokyo" {
+			keyless++
 		}
 	}
-	unanswered := around.spread(m.waits, load.Write).Unanswered + around.spread(m.waits, load.Read).Unanswered
-	m.table.Notef("writes that the power loss left in doubt", "%d", len(inDoubt))
-	m.table.AtMost("other requests then with no answer", "%.0f", float64(max(0, unanswered-len(inDoubt))), 0)
+	m.table.Notef("writes that the power loss left in doubt", "%d, and %d with no key whose gateway it took", inDoubt, keyless)
+	m.table.AtMost("other requests then with no answer", "%.0f", float64(len(unanswered)-inDoubt-keyless), 0)
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
@@ -261,6 +265,18 @@ func (s span) lastSlowAnswer(waits []check.Wait) (last time.Duration) {
 			last = max(last, w.Due+w.Wait-s.from)
 		}
 	}
+	return last
+}
+
+// unansweredIn returns the last attempt of each ordinary request that never succeeded.
+func unansweredIn(record *load.Record) map[uint32]load.Attempt {
+	last := map[uint32]load.Attempt{}
+	for _, a := range record.Attempts {
+		if known := last[a.Request]; a.Traits.Has(load.Timed) && !known.Succeeded() && (a.Succeeded() || a.Done >= known.Done) {
+			last[a.Request] = a
+		}
+	}
+	maps.DeleteFunc(last, func(_ uint32, a load.Attempt) bool { return a.Succeeded() })
 	return last
 }
 

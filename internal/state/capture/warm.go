@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxFillTime is the most that the app's start is put off for the sake of its cache, over all files.
-	maxFillTime = 150 * time.Millisecond
+	maxFillTime = 50 * time.Millisecond
 	// Pages are copied in at the speed of memory, which a few threads use up.
 	maxFillWorkers = 8
 	// The kernel ignores advice that goes beyond its readahead.
