@@ -23,5 +23,7 @@ func TestADeployThatWaitsForAPrimaryHoldsUpNoHandover(t *testing.T) {
 		t.Error("no handover can begin")
 	}
 	cancel()
-	<-stopped
+	if <-stopped == nil {
+		t.Error("it stopped a primary that there never was")
+	}
 }
