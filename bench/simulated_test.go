@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/placesim"
 )
 
@@ -124,8 +125,8 @@ func simulateCatalog(b *testing.B) {
 
 	memory, began := liveBytes(), time.Now()
 	mirror := catalog.Open(config)
-	controltest.Run(b, mirror.Run)
-	controltest.Await(b, "the mirror to load", mirror.Connected)
+	testkit.Run(b, mirror.Run)
+	testkit.Await(b, "the mirror to load", mirror.Connected)
 	loaded := time.Since(began)
 	mirror.Flush()
 	table.Notef("simulated: a new node's mirror", "loads in %.1f s, and takes %.0f MB", loaded.Seconds(), (liveBytes()-memory)/1e6)
@@ -134,10 +135,10 @@ func simulateCatalog(b *testing.B) {
 	table.Notef("simulated: a restarted node's", "reads its cache in %.1f s", time.Since(began).Seconds())
 
 	cluster.Stop(0)
-	controltest.Await(b, "the mirror to notice", func() bool { return !mirror.Connected() })
+	testkit.Await(b, "the mirror to notice", func() bool { return !mirror.Connected() })
 	began, cpu := time.Now(), processCPU(b)
 	cluster.Start(0)
-	controltest.Await(b, "the mirror to return", mirror.Connected)
+	testkit.Await(b, "the mirror to return", mirror.Connected)
 	table.Notef("simulated: etcd restarts and a mirror returns", "%.1f s, and %.1f s of CPU", time.Since(began).Seconds(), (processCPU(b) - cpu).Seconds())
 
 	// Each service with a member at a lost site publishes its members twice: as one is added, and as one goes.

@@ -5,20 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/backup/backuptest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func noise(n int) []byte {
-	data := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails
-	return data
-}
+var noise = testkit.Noise
 
 // frames keeps each write by itself: the magic, and then one frame in each.
 type frames [][]byte

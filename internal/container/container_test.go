@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // rootEnv passes the probe's image to copies of the test program.
@@ -50,24 +51,9 @@ func TestMain(m *testing.M) {
 	os.Exit(status)
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
-func eventually(t *testing.T, what string, condition func() bool) {
-	t.Helper()
-	deadline := time.After(30 * time.Second)
-	for tick := time.Tick(time.Millisecond); !condition(); {
-		select {
-		case <-tick:
-		case <-deadline:
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
+var eventually = testkit.Polling{Every: time.Millisecond, For: 30 * time.Second}.Await
 
 var quiet = slog.New(slog.DiscardHandler)
 

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -38,12 +39,7 @@ func TestMain(m *testing.M) {
 	os.Exit(status)
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()

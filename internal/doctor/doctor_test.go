@@ -11,13 +11,14 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/doctor"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var check = controltest.Check
+var check = testkit.Check
 
 func TestEachFaultIsFound(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
-	controltest.Await(t, "the catalog listens", func() bool {
+	testkit.Await(t, "the catalog listens", func() bool {
 		conn, err := tls.Dial("tcp", cluster.Members[0].Listen, cluster.Load("a").CatalogTLS())
 		return err == nil && conn.Close() == nil
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"reflect"
@@ -17,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -41,11 +41,7 @@ func newSpool(t testing.TB, cfg SpoolConfig) *Spool {
 	return spool
 }
 
-func noise(n int) []byte {
-	b := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
-	return b
-}
+var noise = testkit.Noise
 
 func holds(b *Body, want []byte) bool {
 	whole, err := b.Bytes()

@@ -8,9 +8,10 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var check = controltest.Check
+var check = testkit.Check
 
 func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
@@ -24,9 +25,9 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	if denies() || d.Sites() != nil {
 		t.Error("a node that has not read the catalog claims to know the cluster")
 	}
-	controltest.Run(t, a.Run)
-	controltest.Run(t, catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"})).Run)
-	controltest.Await(t, "a knows b", func() bool { return len(d.Sites()) == 2 })
+	testkit.Run(t, a.Run)
+	testkit.Run(t, catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"})).Run)
+	testkit.Await(t, "a knows b", func() bool { return len(d.Sites()) == 2 })
 	if !denies() {
 		t.Error("a node in touch does not deny an unknown service")
 	}

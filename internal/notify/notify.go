@@ -1,4 +1,5 @@
-// Package notify wakes goroutines: by a condition that they can wait for in a select, and at a precise time.
+// Package notify wakes goroutines: by a condition that they can wait for in a select,
+// after a pause, or at a precise time.
 package notify
 
 import "sync"

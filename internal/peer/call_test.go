@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func echo(_ context.Context, _ id.Node, req []byte) ([]byte, error) { return req, nil }
@@ -34,11 +35,7 @@ func open(t testing.TB, m *peer.Mesh, to id.Node, method string) *peer.Stream {
 	return s
 }
 
-func noise(n int) []byte {
-	b := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
-	return b
-}
+var noise = testkit.Noise
 
 func TestCall(t *testing.T) {
 	c := peertest.New(t, "a", "b")

@@ -24,9 +24,8 @@ const (
 // nowhere to resend a call.
 type link struct {
 	client *grpc.ClientConn
-	// ctx ends when the connection does, and close ends both.
-	ctx   context.Context
-	close context.CancelFunc
+	// ctx ends when the connection does.
+	ctx context.Context
 }
 
 // newLink takes over secured, for no longer than ctx lasts.
@@ -62,7 +61,7 @@ func newLink(ctx context.Context, secured *tls.Conn) (*link, error) {
 		_ = secured.NetConn().Close()
 		_ = client.Close()
 	})
-	return &link{client: client, ctx: ctx, close: cancel}, nil
+	return &link{client: client, ctx: ctx}, nil
 }
 
 var bothWays = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type noNetwork struct{}
@@ -39,12 +40,7 @@ func newLoneMachine(t *testing.T, hasCopy bool) *machine {
 	return s.machine
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Check
 
 // An error would end the stay, and the group would lose the vote of a member that
 // it has only just made a witness.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -79,8 +80,8 @@ func (t *trial) interruptWrites(ctx context.Context) (moments []*volume.View, er
 		}
 	})
 	for deadline := time.Now().Add(crashBudget); len(moments) < crashes && time.Now().Before(deadline); {
-		if err := sleep(ctx, rand.N(maxCrashGap)); err != nil {
-			return moments, err
+		if !notify.Sleep(ctx, rand.N(maxCrashGap)) {
+			return moments, ctx.Err()
 		}
 		if err := t.primary.Freeze(); err != nil {
 			return moments, errors.Join(t.primary.Err(), err)

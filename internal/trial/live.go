@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
@@ -63,8 +64,8 @@ func (t *trial) awaitUnlocked(ctx context.Context) (bool, error) {
 		if report, err := locks.ParseReport(t.locks); err != nil || !report.WriteHeld() {
 			return true, err
 		}
-		if err := sleep(ctx, unlockPoll); err != nil {
-			return false, err
+		if !notify.Sleep(ctx, unlockPoll) {
+			return false, ctx.Err()
 		}
 	}
 	return false, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // idleWatch is how long an app is left alone, to see whether it writes unasked.
@@ -17,7 +19,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 	}
 	defer now.Close()
 	return t.withSuccessor(ctx, now, afterAnswer, func(next successor) error {
-		change, err := next.changeDuring(func() { _ = sleep(ctx, idleWatch) }) // Run sees the end of ctx
+		change, err := next.changeDuring(func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
 		if change != "" {
 			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do, and has its readers "+
 				"replaced over and over. If the file is a log or a cache, put it under `scratch`.", change))

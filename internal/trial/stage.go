@@ -231,12 +231,3 @@ func send(a *app.App, s Sample, n int) *answer {
 	reply, err := a.Do(s.build(n))
 	return newAnswer(s, reply, err)
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/trial"
 	"github.com/driftwell/driftwell/test/images"
 )
@@ -23,13 +24,6 @@ func TestMain(m *testing.M) {
 }
 
 var notesApp = images.App{Name: "notes", Package: "./internal/trial/testdata/notes"}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // trialsAtOnce keeps the machine from running out of mounts and patience.
 var trialsAtOnce = make(chan struct{}, 6)
@@ -43,7 +37,7 @@ func try(t *testing.T, a images.App, argument, health string, samples []trial.Sa
 	defer func() { <-trialsAtOnce }()
 	build, _ := binaries.LoadOrStore(a.Name, sync.OnceValues(func() (string, error) { return a.Binary(t.Context()) }))
 	root := t.TempDir()
-	if err := os.WriteFile(filepath.Join(root, "app"), must(os.ReadFile(must(build.(func() (string, error))()))), 0o755); err != nil {
+	if err := os.WriteFile(filepath.Join(root, "app"), testkit.Must(os.ReadFile(testkit.Must(build.(func() (string, error))()))), 0o755); err != nil {
 		t.Fatal(err)
 	}
 	s := spec.Default()
@@ -90,14 +84,16 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
 		"ticks-by-renaming": {pure: "warning: no request at all", live: "failed: could not stay up"},
 	} {
-		t.Run(flaw, func(t *testing.T) { want.check(t, must(try(t, notesApp, flaw, "", samples))) })
+		t.Run(flaw, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
 	}
 }
 
 func TestStoresAreToldApart(t *testing.T) {
 	t.Parallel()
-	samples := must(trial.ParseSamples(must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
-	t.Run("quaystall", func(t *testing.T) { findings{}.check(t, must(try(t, images.Quaystall, "serve", "/healthz", samples))) })
+	samples := testkit.Must(trial.ParseSamples(testkit.Must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
+	t.Run("quaystall", func(t *testing.T) {
+		findings{}.check(t, testkit.Must(try(t, images.Quaystall, "serve", "/healthz", samples)))
+	})
 	for store, want := range map[string]findings{
 		"journal": {},
 		"mmap":    {},
@@ -105,7 +101,7 @@ func TestStoresAreToldApart(t *testing.T) {
 		"cached":  {trial.LiveReaders: "failed: remembers what it has read"},
 		"bolt":    {trial.LiveReaders: "failed: keeps a write lock"},
 	} {
-		t.Run(store, func(t *testing.T) { want.check(t, must(try(t, images.Hostile, store, "/healthz", samples))) })
+		t.Run(store, func(t *testing.T) { want.check(t, testkit.Must(try(t, images.Hostile, store, "/healthz", samples))) })
 	}
 }
 
@@ -121,7 +117,7 @@ func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
 		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
 	} {
 		want := findings{trial.StateInside: test.inside, trial.WritesFirst: "untested", trial.Recovers: "untested", trial.LiveReaders: test.live}
-		t.Run(test.argument, func(t *testing.T) { want.check(t, must(try(t, test.app, test.argument, test.health, nil))) })
+		t.Run(test.argument, func(t *testing.T) { want.check(t, testkit.Must(try(t, test.app, test.argument, test.health, nil))) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -140,8 +141,8 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 	t.find(LiveReaders, Untested, "This needs an app whose files hold all that it has answered.")
 	for deadline := time.Now().Add(latePatience); time.Now().Before(deadline); {
-		if err := sleep(ctx, latePoll); err != nil {
-			return err
+		if !notify.Sleep(ctx, latePoll) {
+			return ctx.Err()
 		}
 		now, err := t.cut(ctx, true)
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -127,13 +128,6 @@ func kindNamed(name string) Kind {
 	panic(name)
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // A copy that takes one file earlier than the rest is what a cut that is not atomic gives.
 func TestFilesFromDifferentMomentsAreTorn(t *testing.T) {
 	for name, files := range map[string][]string{
@@ -144,12 +138,12 @@ func TestFilesFromDifferentMomentsAreTorn(t *testing.T) {
 		for _, file := range files {
 			t.Run(name+"/"+file, func(t *testing.T) {
 				dir := t.TempDir()
-				m := must(openMarket(kindNamed(name), dir))
+				m := testkit.Must(openMarket(kindNamed(name), dir))
 				var old []byte
 				for range 2 {
 					old, _ = os.ReadFile(filepath.Join(dir, file))
 					for range 3 {
-						must(m.book(1, order{Customer: "Ada"}))
+						testkit.Must(m.book(1, order{Customer: "Ada"}))
 					}
 				}
 				if err := os.WriteFile(filepath.Join(dir, file), old, 0o644); err != nil {
@@ -165,7 +159,7 @@ func TestFilesFromDifferentMomentsAreTorn(t *testing.T) {
 
 func TestBackgroundWriterNoticesTornFiles(t *testing.T) {
 	dir := t.TempDir()
-	tock := must(openOrCreate(dir, "tock"))
+	tock := testkit.Must(openOrCreate(dir, "tock"))
 	if err := errors.Join(writeCounter(tock, 0, 1), tock.Close()); err != nil {
 		t.Fatal(err)
 	}
@@ -176,7 +170,7 @@ func TestBackgroundWriterNoticesTornFiles(t *testing.T) {
 
 // Each add is stopped after every number of its steps, and the next must carry on from there.
 func TestOrderedStoreSurvivesAStopAtEveryStep(t *testing.T) {
-	files := &stoppingMedium{medium: must(openPlainFiles(t.TempDir()))}
+	files := &stoppingMedium{medium: testkit.Must(openPlainFiles(t.TempDir()))}
 	m := &market{store: orderedStore{files}}
 	made := int64(0)
 	for i := range int64(200) {
@@ -186,7 +180,7 @@ func TestOrderedStoreSurvivesAStopAtEveryStep(t *testing.T) {
 		} else if !errors.Is(err, io.ErrClosedPipe) {
 			t.Fatal(err)
 		}
-		if err := m.audit(made); err != nil || must(m.board([]int64{1, 2, 3})).LastTicket != made {
+		if err := m.audit(made); err != nil || testkit.Must(m.board([]int64{1, 2, 3})).LastTicket != made {
 			t.Fatalf("after %d bookings: %v", made, err)
 		}
 	}
@@ -219,7 +213,7 @@ func call(h http.Handler, method, path, body string) *httptest.ResponseRecorder 
 
 func TestBlobsAreKeptAndVerified(t *testing.T) {
 	dir := t.TempDir()
-	h := must(start("blobs", dir))
+	h := testkit.Must(start("blobs", dir))
 	content := strings.Repeat("chart ", 100_000)
 	if w := call(h, "PUT", "/blobs/a", content); !strings.Contains(w.Body.String(), fmt.Sprintf("%x", sha256.Sum256([]byte(content)))) {
 		t.Fatalf("put: %s", w.Body)
@@ -243,7 +237,7 @@ func TestBlobsAreKeptAndVerified(t *testing.T) {
 }
 
 func TestAppsThatNeverServe(t *testing.T) {
-	if w := call(must(start(NeverHealthy, t.TempDir())), "GET", "/healthz", ""); w.Code != http.StatusServiceUnavailable {
+	if w := call(testkit.Must(start(NeverHealthy, t.TempDir())), "GET", "/healthz", ""); w.Code != http.StatusServiceUnavailable {
 		t.Errorf("health is %d", w.Code)
 	}
 	if err := Serve(CrashesAtStart, t.TempDir(), "127.0.0.1:0"); err == nil {
@@ -252,7 +246,7 @@ func TestAppsThatNeverServe(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	good := must(encodeRecord(booking{Ticket: 1, Stall: 2}))
+	good := testkit.Must(encodeRecord(booking{Ticket: 1, Stall: 2}))
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, record []byte) {
 		if _, err := decodeRecord(record, 1); err != nil && (!errors.Is(err, ErrTorn) || bytes.Equal(record, good)) {

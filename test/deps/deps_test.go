@@ -23,7 +23,7 @@ var rules = []struct {
 	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/gateway", "no request waits for the catalog, and members are only ever asked", []string{"internal/control", "internal/replica", "go.etcd.io/"}},
 	{"internal/", "the product knows no storage format, and no test", []string{"github.com/mattn/go-sqlite3", "test/", "examples/"}},
-	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "test/"}},
+	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "internal/testkit", "internal/control/controltest", "internal/peer/peertest", "test/"}},
 	{"examples/", "a customer's app knows nothing of Driftwell", []string{"internal/", "test/"}},
 	{"test/load", "the load generator sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
 	{"test/check", "the checker sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},

@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -141,7 +142,7 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	img := unpack(c, parsed.Image, filepath.Join(dir, "images"))
 
 	state := filepath.Join(dir, "state")
-	if seed := filepath.Join(img.Root, parsed.State); exists(seed) {
+	if seed := filepath.Join(img.Root, parsed.State); disk.Exists(seed) {
 		c.Must(exec.Command("cp", "-a", seed, state).Run())
 	} else {
 		c.Must(os.Mkdir(state, 0o755))
@@ -161,11 +162,6 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	}
 	c.Must(newBrowser(c.T.Context(), transport, parsed.Name, "http://container").expect(http.StatusOK, get("%s", parsed.Health), nil))
 	return transport
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }
 
 func unpack(c *rig.Cluster, archive, dir string) *image.Image {

@@ -18,6 +18,8 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // An Example names a directory in examples/ that has a recipe, image.yaml. The
@@ -46,7 +48,7 @@ func (e Example) Archive(ctx context.Context) (string, error) {
 			return "", err
 		}
 		stamp := filepath.Join(root, "build", "."+string(e)+".inputs")
-		if old, _ := os.ReadFile(stamp); bytes.Equal(old, inputs) && exists(archive) {
+		if old, _ := os.ReadFile(stamp); bytes.Equal(old, inputs) && disk.Exists(archive) {
 			return archive, nil
 		}
 		if err := e.build(ctx, source, archive); err != nil {
@@ -54,11 +56,6 @@ func (e Example) Archive(ctx context.Context) (string, error) {
 		}
 		return archive, os.WriteFile(stamp, inputs, 0o644)
 	})
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }
 
 func hashInputs(source string) ([]byte, error) {
@@ -113,7 +110,7 @@ func (e Example) build(ctx context.Context, source, archive string) error {
 func debian(ctx context.Context, dir, name string, packages []string) (v1.Layer, error) {
 	include := strings.Join(packages, ",")
 	system := filepath.Join(dir, fmt.Sprintf("%s-%.4x.tar.gz", name, sha256.Sum256([]byte(include))))
-	if exists(system) {
+	if disk.Exists(system) {
 		return tarball.LayerFromFile(system)
 	}
 	sources, err := output(exec.CommandContext(ctx, "apt-get", "indextargets",
@@ -159,7 +156,7 @@ func addProgram(ctx context.Context, w *tar.Writer, module, path, command string
 // addTree adds the files under dir, if it exists. It names no directories, so
 // those of a lower layer keep their owners and modes.
 func addTree(w *tar.Writer, dir string) error {
-	if !exists(dir) {
+	if !disk.Exists(dir) {
 		return nil
 	}
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {

@@ -12,25 +12,20 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestArchiveHoldsAStaticProgram(t *testing.T) {
-	image := must(tarball.ImageFromPath(must(Quaystall.Archive(t.Context())), nil))
-	config := must(image.ConfigFile()).Config
+	image := testkit.Must(tarball.ImageFromPath(testkit.Must(Quaystall.Archive(t.Context())), nil))
+	config := testkit.Must(image.ConfigFile()).Config
 	if command := slices.Concat(config.Entrypoint, config.Cmd); !slices.Equal(command, []string{"/quaystall", "serve"}) {
 		t.Errorf("the command is %q", command)
 	}
 	files := tar.NewReader(mutate.Extract(image))
-	for must(files.Next()).Name != "quaystall" {
+	for testkit.Must(files.Next()).Name != "quaystall" {
 	}
-	for _, segment := range must(elf.NewFile(bytes.NewReader(must(io.ReadAll(files))))).Progs {
+	for _, segment := range testkit.Must(elf.NewFile(bytes.NewReader(testkit.Must(io.ReadAll(files))))).Progs {
 		if segment.Type == elf.PT_INTERP {
 			t.Error("the program needs a dynamic loader")
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var service = id.Service{Name: "shop", Incarnation: 1}
@@ -269,12 +270,7 @@ func (c *cluster) await(what string, reached func() bool) {
 	}
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Check
 
 type state struct {
 	mark    []byte

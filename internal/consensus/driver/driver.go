@@ -46,9 +46,8 @@ const (
 
 // The group's errors. A Driver that has stopped or failed is not the leader.
 var (
-	ErrNotLeader      = group.ErrNotLeader
-	ErrRefused        = group.ErrRefused
-	ErrHandoverFailed = group.ErrHandoverFailed
+	ErrNotLeader = group.ErrNotLeader
+	ErrRefused   = group.ErrRefused
 )
 
 // Machine is the replicated state. Its methods are called one at a time, and only
@@ -308,12 +307,6 @@ func (d *Driver) Status() Status {
 
 // ErrGap reports a log that does not continue a state.
 var ErrGap = errors.New("the log does not continue the state")
-
-// MarkIndex returns how far into the log the state with a mark has got.
-func MarkIndex(mark []byte) (id.Index, error) {
-	at, err := group.ParseMark(mark)
-	return at.Index, err
-}
 
 // Tail visits the entries that follow a mark, whether or not they are committed.
 // It is for an operator's recovery, while the log is not changing.

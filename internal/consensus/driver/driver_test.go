@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -186,8 +187,9 @@ func TestTheLogIsKeptUntilTwoCopiesHaveCheckpoints(t *testing.T) {
 		t.Fatal("a log was truncated on the strength of one checkpoint")
 	}
 	b.driver.Checkpointed(b.machine.checkpoint())
-	floor, err := MarkIndex(mark)
+	at, err := group.ParseMark(mark)
 	must(t, err)
+	floor := at.Index
 	c.await("truncation", func() bool { return first(a) == floor+1 && first(b) == floor+1 && first(witness) == floor+1 })
 	if err := Tail(a.wal.Log(service.String()), FoundingMark(), nil); !errors.Is(err, ErrGap) {
 		t.Errorf("Tail from before the log: %v", err)

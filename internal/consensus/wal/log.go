@@ -195,7 +195,6 @@ func (l *Log) noteDamage(err error) {
 	l.wal.mu.Lock()
 	defer l.wal.mu.Unlock()
 	if errors.Is(err, ErrDamaged) && !l.damaged && !l.removed {
-		l.wal.stats.Damage++
 		l.damaged = true
 		l.writeSummary()
 	}

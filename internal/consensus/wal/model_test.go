@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // logModel is the whole visible state of a log.
@@ -29,7 +30,7 @@ type logModel struct {
 
 type model map[string]logModel
 
-func observeLog(t fataler, l *wal.Log) logModel {
+func observeLog(t testkit.T, l *wal.Log) logModel {
 	m := logModel{base: l.First() - 1, state: string(l.State())}
 	entries, err := l.Entries(l.First(), l.Last()+1, math.MaxInt)
 	check(t, err)
@@ -44,7 +45,7 @@ func observeLog(t fataler, l *wal.Log) logModel {
 	return m
 }
 
-func observe(t fataler, w *wal.WAL) model {
+func observe(t testkit.T, w *wal.WAL) model {
 	m := model{}
 	for _, name := range w.Names() {
 		check(t, w.Log(name).Damaged())
@@ -119,7 +120,7 @@ func (k *workload) append(m *logModel, overwrite bool) []wal.Entry {
 }
 
 // recovered checks that w is in a state that a crash may leave, and goes on from it.
-func (k *workload) recovered(t fataler, w *wal.WAL) {
+func (k *workload) recovered(t testkit.T, w *wal.WAL) {
 	got := observe(t, w)
 	if !slices.ContainsFunc(k.history[k.synced:], func(m model) bool { return reflect.DeepEqual(m, got) }) {
 		t.Fatalf("recovered a state that is none of the last %d", len(k.history)-k.synced)
@@ -191,7 +192,7 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 }
 
 // damage flips a bit or, outside the last segment, loses a sector or a file.
-func (k *workload) damage(t fataler, d *crashdisk.Disk) {
+func (k *workload) damage(t testkit.T, d *crashdisk.Disk) {
 	check(t, d.RemoveAll(dir+"/spare"), d.RemoveAll(dir+"/ballast"))
 	files := d.Files()
 	i := k.random.IntN(len(files))
@@ -208,7 +209,7 @@ func (k *workload) damage(t fataler, d *crashdisk.Disk) {
 	}
 }
 
-func (k *workload) checkSurvivor(t fataler, name string, l *wal.Log) {
+func (k *workload) checkSurvivor(t testkit.T, name string, l *wal.Log) {
 	got := observeLog(t, l)
 	if !errors.Is(l.Damaged(), wal.ErrDamaged) {
 		if !reflect.DeepEqual(got, k.now()[name]) {

@@ -142,7 +142,6 @@ func (l *Log) move(p placed) error {
 		switch {
 		case p.index <= l.base || p.index > l.last() || l.entries.slots[l.offset(p.index)].at != p.at:
 		case readErr != nil:
-			w.stats.Damage++
 			l.damaged = true
 			l.compact(p.index)
 		default:
@@ -150,7 +149,6 @@ func (l *Log) move(p placed) error {
 			l.entries.slots[l.offset(p.index)].at = at
 			w.account(p.at, -size)
 			w.account(at, size)
-			w.stats.MovedBytes += uint64(size)
 		}
 		return nil
 	})

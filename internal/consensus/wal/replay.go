@@ -15,8 +15,7 @@ import (
 type replay struct {
 	logs     map[position]*history
 	lastLoss position // the end of the latest stretch whose records are unknown
-	damage   uint64
-	removals bool // some records of a removed log may remain
+	removals bool     // some records of a removed log may remain
 }
 
 // span is the place of a frame in its segment.
@@ -90,9 +89,6 @@ func (r *replay) frames(s *segment, content []byte, frames []span, end position)
 // skip notes a stretch that could not be read. One no longer than a frame's
 // header cannot have held a record.
 func (r *replay) skip(from, to position) {
-	if to > from {
-		r.damage++
-	}
 	if to > from+frameHeaderBytes {
 		r.lastLoss = to
 	}
@@ -120,9 +116,6 @@ type event struct {
 }
 
 func (r *replay) record(rec record, at position, state condition) {
-	if state != intact {
-		r.damage++
-	}
 	if rec.kind == kindRemove {
 		delete(r.logs, rec.log)
 		r.removals = true
@@ -179,7 +172,7 @@ func (h *history) survivors() []event {
 
 // restore gives w its logs, and writes down which of them are newly damaged.
 func (r *replay) restore(w *WAL) {
-	w.stats.Damage, w.purge.wanted = r.damage, r.removals
+	w.purge.wanted = r.removals
 	for _, key := range slices.Sorted(maps.Keys(r.logs)) {
 		h := r.logs[key]
 		if h.summaryAt == 0 || key == 0 {

@@ -53,15 +53,11 @@ type Options struct {
 	Salt uint32
 }
 
-// Stats describe a WAL. The counters start from zero when it is opened.
+// Stats describe a WAL. Syncs counts from when it was opened.
 type Stats struct {
-	Logs         int
-	LiveBytes    int64 // of records that are still needed
-	DiskBytes    int64 // of all records, without the space reserved for new ones
-	Syncs        uint64
-	WrittenBytes uint64
-	MovedBytes   uint64 // rewritten to free old segments
-	Damage       uint64 // bad stretches found on the disk, harmless or not
+	LiveBytes int64 // of records that are still needed
+	DiskBytes int64 // of all records, without the space reserved for new ones
+	Syncs     uint64
 }
 
 // WAL is the set of logs in one directory.
@@ -191,7 +187,6 @@ func (w *WAL) flush() {
 		w.idle = frame
 	}
 	w.stats.Syncs++
-	w.stats.WrittenBytes += uint64(len(frame))
 }
 
 // fail stops the WAL. No frame may be on its way to the disk.
@@ -221,7 +216,6 @@ func (w *WAL) Stats() Stats {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	stats := w.stats
-	stats.Logs = len(w.logs)
 	stats.DiskBytes = w.streamBytes()
 	return stats
 }

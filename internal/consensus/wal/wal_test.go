@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const (
@@ -21,27 +22,16 @@ const (
 	segmentBytes = 4096
 )
 
-// fataler is what testing.T and rapid.T have in common.
-type fataler interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
+var check = testkit.Check
 
-func check(t fataler, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatalf("%v", err)
-	}
-}
-
-func wantError(t fataler, got, want error) {
+func wantError(t testkit.T, got, want error) {
 	t.Helper()
 	if !errors.Is(got, want) {
 		t.Fatalf("got error %v, want %v", got, want)
 	}
 }
 
-func open(t fataler, fs disk.FS) *wal.WAL {
+func open(t testkit.T, fs disk.FS) *wal.WAL {
 	t.Helper()
 	w, err := wal.Open(fs, dir, wal.Options{SegmentBytes: segmentBytes, Salt: 1})
 	check(t, err)
@@ -64,7 +54,7 @@ func rot(t *testing.T, d *crashdisk.Disk, text string) {
 	t.Fatalf("%q is not on the disk", text)
 }
 
-func fileBytes(t fataler, fs disk.FS, path string) []byte {
+func fileBytes(t testkit.T, fs disk.FS, path string) []byte {
 	f, err := fs.Open(path)
 	check(t, err)
 	size, err := f.Size()

@@ -20,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const (
@@ -29,8 +30,8 @@ const (
 )
 
 var (
-	check = controltest.Check
-	await = controltest.Await
+	check = testkit.Check
+	await = testkit.Await
 )
 
 type fixture struct {

@@ -12,12 +12,12 @@ import (
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // list puts a service in every node's mirror, with its primary at the first of its members.
@@ -36,7 +36,7 @@ func list(t testing.TB, cluster *admintest.Cluster, name string, owner id.Tenant
 
 // keepBusy has a node's gateway count writes until the test ends.
 func (f fixture) keepBusy(node id.Node, service string, wait time.Duration) {
-	controltest.Run(f.t, func(ctx context.Context) {
+	testkit.Run(f.t, func(ctx context.Context) {
 		for tick := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-tick {
 			f.Nodes[node].Traffic.Count(service, true, false, wait)
 		}
@@ -118,7 +118,7 @@ func BenchmarkOverview(b *testing.B) {
 	for i := range 5000 {
 		names = append(names, list(b, cluster, fmt.Sprintf("shop-%d", i), "", "a", "b", "c").Name)
 	}
-	controltest.Run(b, func(ctx context.Context) {
+	testkit.Run(b, func(ctx context.Context) {
 		for tick := time.Tick(traffic.Window / 4); ctx.Err() == nil; <-tick {
 			for _, node := range cluster.Nodes {
 				for _, name := range names {

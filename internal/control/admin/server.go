@@ -130,7 +130,6 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/revocations":    forOperator(answer(s.revoke)),
 		"GET /v1/catalog/members": forOperator(answer(s.catalogMembers)),
 
-		"GET /v1/whoami":                             forAnyTenant(answer(s.whoami)),
 		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),
 		"GET /v1/tenants/{tenant}":                   forTenant(answer(s.tenant)),
 		"POST /v1/tenants/{tenant}":                  forOperator(answer(s.setTerms)),

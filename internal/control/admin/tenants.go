@@ -31,8 +31,6 @@ func unknownTenant(name id.Tenant) error {
 	return errorf(NotFound, "there is no tenant named %q; `driftwell tenant list` shows those there are", name)
 }
 
-func (s *Server) whoami(r *http.Request) (Caller, error) { return callerOf(r.Context()), nil }
-
 func (s *Server) tenants(r *http.Request) ([]tenant.Tenant, error) {
 	visible := []tenant.Tenant{}
 	for _, t := range s.Catalog.Tenants() {
@@ -151,11 +149,6 @@ func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenan
 }
 
 func tenantPath(name id.Tenant) string { return "/v1/tenants/" + url.PathEscape(string(name)) }
-
-// WhoAmI returns who the client's token speaks for.
-func (c *Client) WhoAmI(ctx context.Context) (Caller, error) {
-	return ask[Caller](ctx, c, "GET", "/v1/whoami", nil)
-}
 
 // Tenants returns all tenants to an operator, and to a tenant itself.
 func (c *Client) Tenants(ctx context.Context) ([]tenant.Tenant, error) {

@@ -16,18 +16,19 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var (
-	check = controltest.Check
-	await = controltest.Await
+	check = testkit.Check
+	await = testkit.Await
 )
 
 func node(name id.Node) catalog.Node { return catalog.Node{Name: name, Site: "london"} }
 
 func follow(t *testing.T, config catalog.Config) (c *catalog.Catalog, stop func()) {
 	c = catalog.Open(config)
-	return c, controltest.Run(t, c.Run)
+	return c, testkit.Run(t, c.Run)
 }
 
 func declare(name string, hosts ...string) spec.Spec {

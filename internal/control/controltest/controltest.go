@@ -11,12 +11,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // Cluster is a catalog's members, and the authority that they trust.
@@ -31,7 +31,7 @@ type Cluster struct {
 // NewCluster starts a catalog of that many members.
 func NewCluster(t testing.TB, members int) *Cluster {
 	authority, err := credentials.OpenAuthority(t.TempDir())
-	Check(t, err)
+	testkit.Check(t, err)
 	c := &Cluster{Authority: authority, t: t, stops: make([]func(), members)}
 	peers := make(map[string]string)
 	for i := range members {
@@ -53,8 +53,8 @@ func (c *Cluster) Start(member int) {
 	config := c.Members[member]
 	var err error
 	config.Credentials, err = credentials.LoadNode(config.Credentials.Dir) // a new process knows only its disk
-	Check(c.t, err)
-	c.stops[member] = Run(c.t, func(ctx context.Context) {
+	testkit.Check(c.t, err)
+	c.stops[member] = testkit.Run(c.t, func(ctx context.Context) {
 		if err := etcd.Run(ctx, config); err != nil {
 			c.t.Errorf("%s: %v", config.Name, err)
 		}
@@ -67,14 +67,14 @@ func (c *Cluster) Stop(member int) { c.stops[member]() }
 // Issue returns a new directory of credentials for a node.
 func (c *Cluster) Issue(name id.Node) string {
 	dir := c.t.TempDir()
-	Check(c.t, c.Authority.Issue(name, dir))
+	testkit.Check(c.t, c.Authority.Issue(name, dir))
 	return dir
 }
 
 // Load returns new credentials for a node.
 func (c *Cluster) Load(name id.Node) *credentials.Node {
 	issued, err := credentials.LoadNode(c.Issue(name))
-	Check(c.t, err)
+	testkit.Check(c.t, err)
 	return issued
 }
 
@@ -91,50 +91,12 @@ func (c *Cluster) Config(self catalog.Node) catalog.Config {
 	return config
 }
 
-// Run calls run in a goroutine. stop, or the end of the test, ends its context
-// and waits for it.
-func Run(t testing.TB, run func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		run(ctx)
-	}()
-	stop = func() {
-		cancel()
-		<-done
-	}
-	t.Cleanup(stop)
-	return stop
-}
-
 // FreeAddr returns a loopback address on which nothing listens. Its IP address
 // is drawn at random, so that tests that run at once do not take each other's.
 func FreeAddr(t testing.TB) string {
 	ip := net.IPv4(127, byte(1+rand.N(254)), byte(rand.N(256)), byte(1+rand.N(254)))
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
-	Check(t, err)
-	Check(t, listener.Close())
+	testkit.Check(t, err)
+	testkit.Check(t, listener.Close())
 	return listener.Addr().String()
-}
-
-// Await waits until a condition holds, and fails the test if it never does.
-func Await(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	deadline, poll := time.After(time.Minute), time.Tick(10*time.Millisecond)
-	for !holds() {
-		select {
-		case <-poll:
-		case <-deadline:
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
-
-// Check fails the test at once if there is an error.
-func Check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

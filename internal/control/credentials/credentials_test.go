@@ -7,48 +7,42 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func TestAReopenedAuthorityIssuesForTheSameCluster(t *testing.T) {
 	dir := t.TempDir()
-	config := must(credentials.OpenAuthority(dir)).ClientConfig([]credentials.Endpoint{{Node: "a", Address: "a:1"}})
+	config := testkit.Must(credentials.OpenAuthority(dir)).ClientConfig([]credentials.Endpoint{{Node: "a", Address: "a:1"}})
 	path := filepath.Join(dir, "config.yaml")
 	if err := config.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if loaded := must(credentials.LoadClientConfig(path)); !reflect.DeepEqual(loaded, config) {
+	if loaded := testkit.Must(credentials.LoadClientConfig(path)); !reflect.DeepEqual(loaded, config) {
 		t.Errorf("loaded %+v, saved %+v", loaded, config)
 	}
-	if mode := must(os.Stat(path)).Mode(); mode != 0o600 {
+	if mode := testkit.Must(os.Stat(path)).Mode(); mode != 0o600 {
 		t.Errorf("the token is in a file of mode %v", mode)
 	}
 
 	nodeDir := filepath.Join(dir, "a")
-	if err := must(credentials.OpenAuthority(dir)).Issue("a", nodeDir); err != nil {
+	if err := testkit.Must(credentials.OpenAuthority(dir)).Issue("a", nodeDir); err != nil {
 		t.Fatal(err)
 	}
-	node := must(credentials.LoadNode(nodeDir))
+	node := testkit.Must(credentials.LoadNode(nodeDir))
 	if !node.Admits(config.Token) || node.Admits("") || node.Admits(config.Token+"x") {
 		t.Error("the node does not admit exactly the cluster's token")
 	}
-	hashPath := must(must(credentials.LoadAuthority(dir)).ChangeToken())
+	hashPath := testkit.Must(testkit.Must(credentials.LoadAuthority(dir)).ChangeToken())
 	if err := os.Rename(hashPath, filepath.Join(nodeDir, filepath.Base(hashPath))); err != nil {
 		t.Fatal(err)
 	}
-	if node.Admits(config.Token) || !node.Admits(must(credentials.LoadAuthority(dir)).ClientConfig(nil).Token) {
+	if node.Admits(config.Token) || !node.Admits(testkit.Must(credentials.LoadAuthority(dir)).ClientConfig(nil).Token) {
 		t.Error("a running node did not go over to the new token")
 	}
 	if _, err := credentials.OpenAuthority(nodeDir); err == nil {
 		t.Error("a node's directory was taken for an authority's")
 	}
-	must(credentials.OutsideTLS(nodeDir))
+	testkit.Must(credentials.OutsideTLS(nodeDir))
 }
 
 func TestBadClientConfigs(t *testing.T) {

@@ -18,19 +18,13 @@ import (
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var (
-	check, await = controltest.Check, controltest.Await
+	check, await = testkit.Check, testkit.Await
 	quiet        = slog.New(slog.DiscardHandler)
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // machine is what outlasts a node's process.
 type machine struct {
@@ -56,12 +50,12 @@ type node struct {
 }
 
 func (m machine) start(t *testing.T, etcd *controltest.Cluster) *node {
-	held := must(credentials.LoadNode(m.credentials))
+	held := testkit.Must(credentials.LoadNode(m.credentials))
 	name := id.Node(held.Identity().Name)
 	config := etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Addr: m.peer, Admin: m.admin, Signer: held.Signer != nil})
 	config.Credentials, config.TLS, config.CacheDir = held.Credentials, held.CatalogTLS(), m.cache
 	mirror := catalog.Open(config)
-	mesh := must(peer.New(peer.Config{Credentials: held.Credentials, Listen: m.peer, DownAfter: 10 * time.Second}))
+	mesh := testkit.Must(peer.New(peer.Config{Credentials: held.Credentials, Listen: m.peer, DownAfter: 10 * time.Second}))
 	events := event.Open(t.TempDir(), name, quiet)
 	desk := enrol.NewDesk(enrol.Config{
 		Credentials: held, Catalog: mirror, Peers: mesh, Events: events, Lifetime: m.lifetime, Logger: quiet,
@@ -71,10 +65,10 @@ func (m machine) start(t *testing.T, etcd *controltest.Cluster) *node {
 		Credentials: held, Catalog: mirror, Desk: desk, Peers: mesh, Host: new(admintest.Host), Events: events,
 		Metrics: prometheus.NewRegistry(), Logger: quiet,
 	}).HTTPServer()
-	listener := must(net.Listen("tcp", m.admin))
+	listener := testkit.Must(net.Listen("tcp", m.admin))
 	go func() { _ = https.ServeTLS(listener, "", "") }()
-	stopMirror, stopDesk := controltest.Run(t, mirror.Run), controltest.Run(t, desk.Run)
-	return &node{desk, m, controltest.Run(t, func(ctx context.Context) {
+	stopMirror, stopDesk := testkit.Run(t, mirror.Run), testkit.Run(t, desk.Run)
+	return &node{desk, m, testkit.Run(t, func(ctx context.Context) {
 		followNodes(ctx, mirror, mesh)
 		stopDesk()
 		stopMirror()
@@ -110,5 +104,5 @@ func meet(t *testing.T, nodes ...*node) {
 }
 
 func invite(etcd *controltest.Cluster, name id.Node, ttl time.Duration, via ...string) enrol.Token {
-	return must(enrol.ParseToken(must(enrol.Invite(etcd.Authority.Issuer, name, "oslo", time.Now().Add(ttl), via)).String()))
+	return testkit.Must(enrol.ParseToken(testkit.Must(enrol.Invite(etcd.Authority.Issuer, name, "oslo", time.Now().Add(ttl), via)).String()))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnInvitationAdmitsOneMachine(t *testing.T) {
@@ -26,24 +27,24 @@ func TestAnInvitationAdmitsOneMachine(t *testing.T) {
 
 	token, dir := invite(etcd, "oslo-1", time.Hour, controltest.FreeAddr(t), plain.admin), t.TempDir()
 	for range 2 { // the first answer may be lost
-		must(enrol.Join(t.Context(), token, dir, credentials.Settings{}))
+		testkit.Must(enrol.Join(t.Context(), token, dir, credentials.Settings{}))
 	}
-	settings := must(credentials.LoadSettings(dir))
+	settings := testkit.Must(credentials.LoadSettings(dir))
 	if settings.Site != "oslo" || settings.Domain != "apps.example" || settings.Advertise == "" || !slices.Equal(settings.Catalog, []string{etcd.Members[0].Listen}) {
 		t.Errorf("the machine learned %+v", settings)
 	}
 	joined := newMachine(t, dir).start(t, etcd)
 	meet(t, signer, plain, joined)
-	if held := joined.Credentials; held.Signer != nil || !reflect.DeepEqual(must(held.Shared()), must(plain.Credentials.Shared())) {
+	if held := joined.Credentials; held.Signer != nil || !reflect.DeepEqual(testkit.Must(held.Shared()), testkit.Must(plain.Credentials.Shared())) {
 		t.Errorf("it was given the authority's key (%t), or not what all nodes share", held.Signer != nil)
 	}
 
 	renamed, prolonged := invite(etcd, "a", time.Hour, plain.admin), invite(etcd, "b", -time.Second, plain.admin)
 	renamed.Node, prolonged.ExpiresAt = "signer", prolonged.ExpiresAt+3600
-	foreign := must(enrol.Invite(must(pki.NewAuthority()), "c", "oslo", time.Now().Add(time.Hour), []string{plain.admin}))
+	foreign := testkit.Must(enrol.Invite(testkit.Must(pki.NewAuthority()), "c", "oslo", time.Now().Add(time.Hour), []string{plain.admin}))
 	forged := foreign
 	forged.Fingerprint = token.Fingerprint
-	must(signer.Revoke(t.Context(), must(etcd.Authority.Issuer.Revoke("gone"))))
+	testkit.Must(signer.Revoke(t.Context(), testkit.Must(etcd.Authority.Issuer.Revoke("gone"))))
 	for _, test := range []struct {
 		token enrol.Token
 		want  string
@@ -74,14 +75,14 @@ func TestCertificatesRenewWithoutARestartOrTheCatalog(t *testing.T) {
 	signer := short.start(t, etcd)
 	meet(t, signer)
 	dir := t.TempDir()
-	must(enrol.Join(t.Context(), invite(etcd, "oslo-1", time.Hour, signer.admin), dir, credentials.Settings{}))
+	testkit.Must(enrol.Join(t.Context(), invite(etcd, "oslo-1", time.Hour, signer.admin), dir, credentials.Settings{}))
 	joined := newMachine(t, dir).start(t, etcd)
 	_, firstExpiry := joined.Credentials.Term()
 	meet(t, signer, joined)
 	etcd.Stop(0)
 
 	await(t, "the first certificate has expired", func() bool { return time.Now().After(firstExpiry.Add(time.Second)) })
-	check(t, signer.Credentials.Check(must(pki.Load(dir)).Certificate()))
+	check(t, signer.Credentials.Check(testkit.Must(pki.Load(dir)).Certificate()))
 	signer.stop()
 	meet(t, short.start(t, etcd), joined)
 }
@@ -92,10 +93,10 @@ func TestACatalogMemberRenewsToo(t *testing.T) {
 	meet(t, newSigner(t, etcd, "signer").start(t, etcd))
 	member := etcd.Members[0].Credentials
 	etcd.Stop(0)
-	brief := must(etcd.Authority.Issuer.Certify(member.Identity(), &member.Key().PublicKey, 20*time.Second, credentials.ClusterName))
-	check(t, must(pki.NewCredentials(member.Authority(), brief, member.Key())).Save(member.Dir))
+	brief := testkit.Must(etcd.Authority.Issuer.Certify(member.Identity(), &member.Key().PublicKey, 20*time.Second, credentials.ClusterName))
+	check(t, testkit.Must(pki.NewCredentials(member.Authority(), brief, member.Key())).Save(member.Dir))
 	etcd.Start(0)
-	await(t, "it has a new certificate", func() bool { return time.Until(must(pki.Load(member.Dir)).Certificate().NotAfter) > time.Hour })
+	await(t, "it has a new certificate", func() bool { return time.Until(testkit.Must(pki.Load(member.Dir)).Certificate().NotAfter) > time.Hour })
 }
 
 func TestWhoMayNotRenew(t *testing.T) {
@@ -103,11 +104,11 @@ func TestWhoMayNotRenew(t *testing.T) {
 	etcd := controltest.NewCluster(t, 1)
 	signer := newSigner(t, etcd, "signer").start(t, etcd)
 	meet(t, signer)
-	must(signer.Revoke(t.Context(), must(etcd.Authority.Issuer.Revoke("thief"))))
-	key := must(pki.NewKey())
+	testkit.Must(signer.Revoke(t.Context(), testkit.Must(etcd.Authority.Issuer.Revoke("thief"))))
+	key := testkit.Must(pki.NewKey())
 	renew := func(authority *pki.Authority, name string, lifetime time.Duration, shown *ecdsa.PrivateKey) error {
-		cert := must(authority.Certify(pki.Identity{Role: pki.Node, Name: name}, &key.PublicKey, lifetime))
-		csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), shown))
+		cert := testkit.Must(authority.Certify(pki.Identity{Role: pki.Node, Name: name}, &key.PublicKey, lifetime))
+		csr := testkit.Must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), shown))
 		grant, err := signer.Enrol(t.Context(), enrol.Request{Certificate: cert.Raw, CSR: csr})
 		if grant.Shared != nil {
 			t.Error("a renewal gave away the cluster's secrets")
@@ -118,8 +119,8 @@ func TestWhoMayNotRenew(t *testing.T) {
 	for who, err := range map[string]error{
 		"the revoked":             renew(etcd.Authority.Issuer, "thief", time.Hour, key),
 		"the expired":             renew(etcd.Authority.Issuer, "a", -time.Hour, key),
-		"one who lacks the key":   renew(etcd.Authority.Issuer, "a", time.Hour, must(pki.NewKey())),
-		"another cluster's nodes": renew(must(pki.NewAuthority()), "a", time.Hour, key),
+		"one who lacks the key":   renew(etcd.Authority.Issuer, "a", time.Hour, testkit.Must(pki.NewKey())),
+		"another cluster's nodes": renew(testkit.Must(pki.NewAuthority()), "a", time.Hour, key),
 	} {
 		if !errors.Is(err, enrol.ErrRefused) {
 			t.Errorf("%s: %v", who, err)
@@ -137,10 +138,10 @@ func TestARevocationReachesAllWithTheCatalogDown(t *testing.T) {
 	away.stop()
 	await(t, "a misses both", func() bool { return !a.Peers.Alive("away") && !a.Catalog.Connected() })
 
-	if _, err := a.Revoke(t.Context(), must(must(pki.NewAuthority()).Revoke("away"))); err == nil {
+	if _, err := a.Revoke(t.Context(), testkit.Must(testkit.Must(pki.NewAuthority()).Revoke("away"))); err == nil {
 		t.Error("a forged revocation was taken")
 	}
-	reach := must(a.Revoke(t.Context(), must(etcd.Authority.Issuer.Revoke("thief"))))
+	reach := testkit.Must(a.Revoke(t.Context(), testkit.Must(etcd.Authority.Issuer.Revoke("thief"))))
 	if reach.Catalog || !slices.Equal(reach.Untold, []id.Node{"away"}) {
 		t.Errorf("it reached %+v", reach)
 	}
@@ -168,7 +169,7 @@ func TestARevocationReachesAllWithTheCatalogDown(t *testing.T) {
 }
 
 func FuzzParseToken(f *testing.F) {
-	f.Add(must(enrol.Invite(must(pki.NewAuthority()), "a", "oslo", time.Now(), []string{"10.0.0.1:7401", "[::1]:1"})).String())
+	f.Add(testkit.Must(enrol.Invite(testkit.Must(pki.NewAuthority()), "a", "oslo", time.Now(), []string{"10.0.0.1:7401", "[::1]:1"})).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		token, err := enrol.ParseToken(text)
 		if err != nil {

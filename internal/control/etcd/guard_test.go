@@ -16,9 +16,10 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var check, await = controltest.Check, controltest.Await
+var check, await = testkit.Check, testkit.Await
 
 func connect(t *testing.T, c *controltest.Cluster, name id.Node) *clientv3.Client {
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{"https://" + c.Members[0].Listen}, TLS: c.Load(name).CatalogTLS(), Logger: zap.NewNop()})

@@ -10,22 +10,18 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
-
-type fataler interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
 
 // world plays the group's part: it takes the mover's steps, and checks I11 at each.
 type world struct {
 	Group
-	t     fataler
+	t     testkit.T
 	steps []string
 }
 
 // newWorld lays nodes along a line. "b2" is the second node of site b, and each letter is 20 ms from the last.
-func newWorld(t fataler, f int, names ...id.Node) *world {
+func newWorld(t testkit.T, f int, names ...id.Node) *world {
 	w := &world{t: t, Group: Group{F: f, MaxCopies: 5, Primary: names[0]}}
 	for _, name := range names {
 		w.Nodes = append(w.Nodes, Node{Name: name, Site: id.Site(name[:1])})

@@ -10,14 +10,11 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
 // newDisk also checks, when the test ends, that nothing refers to the disk any more.
 func newDisk(t testing.TB, sizeBytes int64) Disk {

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const (
@@ -21,12 +23,7 @@ const (
 	silence = 100 * time.Millisecond
 )
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
 // world has hosts a1 and a2 at the site a, and b at the site b. Only b listens.
 type world struct {

@@ -13,14 +13,10 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func check(t testing.TB, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
 func write(f disk.File, b []byte, offset int64) error {
 	_, err := f.WriteAt(b, offset)

@@ -20,30 +20,24 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/acmeca"
 )
 
 var (
-	check, await = controltest.Check, controltest.Await
+	check, await = testkit.Check, testkit.Await
 	quiet        = slog.New(slog.DiscardHandler)
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func listen(t *testing.T) *net.TCPListener {
-	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
 
 // serve returns what gets the certificate that the source shows for a host, or nil.
 func serve(t *testing.T, source *certs.Source, listener net.Listener) func(host string) *x509.Certificate {
-	controltest.Run(t, source.Run)
+	testkit.Run(t, source.Run)
 	server := &http.Server{TLSConfig: source.TLS(), ErrorLog: slog.NewLogLogger(quiet.Handler(), slog.LevelDebug)}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	return func(host string) *x509.Certificate {
@@ -57,9 +51,9 @@ func serve(t *testing.T, source *certs.Source, listener net.Listener) func(host 
 }
 
 func writePair(t *testing.T, base string, lifetime time.Duration, hosts ...string) *x509.Certificate {
-	key := must(pki.NewKey())
-	cert := must(must(pki.NewAuthority()).Certify(pki.Identity{}, &key.PublicKey, lifetime, hosts...))
-	check(t, os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))}), 0o600))
+	key := testkit.Must(pki.NewKey())
+	cert := testkit.Must(testkit.Must(pki.NewAuthority()).Certify(pki.Identity{}, &key.PublicKey, lifetime, hosts...))
+	check(t, os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(key))}), 0o600))
 	check(t, os.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o600))
 	return cert
 }
@@ -73,7 +67,7 @@ func TestOwnCertificatesAreChosenByHostAndReloaded(t *testing.T) {
 	wildcard := writePair(t, filepath.Join(dir, "all"), time.Hour, "*.apps.example")
 	shop := writePair(t, filepath.Join(dir, "shop"), 2*time.Hour, "Shop.apps.example", "shop.example")
 	writePair(t, filepath.Join(dir, "shop-old"), time.Minute, "shop.example")
-	shown := serve(t, must(certs.Open(certs.Config{Dir: dir, Logger: quiet})), listen(t))
+	shown := serve(t, testkit.Must(certs.Open(certs.Config{Dir: dir, Logger: quiet})), listen(t))
 	for host, want := range map[string]*x509.Certificate{
 		"blog.apps.example": wildcard, "shop.APPS.example": shop, "shop.example": shop, "": shop, "a.b.apps.example": nil, "apps.example": nil,
 	} {
@@ -97,7 +91,7 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 	t.Parallel()
 	etcd := controltest.NewCluster(t, 1)
 	store := catalog.Open(etcd.Config(catalog.Node{Name: "a", Site: "a"}))
-	controltest.Run(t, store.Run)
+	testkit.Run(t, store.Run)
 	await(t, "the catalog answers", store.Connected)
 	plain, secure := listen(t), listen(t)
 	acme := &certs.ACME{Store: store, HTTP: plain.Addr().(*net.TCPAddr), HTTPS: secure.Addr().(*net.TCPAddr)}
@@ -109,7 +103,7 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 		Lifetime: 10 * time.Minute, // which certmagic takes to be always due
 	})
 	acme.Directory, acme.Roots = authority.Directory, authority.ServerRoots
-	source := must(certs.Open(certs.Config{ACME: acme, Logger: quiet, Hosts: func(host string) error {
+	source := testkit.Must(certs.Open(certs.Config{ACME: acme, Logger: quiet, Hosts: func(host string) error {
 		if host != shop {
 			return errors.New("no service has it")
 		}

@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var check = controltest.Check
+var check = testkit.Check
 
 func TestOneNodeToADirectory(t *testing.T) {
 	dir := t.TempDir()

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var check = controltest.Check
+var check = testkit.Check
 
 func TestMalformedRequestsGetProblems(t *testing.T) {
 	// An app may well answer with what looks like one of net/http's refusals.

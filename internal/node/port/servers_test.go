@@ -6,7 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish(t *testing.T) {
@@ -32,7 +32,7 @@ func TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish(t *testing.T) 
 	go func() { results <- get("/slow") }()
 	<-began
 	go func() { results <- s.Stop(t.Context()) }()
-	controltest.Await(t, "it is stopping", s.late.Load)
+	testkit.Await(t, "it is stopping", s.late.Load)
 	for range 100 {
 		if err := get("/health"); err != nil {
 			t.Errorf("while a request runs: %v", err)

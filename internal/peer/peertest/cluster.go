@@ -1,5 +1,6 @@
 // Package peertest runs several meshes in one test, over loopback, through
-// relays that can delay and stall their traffic as a network would.
+// relays that can delay and stall their traffic as a network would. All that it
+// starts ends with the test.
 package peertest
 
 import (

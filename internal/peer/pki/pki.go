@@ -35,8 +35,6 @@ type Role string
 const (
 	// Node is a Driftwell node. No other role may use the peer port.
 	Node Role = "node"
-	// Catalog is a process that stores the catalog.
-	Catalog Role = "catalog"
 	// Admin is a person or a script that uses the admin API.
 	Admin Role = "admin"
 )

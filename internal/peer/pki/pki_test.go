@@ -8,19 +8,14 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/driftwell/driftwell/internal/testkit"
+)
 
 // connects reports whether both ends accept each other.
 func connects(t *testing.T, client, server *tls.Config) bool {
 	t.Helper()
-	listener := must(tls.Listen("tcp", "127.0.0.1:0", server))
+	listener := testkit.Must(tls.Listen("tcp", "127.0.0.1:0", server))
 	defer func() { _ = listener.Close() }()
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
@@ -28,27 +23,27 @@ func connects(t *testing.T, client, server *tls.Config) bool {
 			_ = conn.Close()
 		}
 	}()
-	conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), client)
+	conn := tls.Client(testkit.Must(net.Dial("tcp", listener.Addr().String())), client)
 	defer func() { _ = conn.Close() }()
 	got, _ := io.ReadAll(conn)
 	return string(got) == "welcome"
 }
 
 func TestWhoMayConnect(t *testing.T) {
-	ours, theirs := must(NewAuthority()), must(NewAuthority())
-	a, b := must(ours.Issue(Node, "a")), must(ours.Issue(Node, "b"))
-	admin := must(ours.Issue(Admin, "b"))
-	impostor := must(theirs.Issue(Node, "b"))
+	ours, theirs := testkit.Must(NewAuthority()), testkit.Must(NewAuthority())
+	a, b := testkit.Must(ours.Issue(Node, "a")), testkit.Must(ours.Issue(Node, "b"))
+	admin := testkit.Must(ours.Issue(Admin, "b"))
+	impostor := testkit.Must(theirs.Issue(Node, "b"))
 	impostor.authority = ours.cert
 	anonymous := a.ClientTLS(Node, "b")
 	anonymous.GetClientCertificate = nil
-	thief := must(ours.Issue(Node, "thief"))
-	if _, err := b.Honour(must(theirs.Revoke("a"))); err == nil {
+	thief := testkit.Must(ours.Issue(Node, "thief"))
+	if _, err := b.Honour(testkit.Must(theirs.Revoke("a"))); err == nil {
 		t.Error("another cluster's revocation was honoured")
 	}
-	must(b.Honour(must(ours.Revoke("thief"))))
-	key := must(NewKey())
-	lapsed := must(NewCredentials(ours.cert, must(ours.Certify(Identity{Node, "c"}, &key.PublicKey, -time.Hour)), key))
+	testkit.Must(b.Honour(testkit.Must(ours.Revoke("thief"))))
+	key := testkit.Must(NewKey())
+	lapsed := testkit.Must(NewCredentials(ours.cert, testkit.Must(ours.Certify(Identity{Node, "c"}, &key.PublicKey, -time.Hour)), key))
 
 	for name, test := range map[string]struct {
 		client, server *tls.Config
@@ -75,25 +70,25 @@ func TestWhoMayConnect(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	caDir, nodeDir := t.TempDir(), t.TempDir()
-	first := must(NewAuthority())
+	first := testkit.Must(NewAuthority())
 	if err := first.Save(caDir); err != nil {
 		t.Fatal(err)
 	}
-	if err := must(must(LoadAuthority(caDir)).Issue(Node, "a", "10.0.0.1", "a.example")).Save(nodeDir); err != nil {
+	if err := testkit.Must(testkit.Must(LoadAuthority(caDir)).Issue(Node, "a", "10.0.0.1", "a.example")).Save(nodeDir); err != nil {
 		t.Fatal(err)
 	}
-	a := must(Load(nodeDir))
-	if !connects(t, must(first.Issue(Node, "b")).ClientTLS(Node, "a"), a.ServerTLS(Node)) {
+	a := testkit.Must(Load(nodeDir))
+	if !connects(t, testkit.Must(first.Issue(Node, "b")).ClientTLS(Node, "a"), a.ServerTLS(Node)) {
 		t.Error("loaded credentials were not accepted")
 	}
 	if a.Certificate().VerifyHostname("10.0.0.1") != nil || a.Certificate().VerifyHostname("a.example") != nil {
 		t.Error("the certificate lacks its hosts")
 	}
-	if mode := must(os.Stat(filepath.Join(nodeDir, KeyFile))).Mode(); mode.Perm() != 0o600 {
+	if mode := testkit.Must(os.Stat(filepath.Join(nodeDir, KeyFile))).Mode(); mode.Perm() != 0o600 {
 		t.Errorf("the key's mode is %v", mode)
 	}
 
-	if err := must(NewAuthority()).Save(nodeDir); err != nil {
+	if err := testkit.Must(NewAuthority()).Save(nodeDir); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := Load(nodeDir); err == nil {

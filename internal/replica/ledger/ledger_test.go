@@ -11,24 +11,20 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
-
-type fataler interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
 
 // rig is a ledger on a volume, with the primary's part played by hand.
 type rig struct {
 	*Ledger
-	t       fataler
+	t       testkit.T
 	options Options
 	volume  *volume.Volume
 	head    *volume.View
 	elapsed time.Duration
 }
 
-func newRig(t fataler, budgetBytes int64) *rig {
+func newRig(t testkit.T, budgetBytes int64) *rig {
 	r := &rig{t: t, options: Options{
 		KeepKeys: 24 * time.Hour, KeepAnswers: 15 * time.Minute, BudgetBytes: budgetBytes,
 		Random: rand.NewChaCha8([32]byte{}),

@@ -5,28 +5,20 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/images"
 )
 
 func query(sql string) string { return "/sql?q=" + url.QueryEscape(sql) }
 
-func newRand(t testing.TB) *rand.Rand {
-	seed, err := strconv.ParseUint(os.Getenv("SEED"), 10, 64)
-	if err != nil {
-		seed = rand.Uint64()
-	}
-	t.Logf("SEED=%d", seed)
-	return rand.New(rand.NewPCG(seed, 0))
-}
+var newRand = testkit.NewRand
 
 // compareUnderLoad makes writes one by one while clients read uri, and while cuts
 // are also taken in mid-write. Every read must be answered, with just what the

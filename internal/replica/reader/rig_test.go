@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -36,24 +37,9 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	tick, timeout := time.Tick(time.Millisecond), time.After(patience)
-	for !done() {
-		select {
-		case <-tick:
-		case <-timeout:
-			t.Fatal("gave up waiting until " + what)
-		}
-	}
-}
+var eventually = testkit.Polling{Every: time.Millisecond, For: patience}.Await
 
 // binaries holds the path of each app that has been built.
 var binaries sync.Map

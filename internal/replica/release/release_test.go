@@ -16,16 +16,10 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var now = time.Unix(1_800_000_000, 0).UTC()
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func deploy(requestID, image string) release.Request {
 	return release.Request{ID: requestID, Code: &release.Code{Spec: spec.Default(), ImageDigest: image}}
@@ -90,7 +84,7 @@ func TestRollingBackPassesOverSecretsAndFailures(t *testing.T) {
 		next, number := begin(t, b, deploy(fmt.Sprint("bad", i), fmt.Sprint(i)))
 		b = next.Fail(number, "no", nil)
 	}
-	if target := must(b.RollbackTarget(0)); target.Number != 1 || len(b) > 30 || !slices.Equal(b.Images(), []string{"a", "b"}) {
+	if target := testkit.Must(b.RollbackTarget(0)); target.Number != 1 || len(b) > 30 || !slices.Equal(b.Images(), []string{"a", "b"}) {
 		t.Errorf("the target is %d, of %d releases with the images %v", target.Number, len(b), b.Images())
 	}
 	for _, r := range b {
@@ -101,27 +95,27 @@ func TestRollingBackPassesOverSecretsAndFailures(t *testing.T) {
 }
 
 func TestEachStoredBookIsANewEdition(t *testing.T) {
-	head := must(must(volume.Create(crashdisk.New(1), "v", volume.Options{})).Head())
+	head := testkit.Must(testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{})).Head())
 	b, editions := release.Found(deploy("1", "a"), now), map[volume.Inode]bool{}
 	for i := range 3 {
 		if err := b.Store(head); err != nil {
 			t.Fatal(err)
 		}
-		must(head.Seal())
-		if editions[must(release.Edition(head))] = true; len(editions) != i+1 || !reflect.DeepEqual(must(release.Load(head)), b) {
+		testkit.Must(head.Seal())
+		if editions[testkit.Must(release.Edition(head))] = true; len(editions) != i+1 || !reflect.DeepEqual(testkit.Must(release.Load(head)), b) {
 			t.Fatalf("after %d stores the editions are %v", i+1, editions)
 		}
 	}
 }
 
 func newVault(key string) *release.Vault {
-	return must(release.NewVault([]byte(strings.Repeat(key, 32))))
+	return testkit.Must(release.NewVault([]byte(strings.Repeat(key, 32))))
 }
 
 func TestASecretOpensOnlyWhereItWasSealed(t *testing.T) {
 	vault, secrets := newVault("k"), map[string]string{"A": "swordfish", "B": "swordfish"}
-	sealed := must(vault.Seal("shop", secrets))
-	if !maps.Equal(must(vault.Open("shop", sealed)), secrets) || !reflect.DeepEqual(must(vault.Seal("shop", secrets)), sealed) {
+	sealed := testkit.Must(vault.Seal("shop", secrets))
+	if !maps.Equal(testkit.Must(vault.Open("shop", sealed)), secrets) || !reflect.DeepEqual(testkit.Must(vault.Seal("shop", secrets)), sealed) {
 		t.Error("sealing is not a reversible function")
 	}
 	if bytes.Contains(sealed["A"], []byte("swordfish")) || bytes.Equal(sealed["A"][:12], sealed["B"][:12]) {
@@ -137,7 +131,7 @@ func TestASecretOpensOnlyWhereItWasSealed(t *testing.T) {
 
 func FuzzOpen(f *testing.F) {
 	vault := newVault("k")
-	genuine := must(vault.Seal("shop", map[string]string{"A": "swordfish"}))["A"]
+	genuine := testkit.Must(vault.Seal("shop", map[string]string{"A": "swordfish"}))["A"]
 	f.Add(genuine)
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, box []byte) {

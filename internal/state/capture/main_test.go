@@ -4,18 +4,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // patience is how long a test waits for what must happen.
@@ -43,33 +42,11 @@ func child(role string, args ...string) *exec.Cmd {
 	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{role}, args...), Stderr: os.Stderr}
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = testkit.Check
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	tick, timeout := time.Tick(time.Millisecond), time.After(patience)
-	for !done() {
-		select {
-		case <-tick:
-		case <-timeout:
-			t.Fatal("gave up waiting until " + what)
-		}
-	}
-}
+var eventually = testkit.Polling{Every: time.Millisecond, For: patience}.Await
 
-func newRand(t testing.TB) *rand.Rand {
-	seed, err := strconv.ParseUint(os.Getenv("SEED"), 10, 64)
-	if err != nil {
-		seed = rand.Uint64()
-	}
-	t.Logf("SEED=%d", seed)
-	return rand.New(rand.NewPCG(seed, 0))
-}
+var newRand = testkit.NewRand
 
 // app is a running child. As a Freezer it uses SIGSTOP.
 type app struct {

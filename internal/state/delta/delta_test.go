@@ -12,14 +12,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftwell/driftwell/internal/state/delta"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const blockSize = delta.BlockSize
-
-type fataler interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
 
 // state is some files in memory, and their index.
 type state struct {
@@ -73,7 +69,7 @@ func (s *state) window(edits ...edit) *delta.Window {
 }
 
 // write encodes some edits, checks that they decode, makes them, and returns their delta.
-func (s *state) write(t fataler, edits ...edit) []byte {
+func (s *state) write(t testkit.T, edits ...edit) []byte {
 	t.Helper()
 	w := s.window(edits...)
 	s.source.Reset(s.read)

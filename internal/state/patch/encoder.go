@@ -27,12 +27,9 @@ type Options struct {
 
 // Stats describe an Encoder's work so far.
 type Stats struct {
-	Cuts         uint64
-	DirtyBytes   uint64 // of the blocks in those cuts
-	EncodedBytes uint64
-	Fallbacks    uint64 // parts whose delta did not decode, each of which is a bug
-	IndexBytes   int64
-	IndexReady   bool // the index covers the whole state
+	Fallbacks  uint64 // parts whose delta did not decode, each of which is a bug
+	IndexBytes int64
+	IndexReady bool // the index covers the whole state
 }
 
 // Encoder encodes the cuts of one volume. Keep it across changes of role: its
@@ -42,7 +39,7 @@ type Encoder struct {
 	index   tracker
 	drafts  drafts
 
-	cuts, dirtyBytes, encodedBytes, fallbacks atomic.Uint64
+	fallbacks atomic.Uint64
 }
 
 // NewEncoder returns an encoder that knows nothing yet of what v holds.
@@ -65,10 +62,7 @@ func (e *Encoder) Close() { e.index.disable() }
 
 // Stats returns the current figures.
 func (e *Encoder) Stats() Stats {
-	s := Stats{
-		Cuts: e.cuts.Load(), DirtyBytes: e.dirtyBytes.Load(),
-		EncodedBytes: e.encodedBytes.Load(), Fallbacks: e.fallbacks.Load(),
-	}
+	s := Stats{Fallbacks: e.fallbacks.Load()}
 	s.IndexBytes, s.IndexReady = e.index.status()
 	return s
 }
@@ -91,15 +85,12 @@ func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) erro
 		},
 		func(i int, result encoded) error {
 			changes = append(changes, result.changes)
-			e.encodedBytes.Add(uint64(len(result.part)))
 			return emit(result.part, jobs[i].Last)
 		})
 	if err != nil {
 		return fmt.Errorf("encode version %d: %w", cut.Version(), err)
 	}
 	e.index.learn(index, cut.Version(), changes)
-	e.cuts.Add(1)
-	e.dirtyBytes.Add(uint64(cut.Len()) * volume.BlockSize)
 	return nil
 }
 

@@ -15,19 +15,10 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-type fataler interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
-
-func check(t fataler, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatalf("%v", err)
-	}
-}
+var check = testkit.Check
 
 func noise(seed uint64, size int) []byte {
 	b := make([]byte, size)
@@ -37,14 +28,14 @@ func noise(seed uint64, size int) []byte {
 
 // member is one copy, which can act as primary or as backup.
 type member struct {
-	t       fataler
+	t       testkit.T
 	volume  *volume.Volume
 	head    *volume.View
 	encoder *Encoder
 	applier *Applier
 }
 
-func newMember(t fataler, options Options) *member {
+func newMember(t testkit.T, options Options) *member {
 	v, err := volume.Create(crashdisk.New(0), "volume", volume.Options{})
 	check(t, err)
 	return &member{t: t, volume: v, encoder: NewEncoder(v, options), applier: NewApplier(v)}

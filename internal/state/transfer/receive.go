@@ -49,12 +49,9 @@ type Options struct {
 }
 
 // Pace is called before each request with the bytes that its answer should take
-// on the wire, at most MaxPaceBytes. It may block, and it is called in parallel.
+// on the wire, at most maxRequestBlocks blocks. It may block, and is called in parallel.
 // arrived is called when the answer has been read, unless the copy fails first.
 type Pace = func(ctx context.Context, bytes int) (arrived func(), err error)
-
-// MaxPaceBytes is the most that one call of [Options.Pace] asks for.
-const MaxPaceBytes = maxRequestBlocks * volume.BlockSize
 
 // Progress says how far a copy has come.
 type Progress struct {

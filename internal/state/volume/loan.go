@@ -31,7 +31,7 @@ func (s *store) endLoan() {
 	}
 }
 
-// Block returns what [BlockReader] would read, either in p or in memory that the
+// Block returns what [View.ReadBlock] would read, either in p or in memory that the
 // caller must not change.
 func (l Loan) Block(ino Inode, n int64, p []byte) ([]byte, error) {
 	r, s := l.snapshot.block(ino, n), l.volume.store

@@ -75,7 +75,8 @@ func (w *View) readPart(ino Inode, offset int64, p []byte) error {
 	return err
 }
 
-// ReadBlock implements [BlockReader].
+// ReadBlock fills p, which is BlockSize long, with block n of a file. A hole, a
+// block past the end and a file that is absent all read as zeros.
 func (w *View) ReadBlock(ino Inode, n int64, p []byte) error {
 	return w.readBatch(ino, n, p[:BlockSize])
 }

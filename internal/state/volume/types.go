@@ -93,13 +93,6 @@ type Entry struct {
 // Range is a run of a file's blocks.
 type Range struct{ First, Count int64 }
 
-// BlockReader reads the blocks of one state.
-type BlockReader interface {
-	// ReadBlock fills p, which is BlockSize long, with block n of a file. A
-	// hole, a block past the end and a file that is absent all read as zeros.
-	ReadBlock(ino Inode, n int64, p []byte) error
-}
-
 const permissionBits = 0o7777
 
 // validMode reports whether a file may have the mode. Devices are left out,

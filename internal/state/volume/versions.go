@@ -210,7 +210,7 @@ type frozen struct {
 	snapshot *snapshot
 }
 
-// ReadBlock implements [BlockReader].
+// ReadBlock is like [View.ReadBlock].
 func (f frozen) ReadBlock(ino Inode, n int64, p []byte) error { return f.read(ino, n, p[:BlockSize]) }
 
 // read fills p, which is at most batchBlocks whole blocks.

@@ -93,13 +93,6 @@ func (w *View) Sum() Sum {
 	return w.base.sum()
 }
 
-// Mark returns the volume's mark from when [Volume.View] pinned the version.
-func (w *View) Mark() []byte {
-	w.mu.RLock()
-	defer w.mu.RUnlock()
-	return w.mark
-}
-
 // Dirty reports whether anything has changed in the private layer.
 func (w *View) Dirty() bool { return w.unsealedBytes() > 0 }
 

@@ -225,13 +225,11 @@ func (v *Volume) usable() error {
 // Stats describes a volume at one moment. Dirty, tentative and unsealed bytes
 // count what was written, so a block that was written twice counts twice.
 type Stats struct {
-	Version    id.Version // the committed one
-	Newest     id.Version
-	Checkpoint id.Version
+	Version id.Version // the committed one
+	Newest  id.Version
 
 	StateBytes  int64 // committed, under RootInode
 	SystemBytes int64 // committed, under SystemInode
-	Inodes      int64
 
 	DirtyBytes     int64 // committed since the checkpoint
 	TentativeBytes int64 // sealed or built, and not committed
@@ -253,10 +251,9 @@ func (v *Volume) Stats() Stats {
 	v.mu.Unlock()
 	slots := v.store.usage()
 	s := Stats{
-		Version: committed.version, Newest: newest.version, Checkpoint: durable.version,
+		Version: committed.version, Newest: newest.version,
 		StateBytes:     committed.usedBytes(RootInode),
 		SystemBytes:    committed.usedBytes(SystemInode),
-		Inodes:         committed.fileCount[RootInode.tree()],
 		DirtyBytes:     committed.writtenBytes - durable.writtenBytes,
 		TentativeBytes: newest.writtenBytes - committed.writtenBytes,
 		MemoryBytes:    slots.cached * BlockSize,

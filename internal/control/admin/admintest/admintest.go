@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // Cluster is some nodes, each at a site of its own name.
@@ -57,30 +58,30 @@ func New(t testing.TB, names ...id.Node) *Cluster {
 		c.start(t, name)
 	}
 	for _, node := range c.Nodes {
-		controltest.Await(t, "all nodes have joined", func() bool { return node.Catalog.Connected() && len(node.Catalog.Nodes()) == len(names) })
+		testkit.Await(t, "all nodes have joined", func() bool { return node.Catalog.Connected() && len(node.Catalog.Nodes()) == len(names) })
 	}
 	return c
 }
 
 func (c *Cluster) start(t testing.TB, name id.Node) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	address, quiet := listener.Addr().String(), slog.New(slog.DiscardHandler)
 	issued, err := credentials.LoadNode(c.Etcd.Issue(name))
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	events := event.Open(t.TempDir(), name, quiet)
 	t.Cleanup(events.Close)
 
 	node := &Node{Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
-	node.LoseCatalog = controltest.Run(t, node.Catalog.Run)
+	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
 		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
-	stopSweeping := controltest.Run(t, server.Run)
-	stopServing := controltest.Run(t, func(ctx context.Context) {
+	stopSweeping := testkit.Run(t, server.Run)
+	stopServing := testkit.Run(t, func(ctx context.Context) {
 		https := server.HTTPServer()
 		context.AfterFunc(ctx, func() { _ = https.Close() })
 		_ = https.ServeTLS(listener, "", "") // it ends only by being closed
