@@ -19,7 +19,7 @@ func newCopyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "copy",
 		Short: "Add or remove a full copy of a service",
-		RunE:  func(*cobra.Command, []string) error { return usagef("copy needs add or remove") },
+		RunE:  needsSubcommand,
 	}
 	cmd.AddCommand(
 		newChangeCommand("add", "site", mover.AddCopyAt, "Add a full copy at a site"),

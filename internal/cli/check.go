@@ -31,7 +31,7 @@ func newCheckCommand() *cobra.Command {
 		Short: "Try an image on this machine: is it safe to replicate, and for live readers?",
 		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
 			"writes before it answers, survives kill -9, changes files on reads, and is fit for `readers: live`.\n" +
-			"It needs root, but no cluster. It exits with 1 if anything that the spec relies on fails.\n\n" +
+			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails.\n\n" +
 			"The samples are a YAML list, with some writes and some reads that show them. {n} is a new number each time:\n\n" +
 			"  - {request: POST /notes, headers: {Content-Type: text/plain}, body: \"note {n}\"}\n" +
 			"  - {request: GET /notes}\n\n" +

@@ -104,6 +104,16 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
+// needsSubcommand is the body of a command that only groups others. Without one, a
+// misspelt subcommand would print the help and succeed.
+func needsSubcommand(cmd *cobra.Command, _ []string) error {
+	var names []string
+	for _, sub := range cmd.Commands() {
+		names = append(names, sub.Name())
+	}
+	return usagef("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "driftwell",

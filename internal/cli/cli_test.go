@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const shopSpec = "name: shop\nimage: ./shop.tar\nport: 80\nstate: /data\n"
@@ -40,22 +41,22 @@ func newShell(t *testing.T) shell {
 // withCluster gives the shell a cluster, and a spec and an image to deploy.
 func (sh shell) withCluster() *admintest.Cluster {
 	cluster := admintest.New(sh.t, "london", "paris", "tokyo")
-	controltest.Check(sh.t, cluster.Config.Save(sh.path("config.yaml")))
+	testkit.Check(sh.t, cluster.Config.Save(sh.path("config.yaml")))
 	sh.t.Setenv(configEnv, sh.path("config.yaml"))
 	sh.write("driftwell.yaml", shopSpec)
 	image, err := random.Image(1024, 1)
-	controltest.Check(sh.t, err)
+	testkit.Check(sh.t, err)
 	image, err = mutate.Config(image, v1.Config{Cmd: []string{"/shop"}})
-	controltest.Check(sh.t, err)
-	controltest.Check(sh.t, tarball.WriteToFile(sh.path("shop.tar"), name.MustParseReference("shop"), image))
+	testkit.Check(sh.t, err)
+	testkit.Check(sh.t, tarball.WriteToFile(sh.path("shop.tar"), name.MustParseReference("shop"), image))
 	return cluster
 }
 
 func (sh shell) path(file string) string { return filepath.Join(sh.dir, file) }
 
 func (sh shell) write(file, text string) {
-	controltest.Check(sh.t, os.MkdirAll(filepath.Dir(sh.path(file)), 0o755))
-	controltest.Check(sh.t, os.WriteFile(sh.path(file), []byte(text), 0o644))
+	testkit.Check(sh.t, os.MkdirAll(filepath.Dir(sh.path(file)), 0o755))
+	testkit.Check(sh.t, os.WriteFile(sh.path(file), []byte(text), 0o644))
 }
 
 // run checks a command's exit code and what it says on stderr, and returns its stdout.
@@ -106,9 +107,9 @@ func TestCredentialsCanBeExtended(t *testing.T) {
 	sh.run("list --config $DIR/config.yaml", exitUnavailable, "no node")
 	sh.run("credentials --dir $DIR b=::1", exitOK)
 	config, err := credentials.LoadClientConfig(sh.path("config.yaml"))
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	first, err := credentials.LoadNode(sh.path("nodes/a"))
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	if len(config.Endpoints) != 2 || config.Endpoints[1].Address != "[::1]:7401" || !first.Admits(config.Token) {
 		t.Errorf("the configuration is %+v", config)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
 	"github.com/driftwell/driftwell/internal/container/image"
-	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func (sh shell) writeImage(file string, command, ports, volumes []string) {
@@ -24,8 +24,8 @@ func (sh shell) writeImage(file string, command, ports, volumes []string) {
 		config.Volumes[volume] = struct{}{}
 	}
 	built, err := mutate.Config(empty.Image, config)
-	controltest.Check(sh.t, err)
-	controltest.Check(sh.t, tarball.WriteToFile(sh.path(file), name.MustParseReference("shop"), built))
+	testkit.Check(sh.t, err)
+	testkit.Check(sh.t, tarball.WriteToFile(sh.path(file), name.MustParseReference("shop"), built))
 }
 
 func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
@@ -36,7 +36,7 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 	sh.run("init My_Shop.tar -o specs/shop.yaml", exitOK, "Wrote specs/shop.yaml")
 
 	file, err := readSpec("specs/shop.yaml")
-	controltest.Check(t, err)
+	testkit.Check(t, err)
 	if file.Name != "my-shop" || file.Port != 8080 || file.State != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
 		t.Errorf("the spec is:\n%s", file.text)
 	}

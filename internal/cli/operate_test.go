@@ -10,14 +10,15 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAJoinedMachineNeedsNoFlags(t *testing.T) {
 	dir := controltest.NewCluster(t, 0).Issue("oslo-1")
-	controltest.Check(t, credentials.Settings{Site: "oslo", Advertise: "192.0.2.4", Catalog: []string{"192.0.2.1"}, Domain: "apps.example"}.Save(dir))
+	testkit.Check(t, credentials.Settings{Site: "oslo", Advertise: "192.0.2.4", Catalog: []string{"192.0.2.1"}, Domain: "apps.example"}.Save(dir))
 	complete := func(f nodeFlags) nodeFlags {
 		f.credentialsDir, f.Peer = dir, ":"+peerPort
-		controltest.Check(t, f.complete(new(cobra.Command)))
+		testkit.Check(t, f.complete(new(cobra.Command)))
 		return f
 	}
 	var given nodeFlags
@@ -50,7 +51,7 @@ func TestOperatorsMistakes(t *testing.T) {
 
 	sh.run("files upstart $DIR/units", exitUsage)
 	sh.run("files systemd $DIR/units", exitOK, "Wrote")
-	controltest.Check(t, os.WriteFile(sh.path("units/driftwell-node.service"), []byte("edited"), 0o600))
+	testkit.Check(t, os.WriteFile(sh.path("units/driftwell-node.service"), []byte("edited"), 0o600))
 	sh.run("files systemd $DIR/units", exitOK, "Kept")
 	if text, _ := os.ReadFile(sh.path("units/driftwell-node.service")); string(text) != "edited" {
 		t.Error("an edited unit was overwritten")

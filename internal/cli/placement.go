@@ -33,7 +33,7 @@ func newPlacementCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "placement",
 		Short: "Pin, pause or resume automatic placement",
-		RunE:  func(*cobra.Command, []string) error { return usagef("placement needs pin, pause, resume or permits") },
+		RunE:  needsSubcommand,
 	}
 	cmd.AddCommand(
 		newOrderCommand(placement.Pin, "Keep a service's primary at a site, while its copies follow demand"),

@@ -91,7 +91,7 @@ func newSecretsCommand() *cobra.Command {
 		Use:   "secrets",
 		Short: "Set, list or unset a service's secrets",
 		Long:  "A secret is a variable of the app's environment whose value is never shown again.\nEach change is a release.",
-		RunE:  func(*cobra.Command, []string) error { return usagef("secrets needs set, list or unset") },
+		RunE:  needsSubcommand,
 	}
 	set := &cobra.Command{
 		Use:   "set NAME [VARIABLE]",

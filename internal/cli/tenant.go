@@ -24,6 +24,7 @@ func newTenantCommand() *cobra.Command {
 		Short: "Manage the customers who share the cluster",
 		Example: "  driftwell tenant create acme --memory 4GiB --domains acme.example\n" +
 			"  driftwell token create acme --output acme.yaml",
+		RunE: needsSubcommand,
 	}
 	cmd.AddCommand(newTermsCommand(true), newTermsCommand(false), newTenantListCommand(), &cobra.Command{
 		Use:   "delete TENANT",
@@ -136,7 +137,7 @@ func printTenants(cmd *cobra.Command, tenants ...tenant.Tenant) error {
 }
 
 func newTokenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens"}
+	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens", RunE: needsSubcommand}
 	cmd.AddCommand(newTokenCreateCommand(), newTokenListCommand(), &cobra.Command{
 		Use:   "revoke TENANT ID",
 		Short: "Revoke a token at every node, and end the calls that use it",
