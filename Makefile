@@ -6,14 +6,17 @@ TAGS := -tags seccomp
 # A cluster keeps about three cores busy, and a package under the race detector twice that.
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
+GO_TEST := go test $(TAGS) -count 1
+# No tests, and each benchmark once: they are whole scenarios.
+BENCH := $(GO_TEST) ./bench -run '^$$' -benchtime 1x
 
-.PHONY: bench-neighbour bench-releases soak-deploys large-bodies bench-fleet test-examples bench-examples example-images bench-bytes bench bench-short bench-crowds placesim bench-reads moves bench-move soak fuzz build demo test lint unit e2e setup can-run can-test schema clean bench-fleet-simulated
+### Building
+.PHONY: build example demo schema clean help
 
 ## build: the one binary, bin/driftwell
 build: setup
 	go build $(TAGS) -o bin/driftwell ./cmd/driftwell
 
-.PHONY: example
 ## example: Quaystall's image, build/quaystall.tar
 example: setup
 	go run ./test/cmd/mkimage quaystall
@@ -23,9 +26,25 @@ demo: can-run build example
 	go build -o build/driftload ./test/cmd/driftload
 	scripts/demo
 
+## schema: rewrite the JSON Schema after a change to the spec's keys or to docs/spec.md
+schema: setup
+	$(GO_TEST) ./internal/spec -run SchemaIsInStep -write-schema
+
+## clean: remove what was built
+clean:
+	rm -rf bin build
+
+## help: this list
+help:
+	@sed -n 's/^### \(.*\)/\n\1/p; s/^## /  /p' Makefile
+
+### Tests
+.PHONY: test lint unit e2e
+
 ## test: all that CI runs
 test: lint unit e2e
 
+## lint: formatting and static checks
 lint: setup $(LINT)
 	$(LINT) run
 
@@ -35,46 +54,52 @@ unit: can-test
 
 ## e2e: clusters of real processes, with every kind of fault
 e2e: can-test
-	go test $(TAGS) -count 1 -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
+	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
+
+### Longer trials
+.PHONY: test-examples moves soak soak-deploys large-bodies fuzz placesim
+
+## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
+test-examples: example-images
+	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
-	go test $(TAGS) -count 1 -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves
+	$(GO_TEST) -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves
 
-## bench-neighbour: a service's waits while a hostile tenant shares its nodes (about 4 minutes)
-bench-neighbour: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench Neighbour -benchtime 1x -state-mib 256 $(BENCHFLAGS)
+## soak: 1,000 faults on real processes, CLUSTERS at a time on two cores each, and 100,000 simulated seeds
+CLUSTERS ?= 4
+soak: can-run build
+	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
+	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
+		$(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
+		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
+	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
 
-## bench-reads: where and how soon reads are answered on three continents, for both kinds of reader (about 6 minutes)
-bench-reads: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Reads$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
+## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
+soak-deploys: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithDeploys -rounds 16 -faults 15
 
-## bench-rate: 20,000 requests/s on three continents, bare and at both levels (about 4 minutes; needs some 40 cores)
-.PHONY: bench-rate
-bench-rate: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'HighRate$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
+## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
+large-bodies: can-run
+	$(GO_TEST) -v -timeout 30m ./test/e2e -run TestBoundsHoldThroughALargeBodyEachWay -full-size
 
-## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
-bench-bytes: can-run
-	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' -benchtime 1x $(BENCHFLAGS) || failed=1; \
-		go test $(TAGS) -count 1 -timeout 30m ./test/e2e -run TestBounds -v -parallel 1 -full-size && test -z "$$failed"
+## fuzz: every fuzz test, for FUZZTIME each: a number of inputs, or a duration
+FUZZTIME ?= 10000x
+fuzz: can-run
+	scripts/fuzz $(FUZZTIME)
 
-## bench-capacity: the highest write rate, and waits and costs at 6,000 requests/s, each against the bare app (5 minutes)
-.PHONY: bench-capacity
-bench-capacity: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Capacity$$|Peak$$' -benchtime 1x -state-mib 1024 $(BENCHFLAGS)
+## placesim: the planner on 70 simulated sites with 5,000 services
+placesim: setup
+	go run ./test/cmd/placesim $(SIMFLAGS)
 
-## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
-bench-releases: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Releases$$' -benchtime 1x -state-mib 2048 $(BENCHFLAGS)
-
-## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 10 minutes, 40 GB of disk)
-bench-move: can-run
-	go test $(TAGS) -count 1 -timeout 1h ./bench -run '^$$' -bench 'Move$$' -benchtime 1x $(BENCHFLAGS)
+### Benchmarks, which take BENCHFLAGS
+.PHONY: bench bench-short bench-crowds bench-capacity bench-rate bench-reads bench-bytes bench-move bench-releases
+.PHONY: bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
-MAIN_JOB = go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -benchtime 1x $(JOBFLAGS) $(BENCHFLAGS)
+MAIN_JOB = $(BENCH) -timeout 3h $(JOBFLAGS) $(BENCHFLAGS)
 bench: can-run
 	rm -rf build/bench
 	for run in $$(seq $(RUNS)); do $(MAIN_JOB) -bench 'MainJob/bare|MainJob/linearizable|MainJob/session' || failed=1; done; \
@@ -88,55 +113,53 @@ bench-short: bench
 bench-crowds: can-run
 	$(MAIN_JOB) -bench 'FlashCrowd|Swing'
 
+## bench-capacity: the highest write rate, and waits and costs at 6,000 requests/s, each against the bare app (5 minutes)
+bench-capacity: can-run
+	$(BENCH) -timeout 1h -bench 'Capacity$$|Peak$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-rate: 20,000 requests/s on three continents, bare and at both levels (about 4 minutes; needs some 40 cores)
+bench-rate: can-run
+	$(BENCH) -timeout 1h -bench 'HighRate$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-reads: where and how soon reads are answered on three continents, for both kinds of reader (about 6 minutes)
+bench-reads: can-run
+	$(BENCH) -timeout 1h -bench 'Reads$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
+bench-bytes: can-run
+	$(BENCH) -timeout 3h -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' $(BENCHFLAGS) || failed=1; \
+		$(GO_TEST) -timeout 30m ./test/e2e -run TestBounds -v -parallel 1 -full-size && test -z "$$failed"
+
+## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 10 minutes, 40 GB of disk)
+bench-move: can-run
+	$(BENCH) -timeout 1h -bench 'Move$$' $(BENCHFLAGS)
+
+## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
+bench-releases: can-run
+	$(BENCH) -timeout 1h -bench 'Releases$$' -state-mib 2048 $(BENCHFLAGS)
+
+## bench-neighbour: a service's waits while a hostile tenant shares its nodes (about 4 minutes)
+bench-neighbour: can-run
+	$(BENCH) -timeout 1h -bench Neighbour -state-mib 256 $(BENCHFLAGS)
+
+## bench-examples: what replication costs other people's apps
+bench-examples: example-images
+	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench . -benchtime 1x
+
 ## bench-fleet: 5,000 tenants on 10 and on 70 nodes (40 minutes on 32 cores; for less, see docs/fleet.md)
 bench-fleet: can-run
-	go test $(TAGS) -count 1 -timeout 3h ./bench -run '^$$' -bench '^BenchmarkFleet$$' -benchtime 1x -state-mib 256 $(BENCHFLAGS)
+	$(BENCH) -timeout 3h -bench '^BenchmarkFleet$$' -state-mib 256 $(BENCHFLAGS)
 
 ## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines and 50,000 services (3 minutes)
 bench-fleet-simulated: setup
-	go test $(TAGS) -count 1 -timeout 30m ./bench -run '^$$' -bench SimulatedFleet -benchtime 1x $(BENCHFLAGS)
+	$(BENCH) -timeout 30m -bench SimulatedFleet $(BENCHFLAGS)
 
-## placesim: the planner on 70 simulated sites with 5,000 services
-placesim: setup
-	go run ./test/cmd/placesim $(SIMFLAGS)
-
-## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
-test-examples: example-images
-	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
-
-## bench-examples: what replication costs each of them
-bench-examples: example-images
-	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench . -benchtime 1x
+# What the targets above need, each installed if it is missing.
+.PHONY: example-images setup can-test can-run
 
 example-images:
 	@scripts/setup --examples
 	go run ./test/cmd/mkimage webdis dokuwiki miniflux pocketbase
-
-## soak: 1,000 faults on real processes, CLUSTERS at a time on two cores each, and 100,000 simulated seeds
-CLUSTERS ?= 4
-soak: can-run build
-	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
-	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
-		go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
-		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
-	go test $(TAGS) -count 1 -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$' -seeds 100000
-
-## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
-soak-deploys: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures go test $(TAGS) -count 1 -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithDeploys -rounds 16 -faults 15
-
-## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
-large-bodies: can-run
-	go test $(TAGS) -count 1 -v -timeout 30m ./test/e2e -run TestBoundsHoldThroughALargeBodyEachWay -full-size
-
-## fuzz: every fuzz test, for FUZZTIME each: a number of inputs, or a duration
-FUZZTIME ?= 10000x
-fuzz: can-run
-	scripts/fuzz $(FUZZTIME)
-
-## schema: rewrite the JSON Schema after a change to the spec's keys or to docs/spec.md
-schema: setup
-	go test $(TAGS) -count 1 ./internal/spec -run SchemaIsInStep -write-schema
 
 setup:
 	@scripts/setup
@@ -149,6 +172,3 @@ can-run:
 
 $(LINT): | setup
 	GOBIN=$(CURDIR)/$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-
-clean:
-	rm -rf bin build
