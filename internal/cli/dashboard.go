@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/dashboard"
+	"github.com/driftwell/driftwell/internal/control/dashboard"
 )
 
 func newDashboardCommand() *cobra.Command {

@@ -10,7 +10,8 @@ import (
 
 const module = "github.com/driftwell/driftwell/"
 
-// rules name packages by prefix, and what they must not come to depend on.
+// rules name packages by prefix, and what they must not come to depend on. A
+// forbidden name that ends in a space is that package alone.
 var rules = []struct {
 	packages, why string
 	forbidden     []string
@@ -21,9 +22,15 @@ var rules = []struct {
 	{"internal/state/delta", "the codec is pure", []string{"internal/state/volume", "internal/disk"}},
 	{"internal/control/mover", "the mover is pure", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
+	{"internal/replica/", "a member's parts know nothing of the host that puts them together", []string{"internal/replica ", "internal/gateway", "internal/control/admin"}},
+	{"internal/replica/primary", "a primary knows its group only by an interface", []string{"internal/consensus", "internal/control"}},
+	{"internal/replica/reader", "a reader is only shown committed versions", []string{"internal/consensus", "internal/control"}},
+	{"internal/container", "a container knows nothing of what replicates it", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control"}},
+	{"internal/peer", "liveness is between nodes, and needs no catalog", []string{"internal/consensus", "internal/replica", "internal/control"}},
+	{"internal/spec", "a spec is only a declaration", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control", "internal/peer"}},
 	{"internal/gateway", "no request waits for the catalog, and members are only ever asked", []string{"internal/control", "internal/replica", "go.etcd.io/"}},
 	{"internal/", "the product knows no storage format, and no test", []string{"github.com/mattn/go-sqlite3", "test/", "examples/"}},
-	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "internal/testkit", "internal/control/controltest", "internal/peer/peertest", "test/"}},
+	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "internal/testkit", "internal/control/controltest", "internal/peer/peertest", "internal/backup/backuptest", "test/"}},
 	{"examples/", "a customer's app knows nothing of Driftwell", []string{"internal/", "test/"}},
 	{"test/load", "the load generator sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
 	{"test/check", "the checker sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
@@ -45,7 +52,7 @@ func TestImportsRunDownward(t *testing.T) {
 			}
 			matched = true
 			for _, prefix := range rule.forbidden {
-				if i := slices.IndexFunc(fields[1:], func(dep string) bool { return strings.HasPrefix(dep, prefix) }); i >= 0 {
+				if i := slices.IndexFunc(fields[1:], func(dep string) bool { return strings.HasPrefix(dep+" ", prefix) }); i >= 0 {
 					t.Errorf("%s depends on %s, but %s", fields[0], fields[1+i], rule.why)
 				}
 			}

@@ -1,15 +1,19 @@
-// Package docs_test holds the documents together: their links lead somewhere, and
-// each can be found from the README.
+// Package docs_test holds the documents together: their links lead somewhere, each
+// can be found from the README, and the architecture names every package.
 package docs_test
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var (
@@ -88,4 +92,22 @@ func TestEveryPageIsInAnIndex(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEveryPackageIsOnTheMap(t *testing.T) {
+	const root = "../../internal"
+	page, err := os.ReadFile("../../ARCHITECTURE.md")
+	testkit.Check(t, err)
+	testkit.Check(t, fs.WalkDir(os.DirFS(root), ".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if entry.Name() == "testdata" {
+			return fs.SkipDir
+		}
+		if code, _ := filepath.Glob(filepath.Join(root, dir, "*.go")); len(code) > 0 && !bytes.Contains(page, []byte("`"+dir+"`")) {
+			t.Errorf("ARCHITECTURE.md lacks %s", dir)
+		}
+		return nil
+	}))
 }

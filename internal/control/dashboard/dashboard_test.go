@@ -15,8 +15,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/dashboard"
 	"github.com/driftwell/driftwell/internal/control/placement"
-	"github.com/driftwell/driftwell/internal/dashboard"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/census"

@@ -1,0 +1,88 @@
+package mover
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// repairCopy returns where to make a copy, if there are too few and it can be made.
+func (g Group) repairCopy() (Node, bool) {
+	sites := g.sites(g.staying)
+	if len(sites) > g.F {
+		return Node{}, false
+	}
+	return g.first(func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] })
+}
+
+func (g Group) staying(n Node) bool { return n.Full && !g.leaving(n) }
+
+// sites returns where the nodes that fit are. Copies are counted by site, as I7 counts them.
+func (g Group) sites(fits func(Node) bool) map[id.Site]bool {
+	sites := map[id.Site]bool{}
+	for _, n := range g.Nodes {
+		if fits(n) {
+			sites[n.Site] = true
+		}
+	}
+	return sites
+}
+
+// sparable reports whether f+1 sites have a copy that fits, even without n's.
+func (g Group) sparable(n Node, fits func(Node) bool) bool {
+	return len(g.sites(func(o Node) bool { return o.Name != n.Name && fits(o) })) > g.F
+}
+
+func (g Group) addCopies([]Node) (Step, bool) {
+	// Only a second copy at some site can have taken the room for a repair, and it is shed afterwards.
+	if target, needed := g.repairCopy(); needed {
+		return Step{Action: AddCopy, Node: target, Reason: fmt.Sprintf("the group needs %d full copies", g.F+1)}, true
+	}
+	target, known := g.node(g.Plan.Add)
+	step := Step{Action: AddCopy, Node: target, Reason: cmp.Or(g.Plan.Reason, "an operator asked for it")}
+	return step, known && !target.Full && target.Down == 0 && g.roomForCopy()
+}
+
+// roomForCopy does not let a copy that is lost or leaving hold up its own replacement.
+func (g Group) roomForCopy() bool {
+	return g.count(g.staying) < g.MaxCopies
+}
+
+// shed gives up the members and copies that are no longer needed.
+func (g Group) shed(wanted []Node) (Step, bool) {
+	reliable := func(n Node) bool { return n.readyCopy() && !g.leaving(n) }
+	for _, n := range g.Nodes {
+		reason := g.whyShed(n, wanted)
+		switch {
+		case reason == "" || n.Name == g.Primary || n.HasCopy && !g.sparable(n, reliable):
+		case !n.Voter:
+			return Step{Action: Remove, Node: n, Reason: reason}, true
+		case n.Full && contains(wanted, n):
+			return Step{Action: AddWitness, Node: n, Reason: reason}, true
+		}
+	}
+	return Step{}, false
+}
+
+func (g Group) whyShed(n Node, wanted []Node) string {
+	switch {
+	case !n.Member:
+	case !n.Full && !contains(wanted, n):
+		return "it is not needed as a witness"
+	case !n.Full:
+	case n.Draining:
+		return "it is being drained"
+	case n.Name == g.Plan.Drop:
+		return "its copy is no longer wanted"
+	case n.NoRoom && !n.HasCopy:
+		return "its disk has no room for a copy"
+	case n.Down >= ForgetCopyAfter, n.Down >= ReplaceCopyAfter && g.count(Node.isFull) > g.MaxCopies:
+		return fmt.Sprintf("it has been unreachable for %v", n.Down.Round(time.Second))
+	case !n.Voter && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&
+		g.count(g.staying) > g.MaxCopies && g.sparable(n, g.staying):
+		return fmt.Sprintf("the spec allows only %d full copies", g.MaxCopies)
+	}
+	return ""
+}

@@ -1,0 +1,141 @@
+package mover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// wantedVoters returns who should vote: 2f+1 nodes, if there are sites enough.
+func (g Group) wantedVoters() []Node {
+	heir, arranging := g.arranging()
+	if arranging {
+		g.Nodes = g.nearestFirst(fromHeir)
+	}
+	var wanted []Node
+	take := func(limit int, fits func(Node) bool) {
+		for _, n := range g.Nodes {
+			if len(wanted) < limit && fits(n) && !slices.ContainsFunc(wanted, n.sharesSite) {
+				wanted = append(wanted, n)
+			}
+		}
+	}
+	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) }
+	take(1, func(n Node) bool { return n.Name == g.Primary })
+	take(2, func(n Node) bool { return arranging && n.Name == heir.Name })
+	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
+	// A site whose node is to hold a copy votes through that node, when it is ready.
+	take(2*g.F+1, func(n Node) bool {
+		return fit(n) && (n.Voter || n.Full || g.count(func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) }) == 0) &&
+			(n.Voter || !n.Full || n.HasCopy || g.count(Node.isVoter) < 2*g.F+1)
+	})
+	// With nobody to replace it, a lost voter keeps its place, and may yet return.
+	take(2*g.F+1, Node.isVoter)
+	return wanted
+}
+
+// patience is how long a node may be down and still be wanted as a voter.
+func (g Group) patience(n Node) time.Duration {
+	asNear := func(o Node) bool { return o.Voter && o.Down == 0 && o.RTT <= 2*n.RTT+nearRTT }
+	spare := func(o Node) bool {
+		return o.Member && !o.Voter && o.promotable() && !o.Draining && !g.hasVoterAt(o.Site)
+	}
+	switch {
+	case n.Voter && (g.count(asNear) <= g.F || g.count(spare) > 0 || g.count(Node.isVoter) > 2*g.F+1): // or its replacement votes already
+		return ReplaceNearVoterAfter
+	case n.Voter:
+		return ReplaceVoterAfter
+	case n.Member:
+		return ReplaceLearnerAfter // it counts as down until its first answer
+	}
+	return 0
+}
+
+func (g Group) hasVoterAt(site id.Site) bool {
+	return g.count(func(n Node) bool { return n.Voter && n.Down == 0 && n.Site == site }) > 0
+}
+
+func (g Group) handOver(wanted []Node) (Step, bool) {
+	heir, ready := g.Heir()
+	_, arranging := g.arranging()
+	voters, missing := g.count(Node.isVoter), slices.DeleteFunc(slices.Clone(wanted), Node.isVoter)
+	step := Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}
+	if heir.Name == g.Plan.Primary {
+		step.Reason = cmp.Or(g.Plan.Reason, "an operator asked for the move")
+	}
+	switch out, spare := g.worstVoter(wanted); {
+	case !ready || g.HeirCold:
+		return Step{}, false
+	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
+		step.In, step.Out = missing[0].Name, out.Name
+	case arranging && (len(missing) > 0 || voters > 2*g.F+1):
+		return Step{}, false
+	case !heir.Voter:
+		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, voters <= 2*g.F+1
+	}
+	return step, true
+}
+
+func (g Group) changeVoters(wanted []Node) (Step, bool) {
+	voters := g.count(Node.isVoter)
+	if voters > 2*g.F+1 {
+		n, ok := g.worstVoter(wanted)
+		return Step{Action: Demote, Node: n, Reason: "another votes in its place"}, ok
+	}
+	// No vote moves until the handover can follow at once, since the group is in an odd shape meanwhile.
+	_, arranging := g.arranging()
+	early := arranging && voters > 2*g.F &&
+		(g.HeirCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
+	for _, n := range wanted {
+		if !early && !n.Voter && n.promotable() {
+			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
+		}
+	}
+	// A new group's nearest sites get the copies, which addCopies is about to make.
+	if _, short := g.repairCopy(); short && g.count(func(n Node) bool { return n.Member && n.Down > 0 }) == 0 {
+		return Step{}, false
+	}
+	for _, n := range wanted {
+		if !n.Member {
+			return Step{Action: AddWitness, Node: n, Reason: g.whyVoter(wanted)}, true
+		}
+	}
+	return Step{}, false
+}
+
+// worstVoter returns the voter to give up when there is one too many. Two at one
+// site must not both stay, and otherwise one that is down goes first.
+func (g Group) worstVoter(wanted []Node) (Node, bool) {
+	spare := func(n Node) bool { return n.Voter && !contains(wanted, n) }
+	for _, worse := range []func(Node) bool{
+		func(n Node) bool { return g.count(func(o Node) bool { return o.Voter && o.sharesSite(n) }) > 1 },
+		func(n Node) bool { return n.Down > 0 },
+		func(Node) bool { return true },
+	} {
+		for _, n := range slices.Backward(g.Nodes) {
+			if spare(n) && worse(n) {
+				return n, true
+			}
+		}
+	}
+	return Node{}, false
+}
+
+func (g Group) whyVoter(wanted []Node) string {
+	old, ok := g.worstVoter(wanted)
+	switch {
+	case !ok:
+		return fmt.Sprintf("the group needs %d voters", 2*g.F+1)
+	case old.Down > 0:
+		return fmt.Sprintf("%s has been unreachable for %v", old.Name, old.Down.Round(time.Second))
+	case old.Draining:
+		return fmt.Sprintf("%s is being drained", old.Name)
+	}
+	if heir, arranging := g.arranging(); arranging {
+		return fmt.Sprintf("it is nearer than %s to %s, which is to become the primary", old.Name, heir.Name)
+	}
+	return fmt.Sprintf("it is nearer to the primary than %s", old.Name)
+}
