@@ -1,4 +1,4 @@
-// Package testkit holds the few helpers that the tests of many packages need. It
+// Package testkit holds the few functions that the tests of many packages need. It
 // knows nothing of Driftwell.
 package testkit
 

@@ -65,7 +65,7 @@ func errorFault(a *load.Attempt) string {
 	case a.Status == http.StatusUnprocessableEntity && a.Code == codeKeyReused && a.Kind == load.Reuse:
 	case a.Status == http.StatusBadRequest && a.Kind == load.Forged:
 	default:
-		return "the contract has no such error for such a request"
+		return "no such error is documented for such a request"
 	}
 	return ""
 }

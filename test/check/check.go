@@ -36,7 +36,7 @@ const (
 	RefusedIsVoid   Rule = "refused-is-void"   // an attempt that got a 503 has no effect, then or later
 	DoubtIsFinal    Rule = "doubt-is-final"    // a request in doubt never runs afterwards
 	KeyIsPrivate    Rule = "key-is-private"    // a reused key gets 422, runs nothing and discloses nothing
-	Contract        Rule = "contract"          // answers have the contract's statuses, headers and bodies
+	Contract        Rule = "contract"          // answers have the documented statuses, headers and bodies
 	AppAnswers      Rule = "app-answers"       // the app's answers are the right kind for their requests
 	Converges       Rule = "converges"         // every healthy gateway shows the last write in the end
 	EnoughEvidence  Rule = "enough-evidence"   // the run was completed, and had enough traffic to mean something

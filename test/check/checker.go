@@ -11,7 +11,7 @@ import (
 	"github.com/driftwell/driftwell/test/load"
 )
 
-// The contract's error codes.
+// The error codes of docs/http.md.
 const (
 	codeUnknown    = "outcome-unknown"
 	codeInDoubt    = "in-doubt"

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -59,26 +58,18 @@ func (s *Server) handlePeers() {
 func askAll[T any](ctx context.Context, s *Server, method string, request any) []T {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	var (
-		asking  sync.WaitGroup
-		mu      sync.Mutex
-		answers []T
-	)
+	var nodes []id.Node
 	for _, node := range s.Catalog.Nodes() {
-		asking.Go(func() {
-			answer, err := peer.CallJSON[T](ctx, s.Peers, node.Name, method, request)
-			if err != nil {
-				if !errors.Is(err, peer.ErrNotSent) {
-					s.Logger.Warn("a node did not answer", "peer", node.Name, "method", method, "error", err)
-				}
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			answers = append(answers, answer)
-		})
+		nodes = append(nodes, node.Name)
 	}
-	asking.Wait()
+	var answers []T
+	for _, r := range peer.CallAll[T](ctx, s.Peers, nodes, method, request) {
+		if r.Err == nil {
+			answers = append(answers, r.Value)
+		} else if !errors.Is(r.Err, peer.ErrNotSent) {
+			s.Logger.Warn("a node did not answer", "peer", r.Node, "method", method, "error", r.Err)
+		}
+	}
 	return answers
 }
 
