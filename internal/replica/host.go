@@ -14,7 +14,7 @@
 //
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
-// [Host.Create] or [Host.Recover], so no loss of a disk can found it twice.
+// [Host.Create] or [operator.Client.Recover], so no loss of a disk can found it twice.
 package replica
 
 import (

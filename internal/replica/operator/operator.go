@@ -2,7 +2,7 @@
 // that holds a part of it. It finds the members by a census, and asks them; package
 // replica answers.
 //
-// A command that changes a service is recorded in the group's log before it takes
+// But for a recovery, a change is recorded in the group's log before it takes
 // effect, so the group finishes it even if the caller or this node does not. The
 // package keeps no state, and its goroutines have ended when a call returns.
 package operator

@@ -29,7 +29,7 @@
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine that decides all of this, one for each container, and a brief
-// one for each event.
+// one for each event. [Freshness] has one while it asks the primary.
 package reader
 
 import (
