@@ -172,11 +172,14 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	maps.DeleteFunc(unanswered, func(_ uint32, last load.Attempt) bool { return !around.holds(last.Due) })
 	// Only a write that reached the lost machine has an excuse. Cutting the power takes a moment.
 	running := span{around.from, fault.from + oceanRTT}
+	// Clients go on choosing a dead gateway until its health check has timed out.
+	unnoticed := span{around.from, fault.from + 1500*time.Millisecond}
 	inDoubt, keyless := 0, 0
 	for _, last := range unanswered {
 		if running.holds(last.Due) && last.Code == string(exchange.InDoubt) {
 			inDoubt++
-		} else if last.Kind == load.Write && last.Fate == load.Lost && !last.Traits.Has(load.Keyed) && record.Header.Gateways[last.Gateway].Site == "tokyo" {
+		} else if unnoticed.holds(last.Due) && last.Kind == load.Write && last.Fate == load.Lost && !last.Traits.Has(load.Keyed) &&
+			record.Header.Gateways[last.Gateway].Site == "tokyo" {
 			keyless++
 		}
 	}
