@@ -264,7 +264,6 @@ func (v *Volume) Stats() Stats {
 		s.UnsealedBytes = writer.unsealedBytes()
 	}
 	reclaimable := max(slots.excess, durable.totalBlocks()-committed.totalBlocks()) * BlockSize
-	// Much of what a database writes is replaced again, and then takes no room.
-	s.CheckpointDue = max(min(s.DirtyBytes, s.MemoryBytes+s.SpilledBytes), reclaimable) >= v.memoryBytes/2
+	s.CheckpointDue = max(s.DirtyBytes, reclaimable) >= v.memoryBytes/2
 	return s
 }
