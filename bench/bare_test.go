@@ -66,6 +66,9 @@ func (a *bareApp) start() {
 }
 
 func (a *bareApp) kill() {
+	if a.process.ProcessState != nil {
+		return
+	}
 	must(a.b, a.process.Process.Kill())
 	_ = a.process.Wait() // it reports the kill
 }

@@ -104,6 +104,7 @@ func runBare(b *testing.B, config load.Config, synchronous string) (s stretch) {
 	s.to, s.appCPU = run.Elapsed(), s.appCPU+rig.CPUOf(app.process.Process.Pid)
 	must(b, run.Finish())
 	s.judge(b, config.Path)
+	app.kill()
 	must(b, os.RemoveAll(app.dir)) // or the kernel would write it out during the next run
 	return s
 }
