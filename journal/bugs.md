@@ -272,7 +272,8 @@ A follower with an uncommitted entry gave up on its leader after 3 s without a w
 takes 4.2 s, and the leader's pings wait behind it. No promise was broken, but the cut was lost. Found when a reviewer ran
 `TestBoundsHoldBackABackgroundFloodOnANarrowLink`, which could also pass by way of that very failover. The wait is now
 20 s, which only delays a backstop, since lost nodes and stopped members are noticed otherwise. That test now forbids an
-election. Below about 0.5 Mbit/s the fault would return.
+election. Below about 0.5 Mbit/s the fault returned, so the backstop now does not apply while a message from the
+leader's node is still arriving (`TestAnEntryThatTakesAMinuteToArriveUnseatsNobody`).
 
 ## admin: `move` failed when the node that it watched died
 
@@ -380,3 +381,32 @@ before it starts another, so the service stayed down for as long as that member 
 A ballot for the next term is kept without beginning that term. If its sender then lost its disk, no report showed the term, so it could
 resume in that very term and vote for another. It takes a lost disk within a partition, and no seed of the simulation found it. Found by
 reading. Regression test: `TestAReportCoversTheTermOfAnEarlyBallot`.
+
+## primary: a backlog killed a slow app, over and over
+
+The gate let in up to 1,024 writes, whatever the app could do. In one that did fewer than 200 a second, the last of them passed a
+`request_timeout` of 5 s while they only waited their turn. So the app was killed, all of them were left in doubt, and their retries
+did the same to the next. Found by [the soak](soak.md#the-round-that-was-slow-to-resume). An app now gets what it has lately finished in
+a third of the deadline, and after a miss starts from one. The `renames` app with a tenth of a core, offered 360 writes and 240 reads a second for 50 s:
+
+| | Writes | Longest wait for 20 | Kills |
+|---|---|---|---|
+| before | 41 | 64 s | 12 |
+| bounded by its rate | 141 | 10.7 s | 6 |
+| and starting from one | 702 | 5.0 s | 4 |
+
+So an app that far past its limit is still killed at times. Regression tests: `TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime`,
+`TestAfterAMissedDeadlineABacklogIsLetInGently`. [The same flaw](handover.md#a-cold-primary-and-a-backlog-that-never-cleared) kept every
+cut from being quiet: `TestALongBacklogInASlowAppIsCutQuietly`.
+
+## peer: one lost keepalive probe took a peer down
+
+Probes began after 10 s of silence, and `TCP_USER_TIMEOUT` was 10 s too, so the kernel gave up on an idle connection as soon as the
+first went unanswered. Losing the connection for messages ends the session, and an idle service could have changed its primary for that.
+With 2% loss at one node it happened 14 times in six minutes. Probes now begin after 5 s, and it happened in none of three minutes.
+Regression test: `TestAnIdleConnectionOutlastsSeveralLostProbes`, which checks only the arithmetic.
+
+## status: a dead backup was shown as `copying`
+
+That a member's copy was whole was known only from its own word, until the log's floor next rose. The leader now records it in the roster
+at once. A witness that was being given a copy was also left out of the voters that `Redundant` counts. Regression test: `TestANewCopyIsRememberedAsWhole`.

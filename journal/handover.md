@@ -49,10 +49,10 @@ writes/s on an 8-core machine, found three causes.
 **Tried and dropped:** starting writeback while the cut waits for its writes. The flush fell from about 150 to 40 ms in
 each half-second, but the app slowed by as much, and a backlog drained at about 2,100 writes/s against 2,200 without.
 
-## Where it stands
+## Where that left it
 
-One run each, all at 6,000 requests/s with live readers, over 1 Gbit/s and 200 ms. **`make bench-move` has not yet been
-run to its end at 8 GiB**: the one try ran into a time limit, having spent four minutes on its seed. The 8 GiB column is
+One run each, all at 6,000 requests/s with live readers, over 1 Gbit/s and 200 ms. `make bench-move` had not been
+run to its end at 8 GiB: the one try ran into a time limit, having spent four minutes on its seed. The 8 GiB column is
 the same move by hand on four 8-core machines, with all clients in Asia and no power loss. The others are
 `make bench-move BENCHFLAGS='-state-mib 1024 -length 12s …'` on 32 cores, where the generator sent 3 to 7 ms late at
 p99, so their waits are rough. The checker passed in all three.
@@ -81,6 +81,51 @@ was not checked.
   held it there is not known. At 1 GiB, about 2 s of the 4 s over are the pacer's start (an estimate).
 - There, write p99 over 5 s was either 230 to 250 ms or 430 to 600 ms, with or without the copy, and once 900 ms during
   it. Stalls that come every 10 s look like BBR's probes of the round trip, which those machines used. Not tested.
+
+## The quorum changes sides with the offer
+
+Moving the quorum first had a price that the table of trips hides: for two round trips every commit crossed the ocean, and the
+offer then waited for one more. In a p99 those requests count like the ones that stop. Three ways round it were weighed.
+
+| | |
+|---|---|
+| The last entry of a term names a wholly new set of voters | The least that physics allows. Not built: two sets that do not overlap can each elect a leader in one term, and every rule for crashed members (I8) assumes that they overlap. |
+| Hand over with four voters, and let the heir drop one | Worked out at 340 ms to the first answer, since that change needs a vote from across the ocean. Not built. |
+| **Keep the last swap for the handover** | Built, in bab6fc9. |
+
+The old primary drains, and commits its last cut and the new witness's vote with its neighbour. It then proposes to take that
+neighbour's vote away. The neighbour and it have that entry within 10 ms, and the heir's copy is all that it lacks, so the offer
+says "this is committed once it is on your disk". The heir counts itself, stands, and counts the offer as a vote. From the drain to
+the heir's election takes 131 to 140 ms across 200, where it took 408 ms after 415 ms of slow commits (the events of `BenchmarkMove`;
+the old figures are from an overloaded machine, but are nearly all round trips). At 256 MiB writes then stopped for 321 ms beside
+the new primary and 339 ms beside the old.
+
+**Not built, after counting.** Telling gateways in advance would save at most 105 ms, for the writes of 100 ms: those that bounce off
+the old primary mostly reach the heir before its app is up. Creating the container beforehand would save some 30 ms.
+
+## A cold primary, and a backlog that never cleared
+
+On 8-core machines at 8 GiB the new primary never recovered: 7 cuts a second, none quiet for 9 s, and 105,150 requests failed.
+The gate took any write older than 20 ms for a slow one, and let in 32 more. An app that does fewer than 1,600 writes/s
+therefore soon had 1,024 running, and no cut could wait for them all. With no quiet cut, live readers stood still, so all 4,800
+reads a second fell on the primary as well, which made it slower yet. A faster machine hid this entirely.
+
+The gate now tells writes that queue from writes that are slow (`primary/queueing.go`). In the next run 1 cut of the first 102
+was unquiet. Insisting on a quiet cut by the clock was considered first, and dropped on paper: it shuts the gate for the length of
+the longest write, again and again, in an app whose writes call out and are slow in parallel.
+
+Warming was the other half. Writes a second in the new primary's first two seconds, from its metrics, on those machines:
+
+| | |
+|---|---|
+| The kernel is advised to read all hot blocks, 64 at a time | 270. The app's own misses, and every flush, queued behind the advice. |
+| Pages are handed to the kernel while the app first opens the file, and the rest is read one block at a time | 650, on a machine that was by then out of CPU, and got no further later |
+
+Handing over pages moved 35,000 extents in 150 ms. But that is 150 ms of the stop, which came to 546 and 581 ms at 8 GiB, so it
+is now cut off at 50 ms. A mount that is warmed *before* the stop would cost nothing there, and is the next thing to try. It is
+hard because with a writeback cache the kernel keeps a file's size and times to itself, and the files change until the last cut.
+
+A planned handover also waits for the heir's delta index now, which puts it off by 18 s after a copy of 8 GiB.
 
 ## A stopping node
 

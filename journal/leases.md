@@ -29,6 +29,15 @@ In simulated time, with 220 ms between all nodes, until the new primary may star
 | power loss, the witness ahead of the backup | 1.44 s |
 | handover, from a drained primary | 0.36 s |
 
+Two round trips have since gone from that. A canvass says whether its sender's log is on disk and of its present term, which is as
+good as an acknowledgement to the lost leader, so the winner knows its log to be committed and need not wait for its own first
+entry. And the only other voter left votes unasked, behind its canvass and any entries that it relays. Over 29 seeds the first row
+became 0.86 to 0.96 s and the second 0.98 to 1.06 s, and the handover takes 0.14 s. The longest log no longer wins, either: on
+separate machines a copy 75 ms from the lost primary had beaten the standby 10 ms from it. The nearest stands, and is sent what it lacks.
+
+**Wrong at first.** Learning of a commit could bring a newer roster into force, and the unasked vote, which compared whole rosters, was
+then never sent. It compares voters now.
+
 ## Handover
 
 The first version was Raft's: wait for the target's last acknowledgement, offer, let it ask for votes, commit. By count that is

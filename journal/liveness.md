@@ -30,6 +30,37 @@ TCP at once, so add one round trip to "up" for a real network.
 | 10 ms | 669 ms | 91 ms |
 | 220 ms | 642 ms | 487 ms |
 
+## How short a timeout
+
+All of the timeout is added to a failover, so both sides were measured, on machines 10 to 240 ms apart with real TCP.
+
+**Silences.** `--log-level debug` logs each. One node of six lost 2% of what it sent, with 50 ms of jitter, and two other machines ran the soak. In six minutes:
+
+| Silences longer than | 300 ms | 400 ms | 500 ms | 600 ms |
+|---|---|---|---|---|
+| To and from the lossy node: pongs alone | 444 | 426 | 33 | 5 |
+| the same, counting the peer's own pings | 39 | 16 | 1 | 1 |
+| Between the others, while a copy overshot its link: pongs alone | 62 | 59 | 9 | 3 |
+| the same, counting pings | 25 | 16 | 4 | 0 |
+
+A lost heartbeat silences its connection for a round trip and two beats, which across an ocean is 430 ms, and a second loss
+passes any timeout worth having. The first design would have taken a live peer for dead eight times. In the second (991875c) a ping says
+whether its sender is getting pongs, which proves as much as a pong does, on another connection. That left one. Two silent links are
+needed for a false *failover*, and there was none.
+
+The same run found [a bug](bugs.md#peer-one-lost-keepalive-probe-took-a-peer-down) that had nothing to do with the timeout.
+
+**The gap.** `BenchmarkMove -cluster …` at 6,000 requests/s, with the standby 225 ms from the lost primary, which was frozen and so closed nothing:
+
+| `--peer-timeout` | Writes resume in Europe and Asia | Live peers taken for dead, with no loss added |
+|---|---|---|
+| 600 ms (8 GiB) | 1.66 and 1.78 s | none in the nine minutes of an earlier run |
+| 300 ms (2 GiB) | 1.33 and 1.44 s | 2 in 80 s, one of which broke the copy |
+
+So 600 ms stays. Of the 1.7 s, about 0.7 go on noticing, 0.25 on the election, 0.3 on starting the app cold, and the rest on
+the first commit and the answer, which cross the ocean. The next things to try are heartbeats over UDP, where a loss costs one beat
+and not a round trip, and a lease that is as short as the quorum is near, since 500 ms is otherwise the floor for `linearizable`.
+
 ## gRPC, and where it was too dear
 
 gRPC gives flow control, framing and streams. It is handed one finished TLS connection and can never dial another, so it

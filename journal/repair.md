@@ -43,6 +43,33 @@ What went wrong on the way:
 The development cluster's links queue each flow apart, so there the pacer only costs its start: 1 GiB took 12.2 s, where
 the link needs 8.6 s.
 
+### A rate in place of a window
+
+On separate, busy machines that pacer took 61 s over 2 GiB. Each bit of noise cost it a few per cent that it won back only slowly,
+down to its floor. The second design (52f5e30 to 0d14276) sets a rate, and after a delay goes back to the best rate at which bytes
+have lately arrived, which no noise can lower for long. In the model:
+
+| Share of the link used | Window | Rate |
+|---|---|---|
+| 1 Gbit/s, 200 ms, quiet; other traffic queued at p98 | 97%; 8.7 ms | 98%; 6.9 ms |
+| a 50 ms stall every 5 s | 69% | 98% |
+| a longer route | 81% | 98% |
+| random delays of 8 ms on average | | 93 to 99% |
+
+Between machines 230 to 235 ms apart, on a link that eight bare TCP connections fill to 122 MB/s:
+
+| | Against the link's time |
+|---|---|
+| Window, 2 GiB, under load | 3.6× |
+| No pacer, 2 GiB, idle | It held about 96 MB/s, and broke off once. |
+| Rate, first version, 8 GiB, under load | 1.31× |
+| Rate, as kept, 8 GiB, idle and under load | 1.17× and 1.23× |
+
+What the model had lacked was **loss**. That link drops packets before it has queued 30 ms of them, and a lost packet holds up its
+connection for a round trip. So the bytes allowed on their way must cover two round trips, or the link idles. And arrivals under
+loss come in bursts and gaps, which early versions took for a faster or a slower link: they asked for 229 MB/s, or
+settled at 99. The pacer still overshoots once, for two or three seconds, as it first finds the limit.
+
 ## Room
 
 A node reports one figure: its free space, plus its dropped copies, plus whatever it has of this service already. The

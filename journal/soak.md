@@ -56,12 +56,21 @@ a binary built with `-race`. What the early runs found is in [bugs.md](bugs.md).
 | `481bb29`, four machines, 11 rounds each, none under the race detector | 111001, 112001 … 114001 | 44 of 44 | 1,166 | 870 | 198,257 | 869,387 |
 
 Three more runs between those last two rows passed as well: 144 rounds and 3,777 faults, some under the race detector. In
-one round, writes took 40 s and 34 s to resume, and why was not looked into. "Seen to bite" flatters a little, since any restart counts for `vandalism`.
+one round, writes took 40 s and 34 s to resume, and why was not looked into then: see [below](#the-round-that-was-slow-to-resume). "Seen to bite" flatters a little, since any restart counts for `vandalism`.
 
 "About" means a working tree with other changes in progress. A run takes 7 to 11 minutes.
 
 `make fuzz` gave each of the 43 fuzz tests 10,000 inputs, and found nothing. It counts inputs, because with a duration
 one test failed with nothing but "context deadline exceeded" at the moment its time was up.
+
+## The round that was slow to resume
+
+Its logs were gone, so 92 more rounds ran with any wait for writes of over 12 s made to fail. One round, seed 726010, waited 12 to 19 s
+four times, after faults that should have cost nothing. Its logs showed [an app that was killed over and over](bugs.md#primary-a-backlog-killed-a-slow-app-over-and-over)
+by its own backlog, on a saturated machine. Forced, that gave a wait of 64 s. It fits the old round, which was also slow twice, but that cannot be proved.
+One other wait, of 12 s, was not traced.
+
+**A wrong guess:** uploads on a link of 5 Mbit/s. Tried by itself, that never held writes up for more than 5.6 s.
 
 ## Separate machines
 

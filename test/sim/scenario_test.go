@@ -183,6 +183,19 @@ func TestAHandoverCarriesTheQuorumAcrossInOneTrip(t *testing.T) {
 	s.expect("elected", 1)
 }
 
+func TestANewCopyIsRememberedAsWhole(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.clients = false
+	s.until("fall silent", func() bool { return s.converged() && s.asleep() })
+	added := s.nodes[3]
+	s.change(group.Change{Op: group.Add, Node: added.name, Site: added.site, Kind: group.Full})
+	s.until("record the copy", func() bool {
+		m := s.witness.group.Standing().Roster.On(added.name)
+		return m != nil && m.Keeper
+	})
+}
+
 func TestOneCutLinkUnseatsNobody(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
