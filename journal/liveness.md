@@ -92,3 +92,16 @@ medians of 3). [readers.md](readers.md) has what that did for a forwarded read.
 - One stream carried 103 MB/s through a relay with a 240 ms round trip (`-bench StreamAt240ms`). That shows the gRPC
   window is large enough, not the kernel's: the relay acknowledges TCP locally. Socket buffers are forced to 32 MiB
   where the process may do so, and this has not been measured on a real long link.
+
+## Congestion control
+
+On machines that use BBR, forwarded requests and commits stalled for some 400 ms every 10 s, when it probes the round trip by
+keeping only four packets in flight. Connections for messages, calls and heartbeats now ask for CUBIC, Linux's usual choice, and bulk
+keeps the machine's own. `BenchmarkMove -cluster … -state-mib 2048`, before the move, one run each:
+
+| p99 of waits, ms | Writes from 225 ms away | Reads from there | Writes beside the primary |
+|---|---|---|---|
+| BBR | 705 | 622 | 271 |
+| CUBIC | 285 | 247 | 61 |
+
+The price is that CUBIC is slow on a long link that loses packets at random. That was not measured.

@@ -141,6 +141,9 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 	r.accepted.Store(true)
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	counted := countedConn{socket.New(raw.(*net.TCPConn)), &d.traffic}
+	if protocol != grpcProtocol {
+		counted.PreferSteadyDelay()
+	}
 	greeted := &greetedConn{countedConn: counted, first: func() error {
 		if err := spoken.hear(counted); err != nil {
 			return err

@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // maxStreams bounds the streams on one connection; more wait their turn.
@@ -150,6 +151,9 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	in.track(raw, nodeOf(auth))
 	info, _ := auth.(credentials.TLSInfo)
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
+		if tcp, ok := raw.(*socket.Conn); ok {
+			tcp.PreferSteadyDelay()
+		}
 		answer(nodeOf(auth), conn)
 		in.forget(raw)
 		_ = raw.Close()

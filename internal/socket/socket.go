@@ -96,6 +96,15 @@ func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bo
 // CloseWrite makes the other end read the end of the stream.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 
+// PreferSteadyDelay gives the connection Linux's usual congestion control, if the
+// machine has chosen another and allows that. BBR all but stops sending for a round
+// trip and 200 ms in every 10 s, which bulk can afford and a commit cannot.
+func (c *Conn) PreferSteadyDelay() {
+	_ = c.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") // it works without
+	})
+}
+
 // Silent reports whether the connection is open and has nothing to read.
 func (c *Conn) Silent() bool {
 	events, err := c.poll(unix.POLLIN | unix.POLLRDHUP)
