@@ -57,9 +57,21 @@ nothing, without the HTTP server: 23 µs to a local member and 178 µs to one ac
 average above 40. One run on a single core gave 65 µs for the second. See [liveness.md](liveness.md) for how it came
 down from 323 µs.
 
-## Known costs
+## When only the gateway's own link is down
 
-- The gateway's own keys carry a version. A gateway that has not heard from a busy service for minutes has its first
-  keyless write refused as stale, and pays one more round trip. If that first attempt is lost in a fault instead, the
-  write ends `in-doubt` although it never ran.
-- Requests are not relayed through a third node when only the link between a gateway and the primary is down.
+A gateway cannot tell a dead primary from a broken link, but a member can. A scout that a member has held for 500 ms, while
+it still hears the primary, comes back with an offer to relay. Requests then go through that member until the link is back.
+
+Letting members pass scouts on at once would be half a second quicker. It was rejected on paper: in every real failover it
+would send writes towards a primary that is dead but not yet known to be, and make their fate unknown. A relay passes back
+just what it learns, so "never sent" is still a 503 and anything else a 504 (`TestARelayKeepsRefusedAndUnknownApart`). Only
+members relay, so that requests cross no site that the spec excludes. A service with one member has no relay.
+
+## A stale key of the gateway's own
+
+Its own keys carry a version. A gateway that has not heard from a busy service for minutes has its first keyless write refused as
+stale, and pays one more round trip. If the first attempt was lost in a fault, the write used to end `in-doubt`, although it never ran.
+
+Asking for the version first would add that round trip for idle services too. No question is needed: the ledger keeps such a key for five
+minutes after it *ran*, and says "stale" only if it has no record. So within half that time of making the key, "stale" proves that no
+attempt ran. The primary now commits before it says so, which proves that none will, and the gateway goes on with a new key.

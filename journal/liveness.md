@@ -83,9 +83,11 @@ therefore travel on the bulk connections, and a large answer costs one more roun
 Calls later left gRPC altogether, for frames on bare TLS: 46 µs and 34 allocations became 42 and 17 (`-bench 'Call$'`,
 medians of 3). [readers.md](readers.md) has what that did for a forwarded read.
 
+Messages followed, and only streams still use gRPC ([read-path.md](read-path.md)).
+
 ## Messages and streams
 
-- A message costs 38 bytes over its payload when sent alone (TLS, HTTP/2 and gRPC framing, one byte of topic), and
+- On gRPC, a message cost 38 bytes over its payload when sent alone (TLS, HTTP/2 and gRPC framing, one byte of topic), and
   queued ones share a frame (`-bench MessageRoundTrip`).
 - Topics take turns in the queue and `TCP_NOTSENT_LOWAT` keeps the backlog out of the kernel, so that one service
   catching up does not hold up another's commits. The turns are tested; the socket option's effect was not measured.

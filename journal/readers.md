@@ -14,7 +14,7 @@ the write rate. It was far more: each lock is a 90 µs round trip here, and SQLi
 - Held locks are listed by the flusher with `F_OFD_GETLK`, at the start of each pass.
 - Write locks that come and go are read from the kernel's `posix_lock_inode` tracepoint, through perf rings
   filtered to the mount. A ring that may have overflowed counts as "every range was locked".
-- On a reader, the flusher holds the primary's read locks as its own.
+- On a reader, the node holds the primary's read locks as its own.
 - flock is still served, because the kernel cannot be asked who holds one.
 
 Bookings/s from `go test -tags seccomp -run - -bench Capture ./internal/replica/reader`, with locks reported and
@@ -41,7 +41,7 @@ a second would pause it for a fifth of the time (an estimate, from 0.43 ms a mov
 Changed pages are stored into the kernel's cache, up to 4 MiB a move, so the app needs no round trip to read them.
 
 Draining requests does not stop an app's background jobs, and one that read half of a move could cache it. So the
-flusher write-locks all that the reader does not hold for the length of the move, and opens wait.
+node write-locks all that the reader does not hold for the length of the move, and opens wait.
 
 New reads wait for a running one for four times the usual read, at least 10 ms. Past that they go ahead at the old
 version, and after 500 ms a second container takes over and the first is left to its slow read.
@@ -74,6 +74,8 @@ read needs the newest version and will wait 20 ms. Medians of three of
 Under steady writes a snapshot reader is no use to a read that needs the newest version, and says so at once.
 
 ## On three continents
+
+These are the first figures. [read-path.md](read-path.md) has the present ones for live readers, and the end of this section for snapshots.
 
 `make bench-reads BENCHFLAGS='-length 15s'`: Quaystall with 1 GiB, 6,000 requests/s spread evenly over the six
 reference sites, the primary in Tokyo and copies in Seoul, Paris and New York. All of it, clients and network included,
@@ -117,8 +119,14 @@ almost none: 45 reads and 4 `getattr` a second, beside 800 requests.
 The second and fourth together took linearizable reads from 3.33 to 3.04 ms at the full rate. The first and fourth
 make the test network truer, and do nothing for a real one.
 
-Not tried: two live readers that take turns, with a write's answer held until the idle one has moved. No read would
-wait for a move, which we estimate at 0.7 ms of the median, for twice the page cache and 1 ms more on each write.
+Snapshots again at 7fb9b9e, with 256 MiB for 8 s, one run each. The generator's p99 lateness was under 1.5 ms.
+
+| Level | On the client's continent | Straight after its own write | Median excess | p99 |
+|---|---|---|---|---|
+| session | 77.6% | 33.0% | 2.8 ms (194 after a write) | 284 ms |
+| linearizable | | | 39 ms | 58 ms |
+
+Fewer session reads stay near than before. We did not find out why.
 
 ## Which copy, and how fresh
 
@@ -148,4 +156,5 @@ Each of these was taken out in turn:
 | the end of the staleness bound | a stale answer in `TestACutOffSiteServesWhatEachLevelAllows` |
 
 An app that keeps its own cache breaks no rule and answers wrongly from a live reader. Only comparing answers finds that
-([trial.md](trial.md)). LMDB has not been tried.
+([trial.md](trial.md)). LMDB with its default options keeps a write lock while it is open, so snapshots stand in
+(`TestLMDBIsReadRightlyWhateverTheSpecSays`).
