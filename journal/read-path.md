@@ -91,7 +91,19 @@ ocean. A live reader that must restart, as all do when the primary changes, now 
 the rest that follows a start; that has a test but no measurement. The second reader above did not help either, as both restart.
 Next: start the reader when a copy is admitted or named heir, and let the old container answer at its version meanwhile.
 
-COLD
+**A cold cache.** `go test ./bench -run - -bench 'Peak$' -benchtime 1x -cold -third-copy=false -state-mib 6144 -peak-writes N`
+empties the page cache and counts the first 30 s, with 4,800 session reads a second. The machine had 8 cores, and its disk no room for
+8 GiB. One run each:
+
+| Writes a second | Bare reads: p50, p99 | Ours: p50, p90, p99 | Our writes' p99 excess |
+|---|---|---|---|
+| 200 | 0.3, 0.8 | 0.8, 1.8, **62** | 324 ms in the first 3 s, then 19 to 37 |
+| 600 | 0.3, 0.7 | 1.0, 2.9, **24** | 1.2 s for 9 s, and under 45 ms after 12 s |
+| 1,200 | overloaded | overloaded | both shed load |
+
+These include the reader's start, and we did not separate the two. The guess is that the bare app gains from its disk's 8 MiB of
+readahead, while each of our misses fetches a page through FUSE and a loop device. No second design was tried for this. Next: fill a new
+reader's cache as a new primary's is filled. Two more runs collapsed at 200 writes a second. In the one that we watched, the host took 37% of the cores.
 
 **CPU.** The primary's node takes 3.2 cores where its containers take 2.2 (linearizable), and 2.5 against 1.1 (session). In a
 profile of 2.8 cores, encoding and cutting took 0.8, serving forwarded requests 0.5, of which a third is the kernel's TCP, Go's
@@ -100,5 +112,11 @@ calls by batching replies, and a Unix socket for apps that can listen on one.
 
 **20,000 requests/s** (`make bench-rate`; quiet; one run). With a fifth writes the bare container took them all, with a p99 excess
 of 14 ms, but its generator was 10 ms late, so that is void. Driftwell did not: 4,000 writes a second are beyond the primary,
-the queue grew without end, and over a tenth of all requests went unanswered. HIGH
-The limit is the write path, not this one.
+the queue grew without end, and over a tenth of all requests went unanswered. That run's generator also had the fault described below.
+
+With a twentieth writes (`-high-writes 0.05`; shared; one run) all 19,500 requests a second were served. But the nodes and apps took 13.6
+of the 18 cores, beside the generator and the network. Reads' median excess was 11.5 ms and their p99 238, against the bare container's 0.5 and 13.6, and the generator was
+36 ms late, so that is void too. The primary's node took 2.6 cores. A valid run needs more cores, or separate machines.
+
+That rate found a fault in the new generator. Handing the pacing to a new goroutine at every request limited it to about 15,000 a second on a
+busy machine. It now hands over only if the next request is not about to be due.

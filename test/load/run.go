@@ -73,7 +73,8 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.close(nil, false))
 	}
-	r.requests.Go((&pacer{r, newWorkload(r.config, r.sites), r.Elapsed(), alarm}).run)
+	p := &pacer{r, newWorkload(r.config, r.sites), r.Elapsed(), alarm}
+	r.requests.Go(func() { p.run(plan{}) })
 	return r, nil
 }
 

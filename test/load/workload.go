@@ -113,6 +113,9 @@ func (w *workload) hop(from *site) *site {
 	return from
 }
 
+// handOverTime is about how long a new goroutine takes to get going.
+const handOverTime = 150 * time.Microsecond
+
 // A pacer starts each request when it is due.
 type pacer struct {
 	*Run
@@ -121,32 +124,47 @@ type pacer struct {
 	alarm    *notify.Alarm
 }
 
-// run waits for the next request and makes it, since it is awake. It leaves the pacing
-// to a new goroutine, which has until the request after to get going.
-func (r *pacer) run() {
+// run waits for p, and for those that follow. Being awake, it makes a request itself and
+// leaves the pacing to a new goroutine, unless the next is due before that could take over.
+func (r *pacer) run(p plan) {
 	for !r.stopping.Load() && r.ctx.Err() == nil {
-		p := r.workload.next(r.start)
-		r.alarm.Until(func() bool {
-			early := r.Elapsed() < p.due
-			if early {
-				r.alarm.Set(r.started.Add(p.due))
-			}
-			return !early
-		})
-		if p.home == nil {
+		r.await(p.due)
+		due := p
+		if p = r.workload.next(r.start); due.home == nil || !r.admit(due) {
 			continue
 		}
-		select {
-		case r.inFlight <- struct{}{}:
-			r.requests.Go(r.run)
-			r.perform(p)
+		perform := func() {
+			r.perform(due)
 			<-r.inFlight
-			return
-		default:
-			r.shed(p)
 		}
+		if next := p; next.due-r.Elapsed() > handOverTime {
+			r.requests.Go(func() { r.run(next) })
+			perform()
+			return
+		}
+		r.requests.Go(perform)
 	}
 	r.alarm.Close()
+}
+
+func (r *pacer) await(due time.Duration) {
+	r.alarm.Until(func() bool {
+		early := r.Elapsed() < due
+		if early {
+			r.alarm.Set(r.started.Add(due))
+		}
+		return !early
+	})
+}
+
+func (r *Run) admit(p plan) bool {
+	select {
+	case r.inFlight <- struct{}{}:
+		return true
+	default:
+		r.shed(p)
+		return false
+	}
 }
 
 func (r *Run) shed(p plan) {
