@@ -410,3 +410,9 @@ Regression test: `TestAnIdleConnectionOutlastsSeveralLostProbes`, which checks o
 
 That a member's copy was whole was known only from its own word, until the log's floor next rose. The leader now records it in the roster
 at once. A witness that was being given a copy was also left out of the voters that `Redundant` counts. Regression test: `TestANewCopyIsRememberedAsWhole`.
+
+## primary: a key could be called stale on the word of a cut that was then lost
+
+The ledger forgets old keys in a cut, and a lookup saw that before the cut had committed. Had it been lost in a failover, the next
+primary could have run a delayed attempt with a key that had been given up. Found by reading. Regression test:
+`TestAKeyIsCalledStaleOnlyOnceThatIsCommitted`.

@@ -282,3 +282,20 @@ func TestAGatewaysKeyOutlivesARecovery(t *testing.T) {
 		r.expect(r.post(lost, "/"), "replayed 2")
 	})
 }
+
+// The gateway takes "stale" for a promise that the key will never run, so it must outlast a failover.
+func TestAKeyIsCalledStaleOnlyOnceThatIsCommitted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ownKey := func() string { return exchange.OwnKey(r.primary.cfg.Service.Incarnation, 0) }
+		r.expect(r.post(ownKey(), "/"), "1")
+		time.Sleep(time.Hour) // on synctest's clock
+		r.expect(r.post("closes the file of own keys", "/"), "2")
+		time.Sleep(time.Hour)
+		r.holdCommits()
+		r.expect(r.post("forgets it", "/"), "held")
+		stale := r.post(ownKey(), "/")
+		r.expect(stale, "held")
+		r.releaseCommits()
+		r.expect(stale, "refused stale-key")
+	})
+}

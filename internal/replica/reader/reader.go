@@ -28,7 +28,7 @@
 //     notices changes could then collide with the primary's.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
-// one goroutine that decides all of this, one for each container, and a brief
+// one goroutine that decides all of this, one for each mount, and a brief
 // one for each event. [Freshness] has one while it asks the primary.
 package reader
 
