@@ -72,10 +72,10 @@ func BenchmarkPeak(b *testing.B) {
 	table.Notef("  in the app", "%s", describe(replicated.stage(func(t load.Timing) float32 { return t.AppMillis })))
 	table.Notef("  cut and commit, with the round trip", "%s", describe(replicated.stage(func(t load.Timing) float32 { return t.CommitMillis })))
 	table.Notef("reads wait", "%s", describe(replicated.waits(load.Read, 0)))
-	table.AtMost("the generator's p99 lateness", "%.1f ms", millisOf(replicated.lateness), 2)
+	table.AtMost("the generator's p99 lateness", "%.1f ms", millis(replicated.lateness), 2)
 	replicated.reportCost(table)
 	if *withBare {
-		table.AtMost("p99 excess of writes", "%.1f ms", millisOf(excess.P99), millisOf(bare.waits(load.Write, 0).P99)+10)
+		table.AtMost("p99 excess of writes", "%.1f ms", millis(excess.P99), millis(bare.waits(load.Write, 0).P99)+10)
 	}
 	table.AtMost("CPU of Driftwell / of the app", "%.2fx", (replicated.nodeCPU+replicated.flusherCPU).Seconds()/replicated.appCPU.Seconds(), 1)
 }
@@ -195,7 +195,7 @@ func (s stretch) timeline(parts int) (p99 []float64) {
 	step := (s.to - s.from) / time.Duration(parts)
 	for i := range time.Duration(parts) {
 		part := stretch{from: s.from + i*step, to: s.from + (i+1)*step, all: s.all}
-		p99 = append(p99, millisOf(part.waits(load.Write, writeFloor).P99))
+		p99 = append(p99, millis(part.waits(load.Write, writeFloor).P99))
 	}
 	return p99
 }
@@ -225,9 +225,7 @@ func (s stretch) reportCost(table *Table) {
 		s.memoryBytes/1e6, s.cachedBytes/1e6, float64(StateBytes())/1e6)
 }
 
-func millisOf(d time.Duration) float64 { return d.Seconds() * 1000 }
-
 func describe(s check.Spread) string {
-	text := fmt.Sprintf("p50 %.1f, p90 %.1f, p99 %.1f, max %.1f ms", millisOf(s.P50), millisOf(s.P90), millisOf(s.P99), millisOf(s.Max))
-	return strings.ReplaceAll(text, fmt.Sprintf("%.1f", millisOf(check.Forever)), "∞")
+	text := fmt.Sprintf("p50 %.1f, p90 %.1f, p99 %.1f, max %.1f ms", millis(s.P50), millis(s.P90), millis(s.P99), millis(s.Max))
+	return strings.ReplaceAll(text, fmt.Sprintf("%.1f", millis(check.Forever)), "∞")
 }

@@ -5,7 +5,7 @@ target of 2. This page is how they came down, and what is still missed.
 
 Unless it says otherwise, a figure is from `make bench-reads BENCHFLAGS='-state-mib 256 -length 8s'` (10 s in the first two
 rows below): 6,000 requests/s spread over the six reference sites, with all nodes, clients and the network on one virtual
-machine. "Quiet" is 32 cores with nothing else on them. "Shared" is 18 cores beside other people's builds, where the same
+machine. "Quiet" is 32 cores with nothing else on them. "Shared" is 18 cores beside unrelated builds, where the same
 binary gave medians from 1.6 to 7 ms within an hour, so only comparisons within a run mean much there.
 
 ## Results

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // These tests run on synctest's clock, where sleeping takes no time and all
@@ -400,7 +401,7 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 		w := newWorld(t)
 		strict := *w.svc.Spec
 		strict.Reads = nil
-		outdated := &exchange.Refused{Code: exchange.Outdated, Release: 2, Spec: string(must(json.Marshal(strict)))}
+		outdated := &exchange.Refused{Code: exchange.Outdated, Release: 2, Spec: string(testkit.Must(json.Marshal(strict)))}
 		var seen []exchange.Request
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 			if seen = append(seen, *req); req.Release < outdated.Release {
@@ -416,7 +417,7 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 		}
 
 		// An attempt at a write may have run, so it keeps its key even if it has become a read.
-		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3, Spec: string(must(json.Marshal(w.svc.Spec)))}, nil
+		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}, nil
 		expect(t, w.do(request("GET", "/", "")), 200, "")
 		if len(seen) != 2 || !seen[1].Write || seen[1].Key != seen[0].Key {
 			t.Errorf("a write that has become a read arrived as %+v", seen)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // listen serves w over TCP, and returns a function that sends it raw bytes.
@@ -27,12 +28,12 @@ func listen(t *testing.T, w *world) func(raw string) (*http.Response, string) {
 	server.Start()
 	t.Cleanup(server.Close)
 	return func(raw string) (*http.Response, string) {
-		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+		conn := testkit.Must(net.Dial("tcp", server.Listener.Addr().String()))
 		defer func() { _ = conn.Close() }()
-		must(io.WriteString(conn, strings.ReplaceAll(raw, "\n", "\r\n")))
+		testkit.Must(io.WriteString(conn, strings.ReplaceAll(raw, "\n", "\r\n")))
 		method, _, _ := strings.Cut(raw, " ")
-		resp := must(http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method}))
-		body := string(must(io.ReadAll(resp.Body)))
+		resp := testkit.Must(http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method}))
+		body := string(testkit.Must(io.ReadAll(resp.Body)))
 		resp.Body = io.NopCloser(strings.NewReader(body))
 		return resp, body
 	}
@@ -43,7 +44,7 @@ func TestRequestReachesTheApp(t *testing.T) {
 	var got exchange.Request
 	var body []byte
 	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-		w.locked(func() { got, body = *req, must(req.Body.Bytes()) })
+		w.locked(func() { got, body = *req, testkit.Must(req.Body.Bytes()) })
 		return primaryAt("a", 1)(ctx, req)
 	})
 	resp, _ := listen(t, w)(`POST //a/../b%2Fc?x=%7e&y HTTP/1.1
@@ -90,7 +91,7 @@ func TestAnswerIsRelayedFaithfully(t *testing.T) {
 			headerSession: {"x"}, headerReplayed: {"true"}, "driftwell-error": {"in-doubt"}, headerPrimary: {"mars"},
 		}
 		if req.Method != http.MethodHead {
-			a.Body = must(w.spool.Read(strings.NewReader(page), 1<<30))
+			a.Body = testkit.Must(w.spool.Read(strings.NewReader(page), 1<<30))
 		}
 		return a, nil
 	})
@@ -181,7 +182,7 @@ func TestTokenCoversWhatWasSentAndShown(t *testing.T) {
 
 func TestSlowAnswerCannotSetABrowserBack(t *testing.T) {
 	w := newWorld(t)
-	jar, site := must(cookiejar.New(nil)), must(url.Parse("http://shop/"))
+	jar, site := testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
 	send := func(version id.Version) *http.Response {
 		w.set("a", primaryAt("a", version))
 		r := request("GET", "/session", "")

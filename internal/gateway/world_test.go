@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const shopSpec = `
@@ -59,11 +60,11 @@ type arrival struct {
 
 func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	t.Helper()
-	shop := must(spec.Parse("shop.yaml", []byte(shopSpec)))
+	shop := testkit.Must(spec.Parse("shop.yaml", []byte(shopSpec)))
 	w := &world{
-		spool: must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()})),
+		spool: testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()})),
 		svc: Service{
-			ID: id.Service{Name: "shop", Incarnation: 2}, Spec: &shop, Router: must(shop.Router()),
+			ID: id.Service{Name: "shop", Incarnation: 2}, Spec: &shop, Router: testkit.Must(shop.Router()),
 			TokenKey: []byte("key"), Members: []id.Node{"a", "b", "c"}, Primary: "a",
 		},
 		rtt: map[id.Node]time.Duration{}, down: map[id.Node]bool{}, members: map[id.Node]memberFunc{},
@@ -89,13 +90,6 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 		}
 	})
 	return w
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // locked runs fn while nothing else looks at the world.

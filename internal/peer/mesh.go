@@ -247,8 +247,6 @@ type Stats struct {
 	// SentBytes and ReceivedBytes count all TCP payload on the connections that
 	// this node dialled.
 	SentBytes, ReceivedBytes uint64
-	// QueuedBytes are the messages that wait to be sent.
-	QueuedBytes int
 	// DroppedMessages counts those that never left this node.
 	DroppedMessages uint64
 }

@@ -151,7 +151,7 @@ func (r *remote) stats() Stats {
 		SentBytes:     r.dialer.traffic.sent.Load(),
 		ReceivedBytes: r.dialer.traffic.received.Load(),
 	}
-	s.QueuedBytes, s.DroppedMessages = r.outbox.stats()
+	_, s.DroppedMessages = r.outbox.stats()
 	if problem := r.problem.Load(); problem != nil && !s.Alive {
 		s.Problem = *problem
 	}

@@ -37,7 +37,6 @@ type Standing struct {
 // Status is one node's view of its group.
 type Status struct {
 	Standing
-	F                     int
 	Commit, Applied, Last id.Index
 	// LastTerm is that of entry Last. Of two logs, the one with the higher is the more complete.
 	LastTerm id.Term
@@ -51,8 +50,8 @@ type MemberStatus struct {
 	Member
 	Up bool
 	// Only the leader knows the rest.
-	Match, Applied, Checkpoint id.Index
-	HasCopy, CaughtUp          bool
+	Match             id.Index
+	HasCopy, CaughtUp bool
 }
 
 // Standing is cheap enough to call after every input.
@@ -117,12 +116,12 @@ func (g *Group) Status() Status {
 	if g.roster == nil {
 		return s
 	}
-	s.F, s.Members = g.roster.F, make([]MemberStatus, 0, len(g.roster.Members))
+	s.Members = make([]MemberStatus, 0, len(g.roster.Members))
 	for _, m := range g.roster.Members {
 		member := MemberStatus{Member: m, Up: g.live(&m)}
 		if g.lead != nil && g.err == nil {
 			f := g.lead.followers[m.ID]
-			member.Match, member.Applied, member.Checkpoint = f.match, f.progress.applied, f.progress.checkpoint
+			member.Match = f.match
 			member.HasCopy, member.CaughtUp = f.progress.hasCopy, f.progress.caughtUp
 		}
 		s.Members = append(s.Members, member)
