@@ -83,3 +83,20 @@ make more than 40 syncs, for the sake of disks whose syncs are slow. A rerun of 
 The random tests passed on their first run, which proves little. So nine faults were put in by hand: no last sync of the
 blocks, no sync of the directory, no floor, no rewriting above it, no clearing after a truncation, no second read, the
 old index kept during a restore, and two ways of freeing a slot too soon. The tests caught all nine.
+
+## At 64 GiB
+
+No machine at hand holds two copies of that, so **no service of that size has run**. What grows with the state was measured by itself, on
+a real volume whose blocks are made up when they are read: `go test ./internal/state/patch -run '^$' -bench LargeState -benchtime 1x -gib 64`.
+One run, on 8 cores that a soak was also using.
+
+| | | What it means |
+|---|---|---|
+| Tree of blocks, and delta index | 310 MB and 1,451 MB | With the collector's headroom, about 3 GB for each full copy. Both could live outside Go's heap, which would save 1.2 GB. |
+| One collection | 71 ms | The index holds no pointers. |
+| A checkpoint of 12,000 changed blocks | 130 ms | It does not grow with the state. Rewriting the whole index, now and then, takes 5.4 s, outside the commit path. |
+| Finding a new primary's hot blocks | 34 ms | Nor does this, so a failover to a running standby should take no longer. |
+| Opening the volume | 7.4 s | A restarted node's copy is away for that long, and with f=0 so is the service. |
+| Building the delta index | 202 s | **The worst of them.** A planned handover to a new copy waits for it, and a failover to one ships larger cuts meanwhile. It uses one core, and could use several, or be built as the copy arrives. |
+
+By arithmetic only: a copy takes ten minutes over 1 Gbit/s, and a pass of the scrub 68. The first primary can warm only a part of such a state.
