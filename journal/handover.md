@@ -127,6 +127,31 @@ hard because with a writeback cache the kernel keeps a file's size and times to 
 
 A planned handover also waits for the heir's delta index now, which puts it off by 18 s after a copy of 8 GiB.
 
+## Where it stands
+
+8 GiB at 6,000 requests/s, `session`, at 9a3e1e1. One run each, and the checker passed in both. The first is `make bench-move` on 18 quiet
+cores, **with its disks in memory** (`TMPDIR` on a tmpfs), since the machine had no room for them. The second is the same benchmark with `-cluster`,
+on five 8-core virtual machines with real TCP, 225 to 240 ms across the ocean, and a frozen process in place of the power loss.
+
+| | Target | One machine | Separate machines |
+|---|---|---|---|
+| Copy, against the link's time | 1.3× | 1.08× (75 s) | 1.20× (83 s) |
+| The worst of four p99s, worse during the copy | 10 ms | 6.0 ms | 6.3 ms |
+| Requests failed or in doubt in the move | 0 | 0 | 0 |
+| Writes stop, beside the new primary and beside the old | 500 ms | 194 and 473 ms | **636 and 872 ms** |
+| Longest write after the handover | | 0.63 s | 4.4 s |
+| Writes resume after the power loss | 2 s | 1.3 s | 1.8 s |
+| Backlog gone | 5 s | 2.4 s | **8.5 s** |
+| The generator's lateness, p99 | 2 ms | 1.4 ms | 0.2 ms |
+
+- The 194 ms flatters: the app itself stood still for about 400, and a retry that the ledger answers counts as an answer.
+- The margins are thin. The run before on one machine, with 150 ms of filling and a generator 2.6 ms late, had stops of 546 and 581 ms and a p99 30 ms worse.
+- **The separate machines were out of CPU.** The new primary's 8 cores also ran the only reader for 4,300 reads a second, with 16 to 22 threads
+  waiting, so it barely kept up with the load, let alone a backlog. The run before there cleared the backlog in 4.2 s, and one at 2 GiB in 2.8 s, with stops of
+  237 and 584 ms. The next things to try are a higher CPU weight for the primary's container than for readers, and a mount warmed before the stop.
+
+`make moves` passed at c01458c: all 90 faults, and 100 handovers in a row.
+
 ## A stopping node
 
 A primary that got SIGTERM under heavy load once took 11 s, 8 of them before its handover began, because the node first

@@ -54,7 +54,7 @@ The same run found [a bug](bugs.md#peer-one-lost-keepalive-probe-took-a-peer-dow
 
 | `--peer-timeout` | Writes resume in Europe and Asia | Live peers taken for dead, with no loss added |
 |---|---|---|
-| 600 ms (8 GiB) | 1.66 and 1.78 s | none in the nine minutes of an earlier run |
+| 600 ms (8 GiB) | 1.66 and 1.78 s | 1 in the 15 minutes of three other runs, during a copy |
 | 300 ms (2 GiB) | 1.33 and 1.44 s | 2 in 80 s, one of which broke the copy |
 
 So 600 ms stays. Of the 1.7 s, about 0.7 go on noticing, 0.25 on the election, 0.3 on starting the app cold, and the rest on
