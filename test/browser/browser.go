@@ -39,6 +39,12 @@ func Open(t testing.TB, url string) *Tab {
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.localhost"))
 	allocator, endBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, endTab := chromedp.NewContext(allocator)
+	if err := chromedp.Do(ctx, chromedp.EmulateViewport(1440, 900)); err != nil {
+		// Closing a browser that never started, as the cleanup does, would wait for ever.
+		endTab()
+		endBrowser()
+		t.Fatalf("start Chromium, which scripts/setup installs: %v", err)
+	}
 	tab := &Tab{t: t, ctx: ctx}
 	var listening sync.WaitGroup
 	t.Cleanup(func() {
@@ -53,9 +59,6 @@ func Open(t testing.TB, url string) *Tab {
 		endBrowser()
 		listening.Wait()
 	})
-	if err := chromedp.Do(ctx, chromedp.EmulateViewport(1440, 900)); err != nil {
-		t.Fatalf("start Chromium, which scripts/setup installs: %v", err)
-	}
 	console := chromedp.Console(ctx)
 	listening.Go(func() {
 		for message, err := range console {
