@@ -17,8 +17,11 @@ type foresight struct {
 // and showing them, in which the log may replace them or the role may change.
 func (n *node) scheduleForesight() {
 	f := &n.foresight
+	if !n.w.Foresees || f.scheduled || n.group == nil { // a task may have ended it
+		return
+	}
 	from, through := n.group.Uncommitted(f.through)
-	if !n.w.Foresees || f.scheduled || from > through {
+	if from > through {
 		return
 	}
 	entries, err := group.ReadEntries(n.log(), from, through)
