@@ -416,3 +416,8 @@ at once. A witness that was being given a copy was also left out of the voters t
 The ledger forgets old keys in a cut, and a lookup saw that before the cut had committed. Had it been lost in a failover, the next
 primary could have run a delayed attempt with a key that had been given up. Found by reading. Regression test:
 `TestAKeyIsCalledStaleOnlyOnceThatIsCommitted`.
+
+## operator: an export or a backup failed if it met a handover
+
+A node's refusal of a stream arrives at its first read, which came after the loop that asks the next primary. Found by exporting in a
+loop during moves: 1 of 171 failed. Regression test: `TestARefusedDownloadFailsAsItIsOpened`.

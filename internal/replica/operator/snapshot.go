@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -43,7 +44,7 @@ type SnapshotRequest struct {
 func (cl *Client) Export(ctx context.Context, name string, tar io.Writer) error {
 	var stream io.ReadCloser
 	_, err := cl.atPrimary(ctx, name, func(c *census.Census, primary id.Node) (err error) {
-		stream, err = cl.Peers.StreamAbout(ctx, primary, MethodExport, c.Record.ID.String())
+		stream, err = cl.download(ctx, primary, MethodExport, c.Record.ID.String())
 		return err
 	})
 	if err != nil {
@@ -62,7 +63,7 @@ func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error 
 		version, err := peer.CallJSON[id.Version](ctx, cl.Peers, primary, MethodCommitted, c.Record.ID)
 		if err == nil {
 			subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version}) // a string and numbers
-			stream, err = cl.Peers.StreamAbout(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
+			stream, err = cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
 		}
 		return err
 	})
@@ -72,6 +73,24 @@ func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error 
 	defer func() { _ = stream.Close() }()
 	_, err = io.Copy(w, stream)
 	return err
+}
+
+// download returns once the first byte has come. A node's refusal arrives in its
+// place, and until then the request may still be made again.
+func (cl *Client) download(ctx context.Context, node id.Node, method, subject string) (io.ReadCloser, error) {
+	stream, err := cl.Peers.StreamAbout(ctx, node, method, subject)
+	if err != nil {
+		return nil, err
+	}
+	buffered := bufio.NewReader(stream)
+	if _, err := buffered.Peek(1); err != nil {
+		_ = stream.Close() // it has failed already
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{buffered, stream}, nil
 }
 
 // snapshotSource spares the primary's disk and links, if a backup is fit to be read.
