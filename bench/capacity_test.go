@@ -3,6 +3,7 @@ package bench
 import (
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -195,7 +196,11 @@ func (s stretch) timeline(parts int) (p99 []float64) {
 	step := (s.to - s.from) / time.Duration(parts)
 	for i := range time.Duration(parts) {
 		part := stretch{from: s.from + i*step, to: s.from + (i+1)*step, all: s.all}
-		p99 = append(p99, millis(part.waits(load.Write, writeFloor).P99))
+		if wait := part.waits(load.Write, writeFloor).P99; wait == check.Forever {
+			p99 = append(p99, math.Inf(1))
+		} else {
+			p99 = append(p99, millis(wait))
+		}
 	}
 	return p99
 }

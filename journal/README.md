@@ -8,6 +8,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Capture](capture.md) | How do you take a cut that `kill -9` could have left, `mmap` included? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
+| [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
 

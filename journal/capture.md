@@ -60,6 +60,8 @@ Quaystall on a new database, eight clients, a cut every 2 ms, with no encoder, l
 `strict_limit=0` and a `min_bytes` floor all showed stalls of 30–90 ms at the same spacing (and the default one of
 246 ms). That fits the probe's fsync holding the inode's lock, which is fair back-pressure. Nothing is tuned.
 
+Since then the server has been replaced, and pages trickle in before a cut: see [the write path](write-path.md#the-flush).
+
 ## The flusher
 
 A node killed while it waits for its own mount never dies, so a second process makes those calls. There is one
