@@ -104,6 +104,17 @@ explained; the generator shared the 8 cores, and was 7.5 ms late at p99.
 **The witness** grows until its log reaches `limits.log`, and is then level. The largest growth in its profile is the log's table of
 entries. By the benchmark's rule that is a miss, of 8 MB, and the rule was left alone.
 
+### Both causes, found
+
+A fourth run of that code, with the record's outcomes printed and a heap profile every 80 s, was worse yet: 702,443 requests unanswered.
+
+- **All but one had never been sent.** On 8 busy cores the primary managed about 950 bookings/s, the backlog reached the generator's limit of 2,000 requests in
+  flight, and it shed the rest. Nothing was lost or stuck. With [a faster write path](write-path.md), 13,744 were left, apparently all in the first half minute, while the
+  primary was [cold](handover.md#a-cold-primary-and-a-backlog-that-never-cleared). The benchmark now demands none.
+- **The step in memory was the returning backup's queue.** Raft keeps 32 MiB in flight to a follower, which over 20 Mbit/s is 13 s of entries waiting in the
+  primary's heap, and the catch-up covers the fifth sixth and part of the last. The profiles differed by 38 MB of encoded messages, and by the buffers of requests that waited. Each follower now has a window of 4 MiB plus
+  what it took in the last second, and the rest waits in the log (`group/flow.go`). The next run's primary took 706, 728, 718, 734, 772 and 776 MB: 1.07×.
+
 ### Against plain zstd and same-offset diffs
 
 Commit a25c610 chose the codec by `DRIFTWELL_TRIAL_CODEC`; its benchmark's wait for the index has to be taken out for the

@@ -150,7 +150,7 @@ on five 8-core virtual machines with real TCP, 225 to 240 ms across the ocean, a
   waiting, so it barely kept up with the load, let alone a backlog. The run before there cleared the backlog in 4.2 s, and one at 2 GiB in 2.8 s, with stops of
   237 and 584 ms. The next things to try are a higher CPU weight for the primary's container than for readers, and a mount warmed before the stop.
 
-`make moves` passed at c01458c: all 90 faults, and 100 handovers in a row.
+`make moves` passed at c01458c and again at e40acc8: all 90 faults, and 100 handovers in a row.
 
 ## A stopping node
 
