@@ -64,6 +64,9 @@ func (m *Mount) holdLocks(held []locks.Lock) error {
 func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
+	m.fs.advancing.Store(true)
+	defer m.fs.advancing.Store(false)
+	m.server.AwaitQuickOpens() // one that met the gate would hold up the requests that the move needs
 	m.fs.entryGate.Lock()
 	defer m.fs.entryGate.Unlock()
 	if err := m.fence(primary); err != nil {

@@ -149,6 +149,23 @@ func TestBackgroundJobNeverSeesHalfAnAdvance(t *testing.T) {
 	}
 }
 
+// An open is answered by the goroutine that reads all requests, unless it could meet an Advance.
+func TestOpensNeverHoldUpAnAdvance(t *testing.T) {
+	t.Parallel()
+	p, f := startPair(t, create(0, "f"))
+	const rounds = 15
+	for round := range int64(rounds) {
+		f.send(call{Op: "open", Path: "f", Repeat: 200})
+		for i := range int64(20) { // for a new size, the move needs an answer from the mount
+			p.must(call{Op: "ftruncate", Len: 1 + round + i%2*rounds})
+			check(t, f.advance())
+		}
+		if errno := f.receive().Errno; errno != 0 {
+			t.Fatal(errno)
+		}
+	}
+}
+
 func TestTampering(t *testing.T) {
 	_, f := startPair(t, call{Op: "put", Path: "f", Text: "given"})
 	f.must(create(0, "f"), call{Op: "chown", Path: "f"}, call{Op: "ftruncate", Len: 5},

@@ -47,6 +47,7 @@ type fileSystem struct {
 	flusherThread atomic.Uint32
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
+	advancing     atomic.Bool  // so an open may have to wait
 	tampering     tampering
 	warming       *warming
 	undo          undoList
@@ -76,7 +77,7 @@ func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	case fusedev.OpReadDir, fusedev.OpSetLk, fusedev.OpSetLkw:
 		return true
 	case fusedev.OpOpen:
-		return fs.opts.Follow // for Advance
+		return fs.advancing.Load()
 	case fusedev.OpWrite:
 		return fs.valve.isShut()
 	}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -30,6 +31,8 @@ type Device struct {
 	file *os.File
 	raw  syscall.RawConn
 	bell *bell
+	// opening is shared by each open, from before it is judged until it is answered or has a goroutine.
+	opening sync.RWMutex
 }
 
 // Mount mounts a file system at dir. Whoever uses it waits until [Device.Serve] is called.

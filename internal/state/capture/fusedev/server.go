@@ -115,13 +115,24 @@ func (s *server) addHelper() {
 	}
 }
 
+// AwaitQuickOpens returns when every open that [FileSystem.MayWait] has called quick is answered.
+func (d *Device) AwaitQuickOpens() {
+	d.opening.Lock()
+	defer d.opening.Unlock()
+}
+
 func (s *server) dispatch(request []byte) {
-	switch op := Op(headerOf(request).Opcode); {
+	op := Op(headerOf(request).Opcode)
+	if op == OpOpen {
+		s.opening.RLock()
+		defer s.opening.RUnlock()
+	}
+	switch {
 	case op == opRead:
 		s.dispatchRead(request)
 	case s.fs.MayWait(op):
 		request := bytes.Clone(request)
-		s.goroutines.Go(func() {
+		s.handOff(func() {
 			s.fs.AwaitTurn(op)
 			s.answer(request)
 		})
@@ -147,7 +158,13 @@ func (s *server) dispatchRead(request []byte) {
 		return
 	}
 	own := bytes.Clone(request)
-	s.goroutines.Go(func() { answer(own) })
+	s.handOff(func() { answer(own) })
+}
+
+// handOff ends any vigil, because a new goroutine is queued on this processor, which a vigil would keep from it.
+func (s *server) handOff(answer func()) {
+	s.vigil.cancel()
+	s.goroutines.Go(answer)
 }
 
 func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }

@@ -17,11 +17,15 @@ const (
 
 	// processorsPerVigil keeps most of a node for its other work, whatever its tenants do.
 	processorsPerVigil = 4
+	// A yield that takes crowdedYield gave the processor to a stranger, and requests waited
+	// for it where they would have woken a sleeper. No vigil begins for crowdedRest after it.
+	crowdedYield, crowdedRest = time.Millisecond, 50 * time.Millisecond
 )
 
 var (
-	epoch  = time.Now()
-	vigils atomic.Int32 // in all mounts
+	epoch     = time.Now()
+	vigils    atomic.Int32 // in all mounts
+	restUntil atomic.Int64 // since the epoch
 )
 
 // vigil decides when the server waits for a request awake. Being woken takes
@@ -43,11 +47,14 @@ func (v *vigil) answered(op Op) {
 	}
 }
 
+// cancel ends the expectation of a request.
+func (v *vigil) cancel() { v.until.Store(0) }
+
 func (v *vigil) due() bool { return int64(time.Since(epoch)) < v.until.Load() }
 
 // begin reports whether to stay awake, and if so end must follow.
 func (v *vigil) begin() bool {
-	if !v.due() {
+	if !v.due() || int64(time.Since(epoch)) < restUntil.Load() {
 		return false
 	}
 	if int(vigils.Add(1)) > runtime.GOMAXPROCS(0)/processorsPerVigil {
@@ -61,6 +68,11 @@ func (v *vigil) end() { vigils.Add(-1) }
 
 // pause lets the app run, if it was woken on this processor, and reports whether to look again.
 func (v *vigil) pause() bool {
+	began := time.Since(epoch)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // never fails
+	if now := time.Since(epoch); now-began > crowdedYield {
+		restUntil.Store(int64(now + crowdedRest))
+		v.cancel()
+	}
 	return v.due()
 }
