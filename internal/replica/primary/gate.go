@@ -43,7 +43,7 @@ type gate struct {
 	retry   *time.Timer // for the next write's turn
 }
 
-// enter returns nil once w counts as running, and the caller must then call leave.
+// enter returns nil once w counts as running, and the caller must then call leave or withdraw.
 func (g *gate) enter(ctx context.Context, w *write) error {
 	admitted := make(chan struct{})
 	g.mu.Lock()
@@ -75,11 +75,22 @@ func (g *gate) enter(ctx context.Context, w *write) error {
 func (g *gate) leave(w *write) (listedIn *batch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	i := slices.Index(g.running, w)
-	g.running = slices.Delete(g.running, i, i+1)
 	if g.queue.finished(w.admittedAt, time.Now()); w.abandoned {
 		g.queue.missed(time.Now())
 	}
+	return g.remove(w)
+}
+
+// withdraw is leave for a write that never reached the app, and so says nothing of its pace.
+func (g *gate) withdraw(w *write) (listedIn *batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.remove(w)
+}
+
+func (g *gate) remove(w *write) (listedIn *batch) {
+	i := slices.Index(g.running, w)
+	g.running = slices.Delete(g.running, i, i+1)
 	g.left.Broadcast()
 	g.admit()
 	return w.listedIn
@@ -119,7 +130,9 @@ func (g *gate) nextTurn(now time.Time) time.Time {
 		}
 		return at
 	}
-	if room, stall := g.queue.room(now); admitted(room).After(g.queue.passedBefore) {
+	// Writes that have been overtaken take up room too, since few locks are fair.
+	// But if all of them have been, one more may try to do the same.
+	if room, stall := g.queue.room(now); len(g.running) >= room && admitted(1).After(g.queue.passedBefore) {
 		return slices.MaxFunc([]time.Time{admitted(1), g.queue.finishedAt}, time.Time.Compare).Add(stall)
 	}
 	// If they seem only to queue, one at a time goes to see whether it can pass them.
@@ -181,6 +194,26 @@ func (g *gate) backlog() (waiting, brisk bool) {
 	defer g.mu.Unlock()
 	waiting = g.shuts == 0 && len(g.waiting) > 0 && len(g.running) > 0
 	return waiting, waiting && time.Since(g.running[0].admittedAt) < patience*3/4
+}
+
+// queuedSince returns when the oldest running write was admitted, if there is one.
+// Those that later writes have overtaken do not count, as they are slow in themselves.
+func (g *gate) queuedSince() (at time.Time, ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.IndexFunc(g.running, func(w *write) bool { return w.admittedAt.After(g.queue.passedBefore) })
+	if i < 0 {
+		return at, false
+	}
+	return g.running[i].admittedAt, true
+}
+
+// swamped reports whether the app has many writes that it may not get through in time.
+func (g *gate) swamped(now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	n := g.queue.leastRoom()
+	return len(g.running) > n && now.Sub(g.running[n].admittedAt) > g.queue.deadline/deadlineShare
 }
 
 // settle returns when every running write is slow, and calls meanwhile whenever

@@ -2,8 +2,8 @@
 // turns what the app writes into log entries.
 //
 // A write passes the gate and runs in the app. Its result then joins the next
-// cut, and its answer is held until that cut commits. A read skips the gate but
-// is held in the same way, because it may have seen a write that is not yet
+// cut, and its answer is held until that cut commits. A read has a gate of its own,
+// and is held in the same way, because it may have seen a write that is not yet
 // committed. These are the invariants:
 //
 //   - No answer leaves before a cut begun after the app finished it is
@@ -116,11 +116,10 @@ type Primary struct {
 
 	runner  *runner
 	gate    gate
+	reads   readGate
 	claims  claims
 	batches *batches
 	halts   chan *halt
-	// readSlots bounds the reads inside the app, so that a backlog queues here.
-	readSlots chan struct{}
 	// dequeued receives when the encoder has taken up a cut.
 	dequeued chan struct{}
 	// backlogged says that writes were queueing for the app before the last cut.
@@ -143,13 +142,13 @@ func Start(cfg Config) (*Primary, error) {
 	}
 	p := &Primary{
 		cfg: cfg, ledger: book, started: time.Now(),
-		runner:    newRunner(cfg.Launch, cfg.Report),
-		gate:      gate{busy: make(chan struct{}, 1), queue: queueing{deadline: cfg.Spec.Limits.RequestTimeout}},
-		batches:   newBatches(cfg.Head.Version()),
-		halts:     make(chan *halt),
-		dequeued:  make(chan struct{}, 1),
-		readSlots: make(chan struct{}, maxRunningReads),
+		runner:   newRunner(cfg.Launch, cfg.Report),
+		gate:     gate{busy: make(chan struct{}, 1), queue: queueing{deadline: cfg.Spec.Limits.RequestTimeout}},
+		batches:  newBatches(cfg.Head.Version()),
+		halts:    make(chan *halt),
+		dequeued: make(chan struct{}, 1),
 	}
+	p.reads.writes, p.reads.lateAfter = &p.gate, cfg.Spec.Limits.RequestTimeout/lateShare
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	sealed := make(chan sealedCut, maxPendingCuts)
 	p.goroutines.Go(func() { p.runner.run(p.ctx, &p.gate) })

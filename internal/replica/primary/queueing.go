@@ -12,10 +12,12 @@ const (
 	doubtWrites = 16
 
 	// However slow an app is, it is given no more writes than it has lately got through
-	// in a third of their deadline, or else minQueuedWrites. One that passes its deadline
-	// gets the app killed, and leaves all the others in doubt.
+	// in a third of their deadline, or else minQueuedWrites, if the deadline leaves each
+	// of those leastWriteTime. One that passes its deadline gets the app killed, and
+	// leaves all the others in doubt.
 	deadlineShare   = 3
 	minQueuedWrites = 2 * maxPromptWrites
+	leastWriteTime  = 400 * time.Millisecond
 	rateSpan        = time.Second
 	// An app that has that many, and has finished none for stallTime, is given one more.
 	// It is longer for one that has missed a deadline within waryFor.
@@ -43,7 +45,7 @@ type queueing struct {
 	spentWrites  int
 	// lately counts the finished writes, each fading with its age at finishedAt.
 	lately float64
-	// withheld is how many of minQueuedWrites the app has yet to earn back, since it missed a deadline.
+	// withheld is how much of its least room the app has yet to earn back, since it missed a deadline.
 	withheld int
 	missedAt time.Time
 }
@@ -77,17 +79,21 @@ func (q *queueing) room(now time.Time) (writes int, stall time.Duration) {
 	if now.Sub(q.missedAt) >= waryFor { // its writes may just be long
 		q.withheld = 0
 	}
-	writes = max(minQueuedWrites-q.withheld, int(q.latelyAt(now)*q.deadline.Seconds()/rateSpan.Seconds()/deadlineShare))
+	writes = max(q.leastRoom()-q.withheld, int(q.latelyAt(now)*q.deadline.Seconds()/rateSpan.Seconds()/deadlineShare))
 	if q.withheld > 0 {
 		return writes, waryStallTime
 	}
 	return writes, stallTime
 }
 
+func (q *queueing) leastRoom() int {
+	return max(1, min(minQueuedWrites, int(q.deadline/leastWriteTime)))
+}
+
 // missed notes a write that the app did not finish. The next run starts from one at a
 // time, or the same backlog would kill it too. Dying is no way of getting through writes.
 func (q *queueing) missed(now time.Time) {
-	q.withheld, q.lately, q.missedAt = minQueuedWrites-1, 0, now
+	q.withheld, q.lately, q.missedAt = q.leastRoom()-1, 0, now
 }
 
 // doubt notes that a write is let in behind a full queue.

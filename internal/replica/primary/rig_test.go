@@ -16,12 +16,17 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const largeAnswerBytes = 100
+const (
+	largeAnswerBytes = 100
+	// turnTime is how long a request for /turn has the app to itself.
+	turnTime = 150 * time.Millisecond
+)
 
 // rig is a Primary on a real volume and ledger. It plays the group, the mount and
 // the encoder itself, and each of its entries is one whole cut.
@@ -72,7 +77,7 @@ func (r *rig) failOver() {
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
-			return &counter{view: head, finishSlow: r.finishSlow, dead: make(chan struct{})}, nil
+			return &counter{view: head, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int) error { return nil },
 		Report: func(string, string) {},
@@ -144,6 +149,7 @@ type counter struct {
 	nobody
 	view       *volume.View
 	finishSlow <-chan struct{}
+	turn       chan struct{}
 	mu         sync.Mutex
 	dead       chan struct{}
 }
@@ -159,6 +165,14 @@ func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
 		case <-c.finishSlow:
 		case <-c.dead:
 			return nil, io.ErrUnexpectedEOF
+		}
+	case "/turn":
+		select {
+		case c.turn <- struct{}{}:
+			<-time.After(turnTime)
+			<-c.turn
+		case <-time.After(spec.Default().Limits.RequestTimeout):
+			return nil, app.ErrTimeout
 		}
 	case "/broken":
 		return nil, io.ErrUnexpectedEOF

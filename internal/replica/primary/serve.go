@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxRunningReads = 256
 	// maxQueueWait is how long a request may wait for its turn in a healthy app.
 	maxQueueWait = 10 * time.Second
 	// exitNotice is how long a broken connection may precede the news of the app's exit.
@@ -43,12 +42,12 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 	if err != nil {
 		return nil, err
 	}
-	if err := p.takeReadSlot(ctx); err != nil {
+	if err := p.reads.enter(ctx, current); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
 	began := time.Now()
 	answer, err := current.Do(req)
-	<-p.readSlots
+	p.reads.leave()
 	if err != nil {
 		return nil, p.readFailed(current, err)
 	}
@@ -64,22 +63,6 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 	}
 	answer.Version, answer.Timing = b.version, timing(arrived, began, finished)
 	return answer, nil
-}
-
-func (p *Primary) takeReadSlot(ctx context.Context) error {
-	select {
-	case p.readSlots <- struct{}{}:
-		return nil
-	default:
-	}
-	select {
-	case p.readSlots <- struct{}{}:
-		return nil
-	case <-time.After(maxQueueWait):
-		return errQueueWait
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // readFailed tells a read that the app failed from one that only met its restart.

@@ -232,7 +232,7 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 
 // turnBack ends a write that passed the gate and never reached the app.
 func (p *Primary) turnBack(w *write, code exchange.Code, why error) (*exchange.Answer, error) {
-	if p.gate.leave(w) == nil {
+	if p.gate.withdraw(w) == nil {
 		return nil, p.refuse(code, why)
 	}
 	return p.release(p.batches.join(nil), nil, exchange.InDoubt)
