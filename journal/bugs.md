@@ -421,3 +421,35 @@ primary could have run a delayed attempt with a key that had been given up. Foun
 
 A node's refusal of a stream arrives at its first read, which came after the loop that asks the next primary. Found by exporting in a
 loop during moves: 1 of 171 failed. Regression test: `TestARefusedDownloadFailsAsItIsOpened`.
+
+## capture: a reader's opens waited behind its own vigil
+
+Soak seed 645102516, with four clusters on 8 cores: a live reader took over 5 s to read some 3,000 small files. It gave each open
+a goroutine, which was queued on the processor where the server was waiting awake for the next request. On a crowded machine each
+of that wait's yields also cost a whole time slice. Now an open is answered at once unless the mount is advancing, a hand-off ends
+the vigil, and a slow yield suspends vigils for 50 ms. A first read of a small file, in a throwaway loop over 1,000:
+
+| | idle | beside 16 busy loops, three runs |
+|---|---|---|
+| before | 320 µs | 2,800–3,600 µs |
+| opens at once, and hand-offs end the vigil | 136 µs | 290–1,000 µs |
+| and a slow yield suspends it (**kept**) | 145 µs | 170–630 µs |
+
+Doing without FLUSH saved a third of a warm read, but `flock` needs it. Regression tests: `TestAHandOffEndsTheVigil`, and
+`TestOpensNeverHoldUpAnAdvance` for the deadlock that answering at once must avoid. Nothing tests the suspension.
+
+## primary: overload got the app killed, again and again
+
+In the same round writes kept missing their 5 s deadline inside the app. The first guess, 256 reads ahead of each write, was one
+cause of four, and mending it alone did little. Printing the gate's state twice a second showed the others:
+
+- Room for reads now starts at 16, and falls back to that while a write is late (`TestAFloodOfReadsMakesNoWriteMissItsDeadline`).
+- A write that another had overtaken took up no room, so an unfair lock let in 546 where there was room for 141
+  (`TestAnAppWithAnUnfairLockIsGivenNoMoreWritesThanItCanFinishInTime`).
+- The least room was 64 writes whatever the deadline, and the app was finishing 15 a second (the same test).
+- A write that was turned back at the gate counted as finished by the app (`TestWritesThatAreTurnedBackEarnTheAppNoRoom`).
+
+`-seed 645102513 -rounds 4 -faults 25`, all at once on 8 cores with `-race-binary`, one run each. Apps killed for a late write in round
+645102516, those that the test hung included: 24 before, 17 with only the first change (and capture's), 3 with all. In round
+645102513: 13, 13 and 2. One of the last five followed no injected hang, so an app that slows down suddenly can still be killed.
+All three runs passed: the failed read itself was seen only once.
