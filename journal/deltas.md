@@ -115,6 +115,26 @@ A fourth run of that code, with the record's outcomes printed and a heap profile
   primary's heap, and the catch-up covers the fifth sixth and part of the last. The profiles differed by 38 MB of encoded messages, and by the buffers of requests that waited. Each follower now has a window of 4 MiB plus
   what it took in the last second, and the rest waits in the log (`group/flow.go`). The next run's primary took 706, 728, 718, 734, 772 and 776 MB: 1.07×.
 
+### Where it stands
+
+One run of each at e40acc8, on 8-core virtual machines, with `-state-mib 7680 -third-copy=false`. The seed was in `/dev/shm`.
+
+| | Bookings/s | Ratio (target 40) | CPU, ms a MB (10) |
+|---|---|---|---|
+| Quaystall | 1,200 | 47 | **12.3**, and **13.8** in a short run on a slower machine |
+| Quaystall, rollback journal | **785** | 107 | 5.4 |
+| bbolt | 1,200 | 91 | 5.5 |
+
+Random files grew by 0.15–0.81% before packet headers. The index took 21–22 MB a GB, and the disk 10.62 GB of 12.51 allowed. Ten minutes' absence was made up
+from the log in 8 min 44 s over 20 Mbit/s, at 1,198 bookings/s. The checker passed, and so did `TestBounds -full-size`. **Step 3 is not met**, by the figures in bold and these:
+
+- **The step in memory is only partly gone.** The primary took 683, 671, 677, 667, 766 and 764 MB: **1.14×**, where the run before had 1.07×. The follower's
+  queue now adds 5 MB to the live heap, not 38. The index adds 19, waiting requests 9 and the log's table 3, and the collector nearly doubles each.
+- **The witness** went from 40 to 58 MB (**1.38×** by the rule). Its live heap grew by 2.4 MB, in the log's table, which `limits.log` bounds. The rest is the collector's room.
+- **23,416 requests were never sent**, because the generator was at its limit: 13,387 in the first minute, and the rest while the returning backup shared the 8 cores.
+
+Next: keep the index and the tree off Go's heap, make the log's table sparse, and give the generator and each node a machine of its own.
+
 ### Against plain zstd and same-offset diffs
 
 Commit a25c610 chose the codec by `DRIFTWELL_TRIAL_CODEC`; its benchmark's wait for the index has to be taken out for the

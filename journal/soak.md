@@ -71,7 +71,7 @@ by its own backlog, on a saturated machine. Forced, that gave a wait of 64 s. It
 One other wait, of 12 s, was not traced.
 
 **It is only partly fixed.** At 6f3decb, 48 rounds with 1,262 faults passed, that seed's among them. But seed 924003, with the same app, once waited **51 s**
-after its app was hung during a drain, and its logs were not kept. Twelve replays, four to a machine, were watched for two minutes and did not repeat that. Five of them
+after its app was hung during a drain, and its logs were not kept. Twelve replays, four to a machine, were watched for two minutes and did not repeat that. Six of them
 waited 10 to 15 s, and in the three whose logs were read the app had been killed for a missed deadline. The guess is that the 256 reads which may run in it at once
 still use up a write's time. They should be bounded by the app's rate too. An app that hangs while it starts is also given all of `start_timeout`, a minute.
 
