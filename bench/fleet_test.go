@@ -240,8 +240,8 @@ func (f *fleet) playDay(name string) map[string]float64 {
 		f.Run("delete", d.Name, "--yes")
 		got := waitFigures(d.report, d.waits, level, nil)
 		figures[level+" mean wait"], figures[level+" p99 excess"] = got["mean"], got["score"]
-		f.table.Notef(fmt.Sprintf("the main job %s, %s", name, level), "mean %.1f ms, p99 excess %.1f ms, %.0f of %.0f unanswered",
-			got["mean"], got["score"], got["unanswered"], got["requests"])
+		f.table.Notef(fmt.Sprintf("the main job %s, %s", name, level), "%.0f requests, mean %.1f ms, p99 excess %.1f ms", got["requests"], got["mean"], got["score"])
+		f.table.AtMost(fmt.Sprintf("the main job %s, %s: unanswered", name, level), "%.0f", got["unanswered"], 0)
 		f.table.AtMost(fmt.Sprintf("the main job %s, %s: generator's p99 lateness", name, level), "%.2f ms", got["lateness"], maxLateMillis)
 	}
 	return figures
