@@ -146,7 +146,7 @@ bench-neighbour: can-run
 bench-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench . -benchtime 1x
 
-## bench-fleet: 5,000 tenants on 10 and on 70 nodes (40 minutes on 32 cores; for less, see docs/fleet.md)
+## bench-fleet: 5,000 tenants on 10 and on 70 nodes (long, and for a large machine; docs/fleet.md has smaller sizes)
 bench-fleet: can-run
 	$(BENCH) -timeout 3h -bench '^BenchmarkFleet$$' -state-mib 256 $(BENCHFLAGS)
 

@@ -39,6 +39,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
+| [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |

@@ -14,6 +14,7 @@ Waiting would fail for a node that hears its peers but not etcd.
 
 **One cache file for each record.** A single file was the first idea. At an estimated 1 KB a service it would rewrite
 5 MB on every node for each change in a fleet of 5,000, and one flipped bit would cost all of it. Not measured.
+It later became [one file that is appended to](fleet.md#the-catalog).
 
 **One session at a time, chosen by a race.** etcd's client spreads calls over all members, and gRPC backs off for up to
 two minutes. The mirror dials every member afresh, keeps the first that answers a linearizable read, and probes it

@@ -75,7 +75,7 @@ stops its bandwidth pings. The first version used it in the ordinary way for eve
 
 The guess was that bare TLS would make heartbeats three times cheaper. It saved 38%; the rest is presumably system calls
 and waking threads. At that rate a node with 70 peers would spend an eighth of a core on heartbeats (an estimate), so a
-large fleet will want slower beats between nodes that share no group.
+large fleet will want slower beats between nodes that share no group. [It got them](fleet.md#heartbeats).
 
 Sharing a stream has a price: a large reply to a call holds up the small ones behind it. Forwarded bodies over 256 KiB
 therefore travel on the bulk connections, and a large answer costs one more round trip to collect.

@@ -1,0 +1,94 @@
+# A fleet: 70 nodes and 5,000 services
+
+Nothing above 12 nodes had run. The first measurement was of 150 idle services on three nodes of one 8-core machine:
+
+| | Memory | CPU |
+|---|---|---|
+| An empty node with two peers | 9 MB | 1.9% of a core |
+| The node with all 150 primaries | 315 MB: 2 MB, 8 descriptors and 4 threads for each, and the apps besides | 8.8% |
+| A node with 150 backups or witnesses | 51 to 57 MB | 3.4% |
+
+The targets were 100 KB for a member and 5% for a node. [docs/fleet.md](../docs/fleet.md#what-it-costs) has where it ended.
+
+## Sleep
+
+**Each member decides for itself, and the group is not told.** Raft here already had no heartbeats of its own, so sleep
+needed no entry in the log and no new state to recover. To the app it is a `kill -9` with nothing left to commit (I1).
+A request that races with it either reaches the app and is committed as ever, or has not been admitted and waits for the
+next start (`TestSleepingAndWakingKeepEveryPromise`, under faults, with the checker).
+
+**Stopping the container was not enough.** A volume's index, its delta index and its ledger grow with the state. So a
+sleeping member closes its whole store, and keeps a label with its version. All other code sees a whole store or none.
+
+**Changes to files count as use; health checks and elections do not count as idleness.** An app with background work that
+writes stays awake unasked. One that only has timers cannot be told from an idle one, hence `sleep: never`.
+
+The memory went in three steps:
+
+| | Goroutines for each member | Each further member | All of a node's growth, by member |
+|---|---|---|---|
+| Stores closed, one timer for the node (10 nodes, 2,000 services) | 5 | 70 KB | 147 KB |
+| Goroutines that exist only while they have work (70 nodes, 5,000) | 1 | 107 KB | 157 KB |
+| The member's own goroutine too, and the catalog's records compressed (70, 5,000) | 0 | 93 KB | 147 KB |
+
+The second row looks like a step back. With 70 nodes each holds 214 members but mirrors all 5,000 records, and
+that mirror was 10 MB. The third step did far less than was guessed. Heap profiles of 28 nodes then showed about 15 KB
+live for each member, 7 MB for the mirror, and 20 MB of pages that are only partly used, presumably pinned by the mirror's 80,000 small objects.
+Go does not compact, and that is not solved. Two more costs were no member's at all. Compression workspaces, kept for ever once used, were 33 MB
+a node: `internal/reuse` lets them go. And Go keeps the heap of a busy minute for long after, so a quiet node now collects by itself.
+
+## Heartbeats
+
+At 1.8 ms of CPU a second for each peer, 70 nodes would have spent an eighth of a core each. Gossip was considered. It
+would have made every failover depend on third parties. Instead a pair's heartbeats rest unless something needs that
+peer, for 50 ms for each node in the cluster, so the cost does not grow. The price is that a node with only sleeping
+members is missed later. Two things keep that from clients: a request ends the rest, and a node that finds one
+heartbeat overdue asks after all its peers.
+
+## The catalog
+
+- Every change used to make each node walk all records. The mirror now says which names changed since a given count.
+- A file for each record meant 5,000 syncs on a new node. The cache is one file of checksummed records, appended to.
+- After a restart of etcd every node read everything again. It now resumes from a bookmark, if etcd is still the same one:
+  3.6 s of CPU became 0.9 s, simulated.
+- Every node hears of every new primary. A sleeping service's news waits a random while, longer in a larger cluster.
+
+## Losing a site
+
+Elections are cheap, and starting apps is not: 120 sleeping services took 2.0 s to wake on eight cores, a third of it in
+`runc init`. So a sleeping service fails over without its app, and starts, opens and copies pass through turnstiles that
+admit the busiest first (`TestRepairsKeepWithinTheirPermitsAndBusyServicesGoFirst`).
+
+The benchmark asks all of the site's services for a write at the same moment, which is the worst case. With ten nodes on ONE
+8-core machine it missed by far: 22 s for 406 members, and over 30 s for 847. It was bound by CPU throughout.
+With 70 nodes on ten machines, three runs of two losses took 10.3 and 8.5 s, then 7.0 and 6.3 s, then 7.9 and 9.2 s. Nothing was changed
+for it in between, so the target of 10 s is met with no margin. In the first, the elections were over in 2 s, and
+all the heirs were on one machine, which had no CPU to spare. With 10 nodes on ten machines, and so 1,500 members at the lost
+site, it missed: the median primary took 27 s, and with the catalog down over 30 s, when the benchmark gives up. The tenants'
+ordinary load was all answered meanwhile, in 20 s at worst. That run was not profiled.
+
+## Beside the tenants
+
+At the main job's full load the first run was no use: alone, at linearizable, it left 5% of its requests unanswered, on 8-core
+machines of which one lost a third of its time to its host. Beside the tenants it was 11%, and session reads, which had been
+fine alone, had a mean of 368 ms instead of 23. That was before a service's writes were paced for its neighbours' sake. The figures
+in the documents are from a quarter of the load. There the mean wait was 3 to 17% worse, and the p99 of the excess
+36 to 122% worse: in all four comparisons, so it is hardly chance. A day of two minutes has three handovers, which may decide
+its p99, and a handover starts an app on a machine that the tenants keep busy. That is a guess, and the cause was not found.
+
+## 1,000 machines and 50,000 services, simulated
+
+`make bench-fleet-simulated`, on 14 shared cores. One node's code is real, and so is etcd. The other machines are stand-ins in the
+same process, no service runs, and there is no network.
+
+| | Simulated |
+|---|---|
+| A node's sessions with 999 peers | 5,994 connections and 231 MB, both ends together; made in 0.9 s |
+| Its heartbeats, idle | 1.6% of a core |
+| Announcing one deploy to all | 282 ms of CPU, both ends together |
+| The catalog | 46 MB. A mirror takes 85 MB, loads in 5.2 s, and is read from its cache in 4.3 s |
+| A lost site's 4,285 changes reach every machine | 37 s, with one etcd and all 1,000 watchers on those cores. No request waits for it |
+| A planner's look, and a mover's step | 0.10 ms and 1.9 ms |
+
+What still grows with the fleet: every node connects to every other, and mirrors every record. At this size that is a few
+hundred MB on each node. Ten times larger would need connections made on demand, and a partial mirror.
