@@ -153,18 +153,22 @@ func TestJitterCostsATransferLittle(t *testing.T) {
 func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := New(func() time.Duration { return 0 })
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		arrived, err := pacer.Admit(ctx, 1<<30)
+		admit := func(bytes int) (func(), error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return pacer.Admit(ctx, bytes)
+		}
+		arrived, err := admit(1 << 30)
 		if err != nil {
 			t.Fatalf("a request larger than the window: %v", err)
 		}
-		if _, err := pacer.Admit(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		<-time.After(time.Minute) // past its spacing, so that only the window can hold the next one back
+		if _, err := admit(1); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("a request beyond the window: %v", err)
 		}
 		arrived()
-		if _, err := pacer.Admit(t.Context(), 1); err != nil {
-			t.Fatal(err)
+		if _, err := admit(1); err != nil {
+			t.Fatalf("a request after the window has emptied: %v", err)
 		}
 	})
 }
