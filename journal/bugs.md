@@ -453,3 +453,12 @@ cause of four, and mending it alone did little. Printing the gate's state twice 
 645102516, those that the test hung included: 24 before, 17 with only the first change (and capture's), 3 with all. In round
 645102513: 13, 13 and 2. One of the last five followed no injected hang, so an app that slows down suddenly can still be killed.
 All three runs passed: the failed read itself was seen only once.
+
+## group: a recovery could use a term again
+
+- **What.** A voter whose replacement had committed, unknown to itself, won an election with its own vote and one other. That other
+  lost its disk, and all crashed. The recovery asks only the present voters, so it went on in the same term, where a second leader
+  could have been elected. No write was at risk, since a leaver's acknowledgements were already not counted. Now its vote is not either.
+- **Found by** the simulation, at seed 84398 of 100,000.
+- **A wrong guess:** to heed the term in every report, not only voters'. That seed still failed.
+- **Test:** `TestALeaderThatCommitsItsOwnRemovalTellsTheOthers`, which used to rely on just such an election.

@@ -32,14 +32,16 @@ type election struct {
 	said     canvass
 	resend   retry
 
-	backed    bool // a quorum would vote for this member
-	backedAt  time.Duration
-	unasked   bool // this member has voted without being asked, as it does to hand over
-	early     *earlyBallot
-	relayedTo id.Member      // which has been sent all of this member's log
-	accepted  *acceptedOffer // from the leader, and not yet acted on
-	votes     int            // cast since the leader was lost
-	decided   time.Duration  // when the election that it voted in should be over
+	backed     bool // a quorum would vote for this member
+	backedAt   time.Duration
+	unasked    bool // this member has voted without being asked, as it does to hand over
+	early      *earlyBallot
+	ballots    []contact // granted in ballotTerm, while a voter is leaving
+	ballotTerm id.Term
+	relayedTo  id.Member      // which has been sent all of this member's log
+	accepted   *acceptedOffer // from the leader, and not yet acted on
+	votes      int            // cast since the leader was lost
+	decided    time.Duration  // when the election that it voted in should be over
 }
 
 func (g *Group) tendElection() {
@@ -123,7 +125,40 @@ type earlyBallot struct {
 }
 
 func (g *Group) onBallot(b *ballot) {
-	g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!b.granted || g.last().before(b.last))})
+	granted := b.granted && !g.last().before(b.last)
+	if granted && g.roster.countVoters(g.stays) < g.roster.voters() {
+		g.countBallot()
+		return
+	}
+	g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!granted)})
+}
+
+// countBallot holds votes back from Raft until those of voters that stay are a
+// quorum. A term that was won with a leaver's vote could be known to one voter
+// only. If that lost its disk, a recovery would use the term again (I8).
+func (g *Group) countBallot() {
+	e := &g.election
+	if e.ballotTerm != g.term {
+		e.ballots, e.ballotTerm = nil, g.term
+	}
+	if !slices.Contains(e.ballots, g.sender) {
+		e.ballots = append(e.ballots, g.sender)
+	}
+	if !g.roster.hasQuorum(func(m *Member) bool {
+		return g.stays(m) && (m.ID == g.self || slices.ContainsFunc(e.ballots, func(c contact) bool { return c.id == m.ID }))
+	}) {
+		return
+	}
+	for _, g.sender = range e.ballots {
+		if g.self != 0 && g.lead == nil {
+			g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{})
+		}
+	}
+}
+
+// stays is false of a voter whose leaving is pending, and would leave a bare quorum (see countable).
+func (g *Group) stays(m *Member) bool {
+	return !slices.ContainsFunc(g.pending, func(next *Roster) bool { return !next.isVoter(m.ID) && next.voters() <= 2*next.F })
 }
 
 func (g *Group) knowsVoters(c canvass) bool { return c.roster != nil && c.roster.sameVoters(g.roster) }
@@ -163,7 +198,7 @@ func (g *Group) campaign() {
 func (g *Group) backs(m *Member) bool {
 	c, heard := g.election.heard[m.ID]
 	last := g.last()
-	return m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.bar)
+	return g.stays(m) && (m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.bar))
 }
 
 // outranks reports whether a voter should get the chance to stand first: one with

@@ -153,10 +153,14 @@ func TestALeaderThatCommitsItsOwnRemovalTellsTheOthers(t *testing.T) {
 	}
 	deliver(t, g, 0, 1, 2, &appendEntries{prev: Origin, commit: 1, entries: []wal.Entry{{Term: 2, Type: entryRoster, Data: change}}})
 	g.LivenessChanged(0, "a")
-	for _, now := range []time.Duration{time.Second, 2 * time.Second} { // the first member is given its chance
-		deliver(t, g, now, 3, 2, &canvass{last: Origin, roster: threeVoters, free: true})
+	for _, from := range []id.Member{1, 3} {
+		deliver(t, g, 2*time.Second, from, 2, &canvass{last: Origin, roster: threeVoters, free: true, resigned: 2})
 	}
 	deliver(t, g, 2*time.Second, 3, 3, &ballot{granted: true, last: Origin})
+	if s := g.Standing(); s.Term != 3 || s.Leader != "" {
+		t.Fatalf("it must stand, and not win with a vote of its own that is about to go: %+v", s)
+	}
+	deliver(t, g, 2*time.Second, 1, 3, &ballot{granted: true, last: Origin})
 	deliver(t, g, 2*time.Second, 3, 3, &ack{index: 3, voter: true})
 	g.Outbox()
 	deliver(t, g, 2*time.Second, 1, 3, &ack{index: 3, voter: true})
