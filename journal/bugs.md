@@ -462,3 +462,10 @@ All three runs passed: the failed read itself was seen only once.
 - **Found by** the simulation, at seed 84398 of 100,000.
 - **A wrong guess:** to heed the term in every report, not only voters'. That seed still failed.
 - **Test:** `TestALeaderThatCommitsItsOwnRemovalTellsTheOthers`, which used to rely on just such an election.
+
+## follow: a leader that never committed dropped a cut that another then finished
+
+- **What.** A new leader may start its app before its first commit, and drops any unfinished cut to do so. If a member with the
+  rest of that cut then won the next term, the rest arrived without its beginning. The copy saw that and stopped, so it cost a rebuild.
+- **Found by** the simulation, at seed 98347.
+- **Test:** `TestALeaderThatNeverCommittedFinishesTheCutThatItSetAside`.

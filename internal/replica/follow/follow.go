@@ -42,6 +42,9 @@ type Follower struct {
 	unfinished id.Term
 	// sealed is set while the cuts in the log are this volume's own tentative versions.
 	sealed bool
+	// setAside is set from when Lead drops an unfinished cut until the next entry. A
+	// leader may start before it has committed one, and another can then finish that cut.
+	setAside bool
 }
 
 // Found commits the volume's newest version as the start of a new log, durably.
@@ -100,8 +103,8 @@ func (f *Follower) Checkpoint() (logMark []byte, err error) {
 // Lead says that every cut from now on is one that the volume's head has sealed,
 // and so needs only to be committed, not decoded.
 func (f *Follower) Lead() {
-	f.Reset()
-	f.sealed = true
+	interrupted := f.Reset()
+	f.sealed, f.setAside = true, interrupted
 }
 
 // Reset drops the head and all that is not committed (I4). If that interrupts a
@@ -110,10 +113,10 @@ func (f *Follower) Reset() (interrupted bool) {
 	f.foreseen.decoding.Lock()
 	defer f.foreseen.decoding.Unlock()
 	f.foreseen.drop()
-	interrupted = f.unfinished != 0
+	interrupted = f.unfinished != 0 || f.setAside
 	f.applier.Reset()
 	f.volume.Rollback()
-	f.unfinished, f.sealed = 0, false
+	f.unfinished, f.sealed, f.setAside = 0, false, false
 	return interrupted
 }
 
@@ -144,6 +147,7 @@ func (f *Follower) Apply(term id.Term, data, logMark []byte) (entry.Entry, error
 
 // commit takes in an entry. If it is decoded, the volume has its bytes already.
 func (f *Follower) commit(term id.Term, data, logMark []byte, decoded bool) (entry.Entry, error) {
+	f.setAside = false
 	if f.unfinished != 0 && f.unfinished != term {
 		f.discard()
 	}

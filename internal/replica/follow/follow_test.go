@@ -169,6 +169,23 @@ func TestAnUnfinishedCutIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestALeaderThatNeverCommittedFinishesTheCutThatItSetAside(t *testing.T) {
+	parts, m := newLeader(t).cut("a", 2), newMember(t)
+	m.apply(1, parts[0])
+	m.Lead()
+	if interrupted := m.Reset(); !interrupted {
+		t.Fatal("Reset did not ask for the first part again")
+	}
+	m.applied = m.Mark()[0]
+	m.apply(1, parts[0])
+
+	m.Lead()
+	m.apply(2, nil)
+	if interrupted := m.Reset(); interrupted {
+		t.Error("Reset asked for a cut that a new term has ended")
+	}
+}
+
 func TestADeposedLeaderFinishesItsOwnCutAsABackup(t *testing.T) {
 	leader := newLeader(t)
 	parts := leader.cut("a", 2)
