@@ -460,6 +460,10 @@ All three runs passed: the failed read itself was seen only once.
   lost its disk, and all crashed. The recovery asks only the present voters, so it went on in the same term, where a second leader
   could have been elected. No write was at risk, since a leaver's acknowledgements were already not counted. Now its vote is not either.
 - **Found by** the simulation, at seed 84398 of 100,000.
+- **The first fix** still passed a leaver's ballot on to Raft, where it could stand in for the candidate's own unsynced vote. A review
+  found that, and no test holds it.
+- **Its price,** found by reading: with f of 2 or more, a group with a removal pending, one voter down and another still catching up
+  after a recovery waits for the one that is down.
 - **A wrong guess:** to heed the term in every report, not only voters'. That seed still failed.
 - **Test:** `TestALeaderThatCommitsItsOwnRemovalTellsTheOthers`, which used to rely on just such an election.
 

@@ -36,7 +36,7 @@ type election struct {
 	backedAt   time.Duration
 	unasked    bool // this member has voted without being asked, as it does to hand over
 	early      *earlyBallot
-	ballots    []contact // granted in ballotTerm, while a voter is leaving
+	ballots    []contact // granted in ballotTerm by those that stay, while a voter is leaving
 	ballotTerm id.Term
 	relayedTo  id.Member      // which has been sent all of this member's log
 	accepted   *acceptedOffer // from the leader, and not yet acted on
@@ -141,7 +141,7 @@ func (g *Group) countBallot() {
 	if e.ballotTerm != g.term {
 		e.ballots, e.ballotTerm = nil, g.term
 	}
-	if !slices.Contains(e.ballots, g.sender) {
+	if m := g.roster.member(g.sender.id); m != nil && g.stays(m) && !slices.Contains(e.ballots, g.sender) {
 		e.ballots = append(e.ballots, g.sender)
 	}
 	if !g.roster.hasQuorum(func(m *Member) bool {
