@@ -53,7 +53,9 @@ func newStreet(t *testing.T, disk string, rate float64, limits ...string) street
 }
 
 func (s street) neighbour() *rig.Service {
-	return s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(rig.Spec{"scratch": []string{"cache"}}), "--primary", "london")
+	// On a large machine its threads alone would pass the limit on processes, before it could test any other.
+	changes := rig.Spec{"scratch": []string{"cache"}, "env": rig.Spec{"GOMAXPROCS": "8"}}
+	return s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(changes), "--primary", "london")
 }
 
 // wentOn demands that the honest service works, and was never restarted.
