@@ -3,7 +3,7 @@
 Commit **610bb50** is the first that runs the whole main job. The bare leg is from the next commit to the benchmark,
 3c62ec1, which changes nothing in Driftwell (see below). Each figure is from one run, not a median of three.
 
-**No run at full size has yet been made on a quiet machine.** The nearest is the first below. In it no promise was
+**The baseline never ran at full size on a quiet machine;** [later commits did](main-job.md), on separate ones. The nearest is the first below. In it no promise was
 broken, both means were narrowly within their targets, and the p99 score missed its target four to five times over. Its
 generator was late, so none of its waits count.
 

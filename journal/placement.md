@@ -48,6 +48,10 @@ At 610bb50, each on an idle 8-core virtual machine, with no promise broken and n
 
 The copy at 734 s began as that run was closing.
 
+Again at 2aab770, with 1 GiB and 40% load, on machines whose hosts were busy, so that the generator was 5 to 12 ms late: the swing's means
+were 0.48× and 1.08×, with one copy in 10 minutes once demand had swung, and the primary reached a crowd in 7 to 9 s. At 20% load the
+session's mean was 0.68×, with a generator 2.03 ms late.
+
 ## A simulated fleet
 
 `make placesim SIMFLAGS='-data DIR'` at 32917ea, with measured round trips between 70 cities and 5,000 services, of which

@@ -1,0 +1,38 @@
+# The main job at full size
+
+The figures are in [docs/performance.md](../docs/performance.md). This is how the day went each time that it was played at 8 GiB and the
+full load, all at `session`, and what holds it back. No promise was broken in any.
+
+| Commit | Where | Score | Mean | What dominated |
+|---|---|---|---|---|
+| fd9fc2a, before any work on speed | separate machines | 3,450 ms | 55.0 ms | A cold primary: 40 s of backlog after the deploy, and again after the second fault |
+| 3aa49ae | the same | 3,937 ms | 57.7 ms | One machine lost a quarter of its cores to its host, and saturated as primary; 15 s of backlog after the second fault |
+| e2e87f2 | the same, less that machine | 4,496 ms | 38.5 ms | 15 to 20 s of backlog after each fault |
+| e2e87f2 | 18 cores of one machine, beside builds | 1,437 ms, void | 33.6 ms | The generator was 11 ms late. Backlogs took 5 to 10 s |
+
+**So the score on separate machines did not improve,** though the steady state and the short day did. It is set by one event. 1% of a
+continent's writes is 5 s of its peak, so a backlog that outlasts the 5 s of grace by as much again *is* the p99, whatever else happens.
+
+## Where the time goes
+
+1. **After a failover, the new primary has 1.6 s of writes to catch up on, with cold caches,** while its readers restart and their reads fall on it.
+   On 8 cores it has little to spare over 1,200 writes a second, so that takes 15 to 20 s. Those two spells also add more to the mean than the
+   whole margin at `session`. [Tried](handover.md#a-cold-primary-and-a-backlog-that-never-cleared): advising the kernel of hot blocks, handing it
+   their pages, and a gate that tells queueing from slowness. With the faster write path they halved the spell and ended the one after a deploy.
+2. **Between faults p99 is 20 to 80 ms** on those machines. In the five minutes when the single machine seems to have been left alone, it was 10 to 20 ms,
+   at up to 3,500 requests/s on the busy continent. That is [SQLite's checkpoint](write-path.md#it-is-sqlites-checkpoint), and waking threads.
+3. **A new service has no copy overseas for its first 85 to 100 s,** which alone is about 1% of those continents' reads. The copies now begin after 4 to 10 s and
+   run near the link's rate, so only a day that begins with them can meet the score at `session`. The benchmark also prints the score less the day's first tenth.
+4. **Some clients change site faster than a packet.** The load is kept as it was, for comparison, and the score is also printed without them.
+
+## Wrong guesses
+
+- That write capacity, which doubled, would clear the backlogs. It was measured warm, at 256 MiB and on 18 cores. None of the three holds after a failover.
+- That a day at 1 GiB and 40% load said much about the full one. Its score was 42 ms.
+- That separate machines would be quieter than one. They share hosts, and each wake-up costs more there.
+
+## What to try next
+
+- Keep a mount warm on the standby, or turn its live reader's mount into the primary's.
+- Give the primary's container a higher CPU weight than readers, and send reads to the other near copy while there is a backlog.
+- Run it on machines with cores of their own, to tell the design's share from the hosts'.
