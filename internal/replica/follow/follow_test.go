@@ -177,8 +177,11 @@ func TestALeaderThatNeverCommittedFinishesTheCutThatItSetAside(t *testing.T) {
 		t.Fatal("Reset did not ask for the first part again")
 	}
 	m.applied = m.Mark()[0]
-	m.apply(1, parts[0])
+	m.apply(1, parts...)
+	m.expect(2, "a")
 
+	m = newMember(t)
+	m.apply(1, parts[0])
 	m.Lead()
 	m.apply(2, nil)
 	if interrupted := m.Reset(); interrupted {
