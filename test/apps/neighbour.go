@@ -64,7 +64,7 @@ func startNeighbour(dir string) (http.Handler, error) {
 }
 
 func burn() {
-	for range 4 * runtime.GOMAXPROCS(0) {
+	for range 4 * min(runtime.NumCPU(), 8) {
 		go func() {
 			for runtime.LockOSThread(); ; {
 				_ = time.Now()
