@@ -24,6 +24,9 @@ and a p99 of 2.0. Every session read was answered on its client's continent.
 **The linearizable median meets its target with no room**, and missed it in one run of three. About 0.3 ms of the last step
 is a truer test network, which does nothing for a real one.
 
+**At 1 GiB it just misses.** With `-length 15s`, quiet, caee121 and ecfaa75 in turn: session medians of 2.17, 2.00 and 2.00 ms became 1.57,
+1.50 and 1.46, and linearizable ones of 3.17, 3.00 and 3.07 became 2.05, 2.02 and 1.92. Each ran its own generator and test network.
+
 | Linearizable, 7fb9b9e, the middle run | p50 | p90 | p99 |
 |---|---|---|---|
 | in the generator | 0.10 | 0.38 | 1.18 |
