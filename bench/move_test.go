@@ -170,7 +170,7 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
 	around, unanswered := span{fault.from - time.Second, fault.to}, unansweredIn(record)
 	maps.DeleteFunc(unanswered, func(_ uint32, last load.Attempt) bool { return !around.holds(last.Due) })
-	// Only a write that reached the lost machine has an excuse. Cutting the power takes a moment.
+	// Only a write that reached the lost machine may be in doubt. Cutting the power takes a moment.
 	running := span{around.from, fault.from + oceanRTT}
 	// Clients go on choosing a dead gateway until its health check has timed out.
 	unnoticed := span{around.from, fault.from + 1500*time.Millisecond}
@@ -185,6 +185,9 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	}
 	m.table.Notef("writes that the power loss left in doubt", "%d, and %d with no key whose gateway it took", inDoubt, keyless)
 	m.table.AtMost("other requests then with no answer", "%.0f", float64(len(unanswered)-inDoubt-keyless), 0)
+	// Those two rows only tell the causes apart. What was due after the fault has no excuse.
+	after := fault.spread(m.waits, load.Write).Unanswered + fault.spread(m.waits, load.Read).Unanswered
+	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(after), 0)
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
