@@ -41,7 +41,7 @@ type street struct {
 
 const streetNode = "london-1"
 
-func newStreet(t *testing.T, disk string, rate float64, limits ...string) street {
+func newStreet(t *testing.T, disk string, limits ...string) street {
 	t.Parallel()
 	topology := rig.Sites(4*time.Millisecond, "london", "paris", "rome")
 	for i := range topology.Sites {
@@ -49,7 +49,7 @@ func newStreet(t *testing.T, disk string, rate float64, limits ...string) street
 	}
 	c := rig.Up(t, topology)
 	honest := c.Tenant("alice", "--domains", "alice.example").Deploy(rig.Quaystall().With(rig.Spec{"hosts": []string{"book.example"}}), "--primary", "london")
-	return street{c, c.Tenant("mallory", limits...), honest, honest.Load(load.Config{Rate: rate, Patience: rig.Patience, MaxInFlight: maxInFlight})}
+	return street{c, c.Tenant("mallory", limits...), honest, honest.Load(load.Config{Rate: 100, Patience: rig.Patience, MaxInFlight: maxInFlight})}
 }
 
 func (s street) neighbour() *rig.Service {
@@ -92,7 +92,7 @@ func says(t *testing.T, answer rig.Answer, words string) {
 }
 
 func TestATenantReachesOnlyItsOwnServices(t *testing.T) {
-	s := newStreet(t, "4GiB", 100)
+	s := newStreet(t, "4GiB")
 	own := s.neighbour()
 	for _, args := range [][]string{
 		{"status"}, {"logs"}, {"events"}, {"verify"}, {"releases"}, {"rollback"}, {"plan"}, {"delete", "--yes"}, {"move", "--primary", "paris"},
@@ -137,7 +137,7 @@ func TestATenantReachesOnlyItsOwnServices(t *testing.T) {
 }
 
 func TestAHostileAppHarmsOnlyItself(t *testing.T) {
-	s := newStreet(t, "4GiB", 100, "--memory", "256MiB", "--disk", "64MiB", "--cpus", "0.5", "--processes", "64")
+	s := newStreet(t, "4GiB", "--memory", "256MiB", "--disk", "64MiB", "--cpus", "0.5", "--processes", "64")
 	n := s.neighbour()
 	for _, path := range []string{"/tmp/fill", "/fill", "/data/cache/fill", "/data/fill"} {
 		says(t, n.Expect("200", streetNode, "POST /fill?path="+path, ""), syscall.ENOSPC.Error())
@@ -162,15 +162,15 @@ func TestAHostileAppHarmsOnlyItself(t *testing.T) {
 }
 
 // Its quota is larger than the disk, so only the node's own rule stops it. The
-// honest service is too quiet for the flood to be paced, which would take minutes.
+// flood is paced beside the honest service, so this takes minutes.
 func TestAnAppThatFillsTheNodesDiskIsToldAndCanStillDelete(t *testing.T) {
-	s := newStreet(t, "2GiB", 25, "--disk", "100GiB")
+	s := newStreet(t, "2GiB", "--disk", "100GiB")
 	n := s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(rig.Spec{"limits": rig.Spec{"request_timeout": "5m", "log": "64MiB"}}), "--primary", "london")
 	n.Expect("200", streetNode, "POST /blobs/old?bytes=1000", "")
 	b := &bounded{Service: n, t: t}
 	filling := b.write(streetNode, "POST /fill?keep&path=/data/blobs/%x", "hoard")
 	says(t, b.succeed(filling), syscall.ENOSPC.Error())
-	s.clients.Writes(30)
+	s.clients.Writes(50)
 	b.succeed(b.write(streetNode, "DELETE /blobs/hoard"))
 	b.succeed(b.write(streetNode, "POST /blobs/again?bytes=1000"))
 	s.wentOn()
@@ -199,7 +199,7 @@ func imageWith(c *rig.Cluster, content []byte, headers ...tar.Header) string {
 }
 
 func TestBadInputIsRefusedAndTheNeighboursGoOn(t *testing.T) {
-	s := newStreet(t, "4GiB", 100, "--image", "256MiB")
+	s := newStreet(t, "4GiB", "--image", "256MiB")
 	spec, outside := rig.Hostile(apps.Neighbour).With(rig.Spec{"limits": rig.Spec{"body": "1MiB"}}), t.TempDir()
 	for words, headers := range map[string][]tar.Header{
 		`".." element`:   {{Name: "../../escaped"}},
