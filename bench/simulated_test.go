@@ -188,7 +188,7 @@ func fillCatalog(b *testing.B, client *clientv3.Client) (services []id.Service, 
 	for i := range *simMachines {
 		put("node."+string(simNode(i)), catalog.Node{Name: simNode(i), Site: id.Site(fmt.Sprint("site", i%simSites)), Addr: "192.0.2.1:7400"})
 	}
-	declared, err := spec.Parse("spec", []byte("{name: any, image: app.tar, port: 8080, state: /data, health: /healthz, reads: [GET /]}"))
+	declared, err := spec.Parse("spec", []byte("{name: any, image: app.tar, port: 8080, state: /data, health: /healthz, reads: [GET /], readers: snapshot}"))
 	must(b, err)
 	for i := range *simServices {
 		declared.Name = fmt.Sprint("service-", i)

@@ -6,6 +6,7 @@ scratch: [data/cache, data/locks, data/log, data/tmp, sessions]
 env: {ADMIN_PASSWORD: change-me-please}
 health: /dokuwiki/doku.php
 consistency: session
+readers: snapshot
 reads:
   - GET /
 writes:

@@ -5,5 +5,6 @@ state: /pb_data
 env: {ADMIN_EMAIL: admin@example.com, ADMIN_PASSWORD: change-me-please}
 health: /api/health
 consistency: session
+readers: snapshot
 reads:
   - GET /

@@ -4,6 +4,7 @@ port: 7379
 state: /var/lib/redis
 health: /PING
 consistency: session
+readers: snapshot
 reads: # Webdis takes any command by GET, so each that only reads is named
   - GET /GET/
   - GET /MGET/

@@ -120,9 +120,26 @@ func newDeployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printDeployed(cmd, deployed, *asJSON)
+		if err := printDeployed(cmd, deployed, *asJSON); err != nil {
+			return err
+		}
+		if advice := file.advice(deployed); advice != "" {
+			note(cmd, "%s", advice)
+		}
+		return nil
 	}
 	return cmd
+}
+
+// advice returns one line about what a deploy cannot tell the tenant but `check` can, or nothing.
+func (f specFile) advice(deployed admin.Deployed) string {
+	switch {
+	case f.HasWeakReads() && f.Readers == spec.ReadersNone:
+		return fmt.Sprintf("With `readers: none` the primary answers every read, whatever its level; `driftwell check %s` says which readers the app can have.", f.path)
+	case deployed.Release == 1 && !deployed.Unchanged:
+		return fmt.Sprintf("Only what the app keeps under %s is replicated; `driftwell check %s` tests that this is all of its data.", f.State, f.path)
+	}
+	return ""
 }
 
 func deploy(ctx context.Context, client *admin.Client, file specFile, request admin.Deployment, importDir string, progress *display) (admin.Deployed, error) {

@@ -30,7 +30,9 @@ state: %s # the one directory that is replicated
 
 # Whatever matches no read is a write, and goes to the primary. If no GET changes
 # anything, uncomment these lines, and copies near your users will answer them.
+# "driftwell check" says which kind of reader is right for the app.
 # consistency: session
+# readers: snapshot
 # reads:
 #   - GET /
 

@@ -23,6 +23,7 @@ name: shop
 image: shop.tar
 port: 80
 state: /data
+readers: snapshot
 reads:
   - GET /
   - {match: GET /session, consistency: session}

@@ -130,7 +130,7 @@ func Default() Spec {
 		Consistency: consistency.Linearizable,
 		F:           1,
 		Copies:      5,
-		Readers:     ReadersSnapshot,
+		Readers:     ReadersNone,
 		Placement:   PlacementAuto,
 		Sleep:       5 * time.Minute,
 		Staleness:   2 * time.Second,
@@ -163,12 +163,16 @@ func (s Spec) CheckSuccessor(next Spec) error {
 	return nil
 }
 
+// HasWeakReads reports whether the level of any read would let a reader answer it alone.
+func (s Spec) HasWeakReads() bool {
+	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
+}
+
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next routes differently.
 func (s Spec) MayUndercut(next Spec) bool {
-	weak := slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
-	return weak && s.Readers != ReadersNone && !alike
+	return s.HasWeakReads() && s.Readers != ReadersNone && !alike
 }
 
 // Equal reports whether two specs declare the same service. Where the image

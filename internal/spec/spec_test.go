@@ -8,7 +8,7 @@ import (
 
 func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 	const (
-		strict = "reads: [GET /]\n"
+		strict = "reads: [GET /]\nreaders: snapshot\n"
 		lax    = strict + "consistency: bounded-staleness\n"
 	)
 	for _, tc := range []struct {
@@ -20,7 +20,7 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 		{lax, lax + "staleness: 1s", true},
 		{lax, lax + "staleness: 1m", false},
 		{lax, lax + "env: {A: b}", false},
-		{lax + "readers: none", strict, false},
+		{"reads: [GET /]\nconsistency: eventual", strict, false},
 		{strict, "", false},
 	} {
 		old, oldErr := spec.Parse("old", []byte(minimal+tc.old))

@@ -19,12 +19,12 @@ import (
 // Spec is a service's driftwell.yaml. Its image is an [images.App] or a path.
 type Spec map[string]any
 
-// Quaystall returns a spec for the example app, at the default level and reader.
+// Quaystall returns a spec for the example app, at the default level and with snapshot readers.
 // It stays where it is put, unless "placement" is changed to "auto".
 func Quaystall() Spec {
 	return Spec{
 		"name": "quaystall", "image": images.Quaystall, "port": 8080, "state": "/data",
-		"health": "/healthz", "reads": []any{"GET /"}, "placement": "manual",
+		"health": "/healthz", "reads": []any{"GET /"}, "readers": "snapshot", "placement": "manual",
 	}
 }
 
