@@ -56,3 +56,5 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The baseline](baseline.md) | How did the first whole day go? |
 | [The main job](main-job.md) | What holds back a whole day at full size? |
 | [Bugs](bugs.md) | Each real one, with the test that now holds it. |
+
+[open.md](open.md) lists the known defects and missed targets.
