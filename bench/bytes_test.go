@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -149,8 +149,8 @@ func deployAtHome(b *testing.B, spec rig.Spec, seed string) *rig.Service {
 		}
 	}
 	service := Deploy(rig.Up(b, topology), spec, seed, homeSite)
-	if !slices.ContainsFunc(service.AwaitRedundant().Members, func(m census.MemberStatus) bool {
-		return m.Site == nearSite && m.Role == census.RoleBackup
+	if !slices.ContainsFunc(service.AwaitRedundant().Members, func(m status.MemberStatus) bool {
+		return m.Site == nearSite && m.Role == status.RoleBackup
 	}) {
 		service.Cluster.Run("copy", "add", service.Name, "--site", nearSite)
 	}
@@ -225,7 +225,7 @@ func absence(table *Table, service *rig.Service, writers *rig.Load, away time.Du
 	Hold(c.T, away)
 	back := time.Now()
 	c.Must(c.Start(c.T.Context(), nearNode))
-	for status := (census.Status{}); !caughtUp(status, nearNode) && time.Since(back) < 2*away+rig.Patience; {
+	for status := (status.Service{}); !caughtUp(status, nearNode) && time.Since(back) < 2*away+rig.Patience; {
 		Hold(c.T, time.Second)
 		c.Must(c.TryJSON(&status, "status", service.Name))
 	}
@@ -246,10 +246,10 @@ func absence(table *Table, service *rig.Service, writers *rig.Load, away time.Du
 }
 
 // caughtUp allows for the versions that are on their way.
-func caughtUp(status census.Status, node string) bool {
+func caughtUp(reported status.Service, node string) bool {
 	const inFlight = 200
-	return slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool {
-		return string(m.Node) == node && m.Up && m.Role == census.RoleBackup && m.Version+inFlight >= status.Version
+	return slices.ContainsFunc(reported.Members, func(m status.MemberStatus) bool {
+		return string(m.Node) == node && m.Up && m.Role == status.RoleBackup && m.Version+inFlight >= reported.Version
 	})
 }
 

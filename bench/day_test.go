@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -74,7 +74,7 @@ type mark struct {
 // roster is the members at one moment.
 type roster struct {
 	At      time.Duration
-	Members []census.MemberStatus
+	Members []status.MemberStatus
 }
 
 // newDay deploys Quaystall at the first site, and tells it nothing more.
@@ -101,7 +101,7 @@ func (d *day) begin(curve demandCurve) {
 func (d *day) watch(done <-chan struct{}) {
 	var last string
 	for tick := time.Tick(censusEvery); ; {
-		var status census.Status
+		var status status.Service
 		if d.Cluster.TryJSON(&status, "status", d.Name) == nil && status.Primary.Node != "" {
 			d.censuses = append(d.censuses, roster{d.clients.Elapsed(), status.Members})
 			var shape string
@@ -189,7 +189,7 @@ func (d *day) marks(kind string) (marks []mark) {
 // mostCopies counts those in transit, and those on a dead machine that the group still lists.
 func (d *day) mostCopies() (most int) {
 	for _, c := range d.censuses {
-		most = max(most, len(slices.DeleteFunc(slices.Clone(c.Members), func(m census.MemberStatus) bool { return m.Role == census.RoleWitness })))
+		most = max(most, len(slices.DeleteFunc(slices.Clone(c.Members), func(m status.MemberStatus) bool { return m.Role == status.RoleWitness })))
 	}
 	return most
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 )
 
@@ -143,11 +143,11 @@ func (c *canvas) plot(title string, curves [][]float64, ticks []float64, scale f
 func (c *canvas) lanes(censuses []roster) {
 	c.text(plotLeft, c.y+22, "start", ink, 12, "members: thick is the primary, medium a backup, grey a copy in transit, thin a witness")
 	c.y += 30
-	thickness := map[census.Role]float64{census.RolePrimary: 14, census.RoleBackup: 6, census.RoleCopying: 6, census.RoleWitness: 1.5}
+	thickness := map[status.Role]float64{status.RolePrimary: 14, status.RoleBackup: 6, status.RoleCopying: 6, status.RoleWitness: 1.5}
 	for _, site := range slices.Concat(Continents...) {
 		middle := c.y + laneHeight/2
 		c.text(plotLeft-6, middle+4, "end", ink, 11, site)
-		role := func(i int) (best census.Role) {
+		role := func(i int) (best status.Role) {
 			for _, m := range censuses[i].Members {
 				if string(m.Site) == site && m.Up && thickness[m.Role] > thickness[best] {
 					best = m.Role
@@ -163,7 +163,7 @@ func (c *canvas) lanes(censuses []roster) {
 			if to < len(censuses) {
 				end = censuses[to].At
 			}
-			if role(from) == census.RoleCopying {
+			if role(from) == status.RoleCopying {
 				colour = "#bbbbbb"
 			}
 			if height := thickness[role(from)]; height > 0 {

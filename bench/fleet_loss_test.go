@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/test/check"

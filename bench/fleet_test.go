@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/test/check"

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -97,7 +97,7 @@ func BenchmarkMove(b *testing.B) {
 	Progressf("cutting the power of %s", primary)
 	fault := span{from: clients.Elapsed()}
 	stage.powerOff(primary)
-	service.Await("another primary", func(s census.Status) bool { return s.Primary.Node != "" && string(s.Primary.Node) != primary })
+	service.Await("another primary", func(s status.Service) bool { return s.Primary.Node != "" && string(s.Primary.Node) != primary })
 	Hold(b, 10*time.Second)
 	fault.to = clients.Elapsed()
 	events = event.Merge(500, slices.DeleteFunc(events, m.before(calm.to)), slices.DeleteFunc(c.Events(service.Name), m.before(fault.from)))

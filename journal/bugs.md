@@ -305,7 +305,7 @@ files was possible there, but not observed. Regression test: `TestABusyPeerIsNot
 work away and began more. Spreading attempts further would have slowed every recovery from a partition, because a dialler could
 not tell a busy peer from a dead path. Now it can: a server sends one line before TLS, which also carries the protocol's
 versions. Every attempt but the first waits for that line, at no cost in cryptography. The one that gets it has a minute, and
-the field to itself for 5 s, then 10, then 20. With `go test -race -c ./internal/control/admin`, and
+the field to itself for 5 s, then 10, then 20. With `go test -race -c ./internal/admin`, and
 `taskset -c 0,1 ./admin.test -test.parallel 16`, 13 and 12 of the 13 tests failed in two runs before, and none in one run
 after. Regression tests: `TestAPeerThatIsSlowerThanTheTimeoutIsReached`, `TestAHandshakeThatStallsIsOvertaken`.
 

@@ -30,7 +30,7 @@ If 70 gateways each reported 5,000 services at some 80 bytes, a refresh would mo
 asked twice: for the names of their 50 busiest, and then for the counts of the 50 that were chosen, with one sum over all.
 The figures shown are then complete, and only the choice is approximate.
 
-`go test ./internal/control/admin -run '^$' -bench Overview -benchmem` has four nodes with all 5,000 services busy at each:
+`go test ./internal/admin -run '^$' -bench Overview -benchmem` has four nodes with all 5,000 services busy at each:
 
 | | Time | Allocated, all nodes |
 |---|---|---|

@@ -17,10 +17,10 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"github.com/vbauerster/mpb/v8"
 
-	"github.com/driftwell/driftwell/internal/control/admin/admintest"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
-	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 

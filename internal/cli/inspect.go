@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -21,7 +21,7 @@ func yesOrNo(condition bool) string {
 	return "no"
 }
 
-func place(p census.Place) string {
+func place(p status.Place) string {
 	if p.Node == "" {
 		return "none"
 	}
@@ -61,7 +61,7 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func printStatus(cmd *cobra.Command, status census.Status, asJSON bool) error {
+func printStatus(cmd *cobra.Command, status status.Service, asJSON bool) error {
 	if asJSON {
 		return printJSON(cmd, status)
 	}
@@ -90,7 +90,7 @@ func printStatus(cmd *cobra.Command, status census.Status, asJSON bool) error {
 	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
 }
 
-func remark(m census.MemberStatus) string {
+func remark(m status.MemberStatus) string {
 	return strings.TrimSpace(m.Problem + amount(m.CopiedBytes, m.TotalBytes))
 }
 

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 )
 
 const (
@@ -100,12 +100,12 @@ func checkSettled(ctx context.Context, client *admin.Client) error {
 }
 
 func checkRedundant(ctx context.Context, client *admin.Client, name string) error {
-	status, err := client.Status(ctx, name)
+	service, err := client.Status(ctx, name)
 	if err != nil {
 		return fmt.Errorf("the service %s: %w", name, err)
 	}
-	if !status.Redundant || status.Primary == (census.Place{}) {
-		return fmt.Errorf("the service %s: %s", name, status.Problem)
+	if !service.Redundant || service.Primary == (status.Place{}) {
+		return fmt.Errorf("the service %s: %s", name, service.Problem)
 	}
 	return nil
 }

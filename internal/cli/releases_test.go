@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/control/release"
 )
 
 func TestSecretsAreReadAsWrittenAndNoMistakeShowsOne(t *testing.T) {

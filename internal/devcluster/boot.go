@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
 )

@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -123,7 +123,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(stateBytes, float64(member.StateBytes), service)
 		gauge(diskBytes, float64(member.DiskBytes), service)
 		gauge(logBytes, float64(member.LogBytes), service)
-		if member.Role == census.RolePrimary {
+		if member.Role == status.RolePrimary {
 			gauge(redundant, oneIf(member.Redundant), service)
 		}
 		if member.Asleep {

@@ -21,14 +21,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/container/outbound"
-	"github.com/driftwell/driftwell/internal/control/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
-	"github.com/driftwell/driftwell/internal/control/demand"
 	"github.com/driftwell/driftwell/internal/control/enrol"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -38,9 +40,7 @@ import (
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/release"
-	"github.com/driftwell/driftwell/internal/replica/room"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 // finishTimeout is how long a stopping node waits for requests in flight.
@@ -108,7 +108,7 @@ type node struct {
 	host    *replica.Host
 	gateway *gateway.Gateway
 	admin   *admin.Server
-	demand  *demand.Tally
+	demand  *telemetry.Demand
 	metrics *metrics
 }
 
@@ -195,10 +195,10 @@ func (n *node) openHost() error {
 	}
 	n.closers = append(n.closers, runtime.Close)
 	runtime.Outbound = &outbound.Policy{Rules: n.Outbound, Cluster: n.clusterAddresses}
-	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: room.ImageReserveBytes}); err != nil {
+	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: diskspace.ImageReserveBytes}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}
-	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: room.SpoolReserveBytes}); err != nil {
+	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: diskspace.SpoolReserveBytes}); err != nil {
 		return fmt.Errorf("open the spool: %w", err)
 	}
 	vault, err := release.NewVault(n.Credentials.SecretsKey)
@@ -218,7 +218,7 @@ func (n *node) openHost() error {
 
 func (n *node) openFrontDoors() {
 	n.metrics = newMetrics(n)
-	n.demand = &demand.Tally{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
+	n.demand = &telemetry.Demand{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
 	meter := new(traffic.Meter)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool,

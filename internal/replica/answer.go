@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // These answer the commands of an [operator.Client]. Recovery, snapshots and
@@ -65,12 +65,12 @@ func (h *Host) acceptRelease(_ context.Context, r operator.ReleaseRequest) (oper
 	return operator.ReleaseReply{Number: granted.Number, Unchanged: granted.State == release.Current && granted.Request != r.ID}, err
 }
 
-func (h *Host) committedBook(ctx context.Context, service id.Service) (reply operator.BookReply, err error) {
+func (h *Host) committedBook(ctx context.Context, service id.Service) (reply operator.HistoryReply, err error) {
 	t, err := h.tenure(service)
 	if err != nil {
 		return reply, err
 	}
-	reply.Book = t.releaser.book()
+	reply.History = t.releaser.book()
 	if phase := t.releaser.phase.Load(); phase != nil {
 		reply.Phase = *phase
 	}
@@ -95,7 +95,7 @@ func (h *Host) localLogs(_ context.Context, r operator.LogsRequest) (lines []ope
 			latest = line.Time.Round(0)
 		}
 		line.Time = latest
-		lines = append(lines, operator.LogLine{Node: h.Self, Series: m.outputSeries, Line: line})
+		lines = append(lines, operator.LogLine{Node: h.Self, Series: m.outputSeries, Number: line.Number, Time: line.Time, Source: line.Source, Text: line.Text})
 	}
 	return lines, nil
 }

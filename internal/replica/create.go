@@ -10,12 +10,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/internal/replica/follow"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -155,17 +155,17 @@ func (m *member) awaitRedundant(ctx context.Context, progress func(operator.Prog
 	last, deadline := map[operator.Progress]bool{}, time.Now().Add(stallTimeout)
 	for {
 		m.use(1)
-		c, err := census.Take(ctx, m.host.Peers, m.host.Catalog, m.host.Self, m.id.Name)
+		c, err := status.Collect(ctx, m.host.Peers, m.host.Catalog, m.host.Self, m.id.Name)
 		if err != nil {
 			return err
 		}
-		status, serving := c.Status(), c.Reports[c.Best].Serving
-		if status.Redundant && serving && len(c.Record.Members) >= m.spec().Voters() {
+		service, serving := c.Status(), c.Reports[c.Best].Serving
+		if service.Redundant && serving && len(c.Record.Members) >= m.spec().Voters() {
 			return nil
 		}
 		now := map[operator.Progress]bool{}
-		for _, member := range status.Members {
-			if member.Role == census.RoleCopying {
+		for _, member := range service.Members {
+			if member.Role == status.RoleCopying {
 				now[operator.Progress{Phase: "copying", Node: member.Node, Done: member.CopiedBytes, Total: member.TotalBytes}] = true
 			}
 		}
@@ -178,9 +178,9 @@ func (m *member) awaitRedundant(ctx context.Context, progress func(operator.Prog
 		last = now
 		if time.Now().After(deadline) {
 			if !serving {
-				return m.appError(errors.New(status.Problem))
+				return m.appError(errors.New(service.Problem))
 			}
-			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec().Voters(), status.Problem)
+			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.spec().Voters(), service.Problem)
 		}
 		if !notify.Sleep(ctx, operator.ProgressPoll) {
 			return context.Cause(ctx)

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/demand"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -18,7 +18,7 @@ type heardDemand struct {
 	reported notify.Signal
 }
 
-func (h *Host) hearDemand(_ context.Context, report demand.Report) (struct{}, error) {
+func (h *Host) hearDemand(_ context.Context, report telemetry.DemandReport) (struct{}, error) {
 	now := time.Now()
 	for name, count := range report.Counts {
 		record, _ := h.Catalog.Service(name)

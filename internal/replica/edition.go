@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -19,7 +19,7 @@ import (
 // edition is a store's committed book of releases. It never changes.
 type edition struct {
 	inode   volume.Inode
-	book    release.Book
+	book    release.History
 	current release.Release
 	// rules is the current spec as a gateway is told it.
 	rules string
@@ -50,7 +50,7 @@ func (s *store) openBook(ctx context.Context) (equipped id.Release, err error) {
 func (s *store) followBook() error {
 	view, old := s.volume.View(), s.edition.Load()
 	defer view.Close()
-	inode, err := release.Edition(view)
+	inode, err := release.Revision(view)
 	if err != nil || old != nil && old.inode == inode {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/room"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/transfer/pace"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -58,7 +58,7 @@ func backupsFirst(sources []id.Node, primary id.Node) []id.Node {
 }
 
 func isFull(err error) bool {
-	return errors.Is(err, room.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
+	return errors.Is(err, diskspace.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
 }
 
 func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, error) {
@@ -118,9 +118,9 @@ func (h *Host) paceFrom(source id.Node) transfer.Pace {
 		return h.Peers.LatestRTT(source)
 	})
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
-		if h.freeBytes() < room.CopyReserveBytes {
-			if h.sweepSpares(spareReserveBytes); h.freeBytes() < room.CopyReserveBytes {
-				return nil, room.ErrDiskFull
+		if h.freeBytes() < diskspace.CopyReserveBytes {
+			if h.sweepSpares(spareReserveBytes); h.freeBytes() < diskspace.CopyReserveBytes {
+				return nil, diskspace.ErrDiskFull
 			}
 		}
 		return pacer.Admit(ctx, bytes)

@@ -30,9 +30,10 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
-	"github.com/driftwell/driftwell/internal/control/atlas"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -40,8 +41,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/release"
-	"github.com/driftwell/driftwell/internal/replica/spare"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 // Catalog is the node's mirror of the catalog. Its reads never block.
@@ -82,8 +82,8 @@ type Config struct {
 type Host struct {
 	Config
 	logs     logKeeper
-	spares   spare.Store
-	atlas    *atlas.Atlas
+	spares   diskspace.RetainedCopies
+	atlas    *telemetry.Surveyor
 	turns    turns
 	activity fair.Activity
 
@@ -100,13 +100,13 @@ type Host struct {
 // NewHost returns a Host that answers its peers. It must then be run.
 func NewHost(cfg Config) (*Host, error) {
 	h := &Host{
-		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: spare.Store{Dir: filepath.Join(cfg.Dir, "spares")},
+		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: diskspace.RetainedCopies{Dir: filepath.Join(cfg.Dir, "spares")},
 		turns: newTurns(), members: map[id.Service]*member{}, founding: map[string]bool{},
 	}
 	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
 		return nil, err
 	}
-	h.atlas = atlas.New(atlas.Config{Site: h.Site, Peers: h.Peers, Nodes: h.Catalog.Nodes, FreeDiskBytes: h.freeBytes})
+	h.atlas = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: h.Site, Peers: h.Peers, Nodes: h.Catalog.Nodes, FreeDiskBytes: h.freeBytes})
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(h.livenessChanged)
 	h.handlePeers()

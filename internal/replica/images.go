@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/release"
 )
 
 // The kinds of container, as a service's log names them.

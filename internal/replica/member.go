@@ -20,8 +20,8 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
-	"github.com/driftwell/driftwell/internal/replica/room"
 	"github.com/driftwell/driftwell/internal/replica/wake"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -205,7 +205,7 @@ func (m *member) makeDir() error {
 func (m *member) volumeOptions() volume.Options {
 	return volume.Options{
 		QuotaBytes: m.spec().Resources.DiskBytes,
-		MaySpill:   func() bool { return m.host.freeBytes() >= room.FloorBytes },
+		MaySpill:   func() bool { return m.host.freeBytes() >= diskspace.FloorBytes },
 	}
 }
 

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"github.com/driftwell/driftwell/internal/control/demand"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 )
 
 // What hosts ask of each other, besides their groups' messages and an operator's commands.
@@ -21,7 +21,7 @@ const (
 )
 
 // callTimeout bounds a call that the other node can answer at once.
-const callTimeout = census.Timeout
+const callTimeout = status.Timeout
 
 // streamBufferBytes batches the small writes of a tar.
 const streamBufferBytes = 256 << 10
@@ -33,20 +33,20 @@ var (
 )
 
 func (h *Host) handlePeers() {
-	handle(h, census.Method, h.report)
+	handle(h, status.Method, h.report)
 	handle(h, operator.MethodLogs, h.localLogs)
 	handle(h, operator.MethodPin, h.pinCopies)
 	handle(h, operator.MethodDigest, h.digest)
 	handle(h, operator.MethodPlan, h.commitRequest)
 	handle(h, operator.MethodCommitted, h.committed)
-	handle(h, demand.Method, h.hearDemand)
+	handle(h, telemetry.DemandMethod, h.hearDemand)
 	handle(h, operator.MethodPlacement, h.localPlacement)
 	handle(h, operator.MethodRetire, h.commitTombstone)
 	handle(h, operator.MethodSurvey, h.surveyRemains)
 	handle(h, operator.MethodRecover, h.refound)
 	handle(h, operator.MethodRelease, h.acceptRelease)
 	handle(h, methodStage, h.stageImage)
-	handle(h, operator.MethodBook, h.committedBook)
+	handle(h, operator.MethodHistory, h.committedBook)
 	h.Peers.HandleStreamAbout(methodCopy, h.sendCopy)
 	h.Peers.HandleStreamAbout(operator.MethodExport, h.sendExport)
 	h.Peers.HandleStreamAbout(operator.MethodSnapshot, h.sendSnapshot)

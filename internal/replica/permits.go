@@ -80,7 +80,7 @@ func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urge
 		}
 	}
 	if len(sources) > 0 {
-		permit.From = p.host.atlas.Chart(ctx).Network.Nearest(site, sources)
+		permit.From = p.host.atlas.Topology(ctx).Network.Nearest(site, sources)
 	}
 	return permit
 }

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/atlas"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/room"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -116,14 +116,14 @@ func (p *placer) save() error {
 
 func (p *placer) look(ctx context.Context) operator.Placement {
 	h := p.member.host
-	chart := h.atlas.Chart(ctx)
+	chart := h.atlas.Topology(ctx)
 	p.steward.mu.Lock()
 	defer p.steward.mu.Unlock()
 	g := p.steward.survey()
-	seen := operator.Placement{Name: p.member.id.Name, Automatic: p.automatic(), Primary: census.Place{Node: h.Self, Site: h.Site}, Orders: p.memory().Orders}
+	seen := operator.Placement{Name: p.member.id.Name, Automatic: p.automatic(), Primary: status.Place{Node: h.Self, Site: h.Site}, Orders: p.memory().Orders}
 	for _, n := range g.Nodes {
 		if n.Full {
-			seen.Copies = append(seen.Copies, census.Place{Node: n.Name, Site: n.Site})
+			seen.Copies = append(seen.Copies, status.Place{Node: n.Name, Site: n.Site})
 		}
 	}
 	if !seen.Automatic {
@@ -142,20 +142,20 @@ func (p *placer) look(ctx context.Context) operator.Placement {
 	return seen
 }
 
-func (p *placer) situation(g mover.Group, chart atlas.Chart) placement.Situation {
+func (p *placer) situation(g mover.Group, chart telemetry.Topology) placement.Situation {
 	declared, stats := p.member.spec(), p.tenure.store.volume.Stats()
 	stateBytes := stats.StateBytes + stats.SystemBytes
 	s := placement.Situation{
 		Now: time.Now(), Network: chart.Network, History: &p.member.demand.history,
 		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: obstacle(g),
 		Needs: placement.Resources{
-			DiskBytes:   room.ForCopy(stateBytes),
+			DiskBytes:   diskspace.ForCopy(stateBytes),
 			MemoryBytes: max(declared.Resources.MemoryBytes, minMemoryBytes), CPUs: declared.Resources.CPUs,
 		},
 	}
 	for _, n := range g.Nodes {
 		free, known := chart.Free[n.Name]
-		full := known && free.DiskBytes < 2*room.WriteReserveBytes
+		full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
 		s.Nodes = append(s.Nodes, placement.Node{
 			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
 		})

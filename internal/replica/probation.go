@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -71,7 +71,7 @@ type probation struct {
 
 // promote makes the release current in the cut that is about to be sealed.
 func (p *probation) promote(head *volume.View) error {
-	return release.Edit(head, func(b release.Book) (release.Book, error) { return b.Promote(p.release.Number), nil })
+	return release.Edit(head, func(b release.History) (release.History, error) { return b.Promote(p.release.Number), nil })
 }
 
 // switchTo returns nil once a release's first cut has committed.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/bootclock"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 )
 

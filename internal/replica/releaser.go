@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -54,14 +54,14 @@ type releaser struct {
 
 	publishing sync.Mutex
 	// intended is the book that a request is about to commit, if any.
-	intended release.Book
+	intended release.History
 }
 
 func newReleaser(t *tenure) *releaser {
 	return &releaser{tenure: t, member: t.member, host: t.member.host}
 }
 
-func (r *releaser) book() release.Book { return r.tenure.store.edition.Load().book }
+func (r *releaser) book() release.History { return r.tenure.store.edition.Load().book }
 
 // accept returns the release that grants a request, once it is in the committed
 // book. It goes on if the caller does not wait.
@@ -89,7 +89,7 @@ func (r *releaser) accept(request release.Request, imageAt id.Node) (release.Rel
 	if err := r.stage(ctx, next, imageAt); err != nil {
 		return next, err
 	}
-	err = r.edit(ctx, func(b release.Book) (_ release.Book, err error) {
+	err = r.edit(ctx, func(b release.History) (_ release.History, err error) {
 		b, next, err = b.Begin(request, now)
 		return b, err
 	})
@@ -107,7 +107,7 @@ func (r *releaser) checkRoom(next spec.Spec) error {
 }
 
 // reserve claims the next release's hosts, and keeps its image from being pruned.
-func (r *releaser) reserve(ctx context.Context, intended release.Book) error {
+func (r *releaser) reserve(ctx context.Context, intended release.History) error {
 	r.intend(intended)
 	err := r.publish(ctx)
 	if errors.Is(err, catalog.ErrConflict) {
@@ -116,7 +116,7 @@ func (r *releaser) reserve(ctx context.Context, intended release.Book) error {
 	return err
 }
 
-func (r *releaser) intend(book release.Book) {
+func (r *releaser) intend(book release.History) {
 	r.publishing.Lock()
 	defer r.publishing.Unlock()
 	r.intended = book
@@ -168,7 +168,7 @@ func (r *releaser) stage(ctx context.Context, next release.Release, from id.Node
 
 // edit commits a change to the book. After an error it may still commit, but
 // not later than the start of the next primary, whose book the next edit sees.
-func (r *releaser) edit(ctx context.Context, change func(release.Book) (release.Book, error)) error {
+func (r *releaser) edit(ctx context.Context, change func(release.History) (release.History, error)) error {
 	r.editing.Lock()
 	defer r.editing.Unlock()
 	p, err := r.awaitPrimary(ctx)
@@ -219,7 +219,7 @@ func (r *releaser) conclude(ctx context.Context, pending release.Release, last e
 	if !failed || ctx.Err() != nil {
 		return err
 	}
-	if err := r.edit(ctx, func(b release.Book) (release.Book, error) {
+	if err := r.edit(ctx, func(b release.History) (release.History, error) {
 		return b.Fail(pending.Number, failure.Error(), failure.Output), nil
 	}); err != nil {
 		return err
@@ -232,7 +232,7 @@ func (r *releaser) conclude(ctx context.Context, pending release.Release, last e
 
 // attempt returns an [*operator.AppError] if the release itself is at fault.
 func (r *releaser) attempt(ctx context.Context, pending release.Release) error {
-	if err := r.edit(ctx, func(b release.Book) (release.Book, error) { return b.Attempt(pending.Number), nil }); err != nil {
+	if err := r.edit(ctx, func(b release.History) (release.History, error) { return b.Attempt(pending.Number), nil }); err != nil {
 		return err
 	}
 	if now, ok := r.book().Pending(); !ok || now.Number != pending.Number {

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/census"
 )
 
 // Stats returns the figures of this node's members.
-func (h *Host) Stats() []census.MemberStats {
-	var all []census.MemberStats
+func (h *Host) Stats() []status.MemberStats {
+	var all []status.MemberStats
 	for _, m := range h.allMembers() {
 		if r := m.report(); r.Role != "" {
 			all = append(all, r.MemberStats)
@@ -20,7 +20,7 @@ func (h *Host) Stats() []census.MemberStats {
 	return all
 }
 
-func (h *Host) report(_ context.Context, service id.Service) (r census.Report, err error) {
+func (h *Host) report(_ context.Context, service id.Service) (r status.Report, err error) {
 	if m := h.member(service); m != nil {
 		r = m.report()
 	}
@@ -31,7 +31,7 @@ func (h *Host) report(_ context.Context, service id.Service) (r census.Report, e
 	return r, nil
 }
 
-func (m *member) report() (r census.Report) {
+func (m *member) report() (r status.Report) {
 	r.Service = m.id
 	s := m.stay.Load()
 	if s == nil {
@@ -42,8 +42,8 @@ func (m *member) report() (r census.Report) {
 	}
 	r.Running, r.Group = true, s.driver.Status()
 	r.Problem, r.LogBytes = r.Group.Problem, r.Group.LogBytes
-	r.Role = census.RoleOf(r.Group.Kind, r.Group.HasCopy)
-	r.Indexing = r.Role == census.RoleCopying
+	r.Role = status.RoleOf(r.Group.Kind, r.Group.HasCopy)
+	r.Indexing = r.Role == status.RoleCopying
 	r.Asleep = !m.wakefulness.Awake()
 	if l := s.machine.shelf.label.Load(); l != nil {
 		r.Version, r.StateBytes, r.DiskBytes = l.stats.Version, l.stats.StateBytes, l.stats.DiskBytes
@@ -53,7 +53,7 @@ func (m *member) report() (r census.Report) {
 		codec := store.encoder.Stats()
 		r.Indexing = store.indexing.Load()
 		r.IndexBytes, r.IndexReady, r.DeltaFallbacks = codec.IndexBytes, codec.IndexReady, codec.Fallbacks
-		r.Reader, r.Release = store.reader.Stats(), store.edition.Load().current.Number
+		r.Reader, r.Release = status.ReaderStats(store.reader.Stats()), store.edition.Load().current.Number
 	}
 	if p := s.machine.progress.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
@@ -64,8 +64,8 @@ func (m *member) report() (r census.Report) {
 	return r
 }
 
-func (s *stay) describeLead(r *census.Report) {
-	r.Role, r.Plan, r.Lag = census.RolePrimary, s.machine.plan(), map[id.Node]uint64{}
+func (s *stay) describeLead(r *status.Report) {
+	r.Role, r.Plan, r.Lag = status.RolePrimary, s.machine.plan(), map[id.Node]uint64{}
 	voters, copies, f := 0, 0, s.member.spec().F
 	for _, m := range r.Group.Members {
 		r.Lag[m.Node] = uint64(r.Group.Commit - min(m.Match, r.Group.Commit))

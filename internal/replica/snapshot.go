@@ -9,10 +9,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )

@@ -10,7 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/room"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 const (
@@ -25,15 +25,15 @@ const (
 	spareReserveBytes = 1 << 30
 )
 
-// roomForWrite is [room.Room.ForWrite] for the primary. A full disk wakes the steward,
+// roomForWrite is [diskspace.Budget.ForWrite] for the primary. A full disk wakes the steward,
 // which may find another with more room.
 func (s *stay) roomForWrite(req *exchange.Request, stateBytes int64) error {
 	if req.Method == http.MethodDelete {
 		return s.room.ForDelete()
 	}
 	const copies = 2 // in the state and in the log
-	err := s.room.ForWrite(copies*req.Body.Len() + room.HeadroomBytes(stateBytes))
-	if last := s.nudgedAt.Load(); errors.Is(err, room.ErrDiskFull) && (last == nil || time.Since(*last) >= nudgeInterval) {
+	err := s.room.ForWrite(copies*req.Body.Len() + diskspace.HeadroomBytes(stateBytes))
+	if last := s.nudgedAt.Load(); errors.Is(err, diskspace.ErrDiskFull) && (last == nil || time.Since(*last) >= nudgeInterval) {
 		s.nudgedAt.Store(new(time.Now()))
 		s.member.changed.Broadcast()
 	}
@@ -52,7 +52,7 @@ func (s *stay) tendRoom(freeBytes int64) {
 		s.driver.Retain(wanted)
 	}
 	if s.room.Exhausted() {
-		s.fail(room.ErrDiskFull)
+		s.fail(diskspace.ErrDiskFull)
 	}
 }
 

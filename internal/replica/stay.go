@@ -9,11 +9,11 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/reader"
-	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 var (
@@ -50,7 +50,7 @@ type stay struct {
 	// founding is set until the first primary of a new group has started.
 	founding atomic.Bool
 	// leader is the last that the member knew of.
-	leader atomic.Pointer[census.Place]
+	leader atomic.Pointer[status.Place]
 	// nodes are those of the roster, and witness is this member's kind in it.
 	nodes   atomic.Pointer[[]id.Node]
 	witness atomic.Bool
@@ -58,7 +58,7 @@ type stay struct {
 	heir      atomic.Pointer[offer]
 	freshness reader.Freshness
 
-	room     *room.Room
+	room     *diskspace.Budget
 	nudgedAt atomic.Pointer[time.Time]
 	// Only the host's tick uses these.
 	retainedBytes int64
@@ -68,8 +68,8 @@ type stay struct {
 // startStay joins the group, or with found begins it from the volume on disk.
 func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	h := m.host
-	if h.freeBytes() < room.FloorBytes {
-		return nil, room.ErrDiskFull
+	if h.freeBytes() < diskspace.FloorBytes {
+		return nil, diskspace.ErrDiskFull
 	}
 	if err := m.makeDir(); err != nil {
 		return nil, err
@@ -81,11 +81,11 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	s := &stay{
 		member: m, logs: logs, started: make(chan struct{}),
 	}
-	s.room = &room.Room{FreeBytes: h.freeBytes, Log: s.log(), LimitBytes: func() int64 { return m.spec().Limits.LogBytes }}
+	s.room = &diskspace.Budget{FreeBytes: h.freeBytes, Log: s.log(), LimitBytes: func() int64 { return m.spec().Limits.LogBytes }}
 	s.retainedBytes = s.room.RetainBytes(h.freeBytes())
 	s.machine = newMachine(ctx, s)
 	s.nodes.Store(new([]id.Node))
-	s.leader.Store(&census.Place{})
+	s.leader.Store(&status.Place{})
 	mark, err := s.machine.open(ctx)
 	if err != nil {
 		return nil, err
@@ -123,21 +123,21 @@ func (s *stay) end(why error) {
 
 // observe takes in the group's standing. It returns why the stay must end, if it must.
 func (s *stay) observe() error {
-	status := s.driver.Status()
-	for _, m := range status.Members {
-		if m.Node == status.Leader {
-			s.leader.Store(&census.Place{Node: m.Node, Site: m.Site})
+	reported := s.driver.Status()
+	for _, m := range reported.Members {
+		if m.Node == reported.Leader {
+			s.leader.Store(&status.Place{Node: m.Node, Site: m.Site})
 		}
 	}
-	s.admitted.Store(status.Admitted && status.HasCopy)
-	s.nodes.Store(new(status.Nodes()))
-	s.witness.Store(status.Kind == driver.Witness)
+	s.admitted.Store(reported.Admitted && reported.HasCopy)
+	s.nodes.Store(new(reported.Nodes()))
+	s.witness.Store(reported.Kind == driver.Witness)
 	if err := s.fault(); err != nil {
 		return err
 	}
 	s.member.alert()
 	switch {
-	case !status.Removed:
+	case !reported.Removed:
 		s.removedAt = time.Time{}
 	case s.removedAt.IsZero():
 		s.removedAt = time.Now()
@@ -145,7 +145,7 @@ func (s *stay) observe() error {
 	case time.Since(s.removedAt) >= removedLinger:
 		return errRemoved
 	}
-	if status.Kind == driver.Witness && status.Admitted {
+	if reported.Kind == driver.Witness && reported.Admitted {
 		return s.machine.erase()
 	}
 	return nil

@@ -13,11 +13,11 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/operator"
-	"github.com/driftwell/driftwell/internal/replica/room"
 )
 
 const (
@@ -88,9 +88,9 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if errors.Is(s.tenure.stay.room.ForWrite(0), room.ErrDiskFull) {
-		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*room.WriteReserveBytes }
-		if s.tenure.stepDown(ctx, room.ErrDiskFull, roomy) == nil {
+	if errors.Is(s.tenure.stay.room.ForWrite(0), diskspace.ErrDiskFull) {
+		roomy := func(node id.Node) bool { return s.surveyor.ask(ctx, node).FreeBytes >= 2*diskspace.WriteReserveBytes }
+		if s.tenure.stepDown(ctx, diskspace.ErrDiskFull, roomy) == nil {
 			return mover.Wait, nil
 		}
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/room"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 const (
@@ -35,7 +35,7 @@ type surveyor struct {
 }
 
 type datedReport struct {
-	census.Report
+	status.Report
 	askedAt time.Time
 	valid   bool
 }
@@ -60,7 +60,7 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable,
 	}
 	stats := s.tenure.store.volume.Stats()
-	neededBytes := room.ForCopy(stats.StateBytes + stats.SystemBytes)
+	neededBytes := diskspace.ForCopy(stats.StateBytes + stats.SystemBytes)
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
 		n.RTT = s.host.Peers.RTT(n.Name)
@@ -98,7 +98,7 @@ func (s *surveyor) nodes() (nodes []mover.Node) {
 }
 
 func (s *surveyor) describeHeir(g *mover.Group) {
-	heir, ready := g.Heir()
+	heir, ready := g.Transferee()
 	if !ready {
 		// An heir that lags for a moment does not begin its wait again.
 		if heir.Name != s.heir {
@@ -107,14 +107,14 @@ func (s *surveyor) describeHeir(g *mover.Group) {
 		return
 	}
 	r := s.reports[heir.Name]
-	if g.HeirCold = r.valid && r.Indexing; g.HeirCold || heir.Name != s.heir {
+	if g.TransfereeCold = r.valid && r.Indexing; g.TransfereeCold || heir.Name != s.heir {
 		s.heir, s.heirSince = heir.Name, time.Now()
 	}
-	g.HeirWaited = time.Since(s.heirSince)
+	g.TransfereeWaited = time.Since(s.heirSince)
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
-		if n.HeirRTT = r.RTTs[n.Name]; n.HeirRTT == 0 && n.Name != heir.Name {
-			n.HeirRTT = heir.RTT + n.RTT // the most that it can well be
+		if n.TransfereeRTT = r.RTTs[n.Name]; n.TransfereeRTT == 0 && n.Name != heir.Name {
+			n.TransfereeRTT = heir.RTT + n.RTT // the most that it can well be
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (s *surveyor) downFor(node id.Node, up bool) time.Duration {
 // refresh asks the first node whose word is overdue and could change a step, and
 // reports whether there was one.
 func (s *surveyor) refresh(ctx context.Context, g mover.Group, step mover.Step) bool {
-	heir, handingOver := g.Heir()
+	heir, handingOver := g.Transferee()
 	for _, n := range g.Nodes {
 		r := s.reports[n.Name]
 		matters := step.Action == mover.AddCopy && n.Name == step.Node.Name ||
@@ -148,9 +148,9 @@ func (s *surveyor) refresh(ctx context.Context, g mover.Group, step mover.Step) 
 }
 
 // ask returns a node's recent report, or the zero one if it does not answer.
-func (s *surveyor) ask(ctx context.Context, node id.Node) census.Report {
+func (s *surveyor) ask(ctx context.Context, node id.Node) status.Report {
 	if s.reports[node].overdue() {
-		r, err := census.Ask(ctx, s.host.Peers, node, s.tenure.member.id)
+		r, err := status.Ask(ctx, s.host.Peers, node, s.tenure.member.id)
 		s.reports[node] = datedReport{r, time.Now(), err == nil}
 	}
 	return s.reports[node].Report

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 

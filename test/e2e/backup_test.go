@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/backup/backuptest"
-	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
@@ -112,9 +112,9 @@ func TestABackupThatLosesItsSourceLeavesNothing(t *testing.T) {
 	c := rig.Up(t, topology)
 	// The command goes through the first node, which then has to fetch the snapshot from another.
 	s, dir := c.Deploy(rig.Hostile("cached"), "--import", faults.ColdState(t, ballastBytes), "--primary", "london"), t.TempDir()
-	var source census.MemberStatus
+	var source status.MemberStatus
 	for _, m := range s.AwaitRedundant().Members {
-		if m.Role == census.RoleBackup {
+		if m.Role == status.RoleBackup {
 			source = m
 		}
 	}

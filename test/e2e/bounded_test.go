@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -36,7 +36,7 @@ func deployBounded(t *testing.T, disk string, changes rig.Spec, flags ...string)
 	c := rig.Up(t, topology)
 	spec := rig.Hostile("blobs").With(rig.Spec{"limits": rig.Spec{"body": "2GiB", "request_timeout": "5m"}}).With(changes)
 	b := &bounded{Service: c.Deploy(spec, append(flags, "--primary", "paris")...), t: t}
-	b.Await("a backup at "+standbyNode, func(s census.Status) bool { return memberAt(s, standbyNode).Role == census.RoleBackup })
+	b.Await("a backup at "+standbyNode, func(s status.Service) bool { return memberAt(s, standbyNode).Role == status.RoleBackup })
 	b.samples = c.SampleEvery(100 * time.Millisecond)
 	return b
 }

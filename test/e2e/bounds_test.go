@@ -15,7 +15,7 @@ import (
 
 	_ "github.com/mattn/go-sqlite3"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -192,18 +192,18 @@ func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
 	b.narrow(2, "amsterdam")
 	saved := b.floodUntilFull(func(int64) string { return "same" }, blobBytes, "log is full")
 
-	status := b.Await("the reason", func(s census.Status) bool { return strings.Contains(s.Problem, "log is full") })
+	reported := b.Await("the reason", func(s status.Service) bool { return strings.Contains(s.Problem, "log is full") })
 	written := uint64(saved * blobBytes)
 	if got := uint64(b.Cluster.Sample().Link("paris", "amsterdam").Bytes); got > written/2 {
 		t.Errorf("writes kept pace with the slow backup, which got %d bytes of %d", got, written)
 	}
 	// A blob that is replaced before the next cut is never seen.
-	if status.BytesWritten < written/8 || status.BytesWritten > 2*written ||
-		status.BytesShipped < status.BytesWritten*9/10 || status.BytesShipped > status.BytesWritten*102/100 {
-		t.Errorf("the app wrote %d random bytes, and the status is %+v", written, status)
+	if reported.BytesWritten < written/8 || reported.BytesWritten > 2*written ||
+		reported.BytesShipped < reported.BytesWritten*9/10 || reported.BytesShipped > reported.BytesWritten*102/100 {
+		t.Errorf("the app wrote %d random bytes, and the status is %+v", written, reported)
 	}
-	if backup := memberAt(status, standbyNode); backup.Lag == 0 || backup.Version >= status.Version {
-		t.Errorf("the status hides the backup's lag: %+v", status)
+	if backup := memberAt(reported, standbyNode); backup.Lag == 0 || backup.Version >= reported.Version {
+		t.Errorf("the status hides the backup's lag: %+v", reported)
 	}
 	metrics := b.Cluster.Metrics(writerNode)
 	for _, series := range []string{
@@ -218,7 +218,7 @@ func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
 
 	b.narrow(0, "amsterdam")
 	b.succeed(b.write(writerNode, "POST /blobs/again?bytes=1000"))
-	b.Await("no lag", func(s census.Status) bool { return memberAt(s, standbyNode).Lag == 0 })
+	b.Await("no lag", func(s status.Service) bool { return memberAt(s, standbyNode).Lag == 0 })
 	b.checkBounds()
 }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -132,19 +132,19 @@ func TestEachFHasItsVotersAtDifferentSites(t *testing.T) {
 	c := rig.Up(t, topology)
 	for f := range 3 {
 		s := c.Deploy(rig.Hostile("renames").With(rig.Spec{"name": fmt.Sprint("f", f), "f": f}), "--primary", "a")
-		var status census.Status
-		c.Must(c.TryJSON(&status, "status", s.Name))
+		var reported status.Service
+		c.Must(c.TryJSON(&reported, "status", s.Name))
 		sites, copies := map[string]bool{}, 0
-		for _, m := range status.Members {
+		for _, m := range reported.Members {
 			if m.Voter {
 				sites[string(m.Site)] = true
 			}
-			if m.Role == census.RolePrimary || m.Role == census.RoleBackup {
+			if m.Role == status.RolePrimary || m.Role == status.RoleBackup {
 				copies++
 			}
 		}
 		if len(sites) != 2*f+1 || copies != f+1 {
-			t.Errorf("deploy with f=%d returned with the members %+v", f, status.Members)
+			t.Errorf("deploy with f=%d returned with the members %+v", f, reported.Members)
 		}
 		for _, node := range c.Nodes() {
 			s.Expect("201", node.Name, "POST /stalls/1/bookings", aBooking)

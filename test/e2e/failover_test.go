@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -33,7 +33,7 @@ func TestBookingsSurviveTheLossOfThePrimary(t *testing.T) {
 		c.Must(f.strike(t.Context(), old))
 		clients.Writes(200)
 		c.Must(f.mend(t.Context(), old))
-		service.Await("another primary", func(s census.Status) bool { return s.Redundant && string(s.Primary.Node) != old })
+		service.Await("another primary", func(s status.Service) bool { return s.Redundant && string(s.Primary.Node) != old })
 	}
 	clients.Writes(100)
 	t.Log(clients.Check(check.Options{}).Summary)

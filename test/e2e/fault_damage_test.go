@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -77,7 +77,7 @@ func TestAReadNeverShowsAFlippedBit(t *testing.T) {
 	dir, blob := coldBlob(t)
 	s := besiegeFrom(t, rig.Hostile("blobs"), dir)
 	s.clients.Writes(50)
-	primary := s.Member(census.RolePrimary)
+	primary := s.Member(status.RolePrimary)
 	flipOneBitOf(s.cluster, primary, blob)
 	// The app would answer 500 for a failed read or a wrong byte, and no client may see that either.
 	if answer := s.service.Expect("200", primary, "GET /blobs/cold", ""); answer.Body != string(blob) {
@@ -94,7 +94,7 @@ func TestTheScrubFindsAFlippedBitThatNobodyReads(t *testing.T) {
 	s := c.Deploy(rig.Hostile("blobs"), "--import", dir)
 	s.Verify()
 	for _, m := range s.AwaitRedundant().Members {
-		if m.Role == census.RoleBackup {
+		if m.Role == status.RoleBackup {
 			flipOneBitOf(c, string(m.Node), blob)
 			awaitRebuild(s, string(m.Node))
 		}
@@ -105,14 +105,14 @@ func TestTheScrubFindsAFlippedBitThatNobodyReads(t *testing.T) {
 func TestAPrimaryThatCannotStartTheAppHandsOver(t *testing.T) {
 	t.Parallel()
 	s := besiege(t, rig.Quaystall())
-	old := s.Member(census.RolePrimary)
-	status, err := s.cluster.Status(t.Context())
+	old := s.Member(status.RolePrimary)
+	reported, err := s.cluster.Status(t.Context())
 	s.cluster.Must(err)
 	// A file takes the place of the directory in which the node sets up its containers.
-	containers := filepath.Join(status.Node(old).Dir, "containers")
+	containers := filepath.Join(reported.Node(old).Dir, "containers")
 	s.cluster.Must(errors.Join(os.Rename(containers, containers+".gone"), os.WriteFile(containers, nil, 0o600)))
 	s.Strike(faults.AppCrash, old)
-	s.service.Await("another primary", func(status census.Status) bool { return status.Redundant && string(status.Primary.Node) != old })
+	s.service.Await("another primary", func(reported status.Service) bool { return reported.Redundant && string(reported.Primary.Node) != old })
 	s.judge()
 }
 

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -23,8 +23,8 @@ func trio(t *testing.T) (*rig.Cluster, *rig.Service) {
 	topology.RTTMillis["london"]["paris"] = 2
 	c := rig.UpWith(t, devcluster.Options{Topology: topology, Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
 	s := c.Deploy(rig.Quaystall(), "--primary", "london")
-	s.Await("a backup at paris", func(status census.Status) bool {
-		return slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Site == "paris" && m.Role == census.RoleBackup })
+	s.Await("a backup at paris", func(reported status.Service) bool {
+		return slices.ContainsFunc(reported.Members, func(m status.MemberStatus) bool { return m.Site == "paris" && m.Role == status.RoleBackup })
 	})
 	return c, s
 }
@@ -45,7 +45,7 @@ func book(s *rig.Service, node string, stall int, key string) (answer rig.Answer
 func awaitStuck(s *rig.Service, at string, why ...string) (plan operator.Recovery) {
 	c := s.Cluster
 	c.T.Helper()
-	s.Await("the reason", func(status census.Status) bool {
+	s.Await("the reason", func(status status.Service) bool {
 		return !status.Redundant && strings.Contains(status.Problem, "driftwell recover") &&
 			!slices.ContainsFunc(why, func(word string) bool { return !strings.Contains(status.Problem, word) })
 	})

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -46,10 +46,10 @@ func (s siege) judge() {
 
 func TestEachFaultAlone(t *testing.T) {
 	t.Parallel()
-	const primary, backup, witness = census.RolePrimary, census.RoleBackup, census.RoleWitness
+	const primary, backup, witness = status.RolePrimary, status.RoleBackup, status.RoleWitness
 	type blow struct {
 		fault faults.Fault
-		at    census.Role
+		at    status.Role
 	}
 	live := rig.Spec{"readers": "live"}
 	for _, test := range []struct {
@@ -100,7 +100,7 @@ func TestTwoMembersAreLostAtOnceWithFOfTwo(t *testing.T) {
 	s := besiege(t, rig.Hostile("blobs").With(rig.Spec{"f": 2}))
 	for _, pair := range [][2]faults.Fault{{faults.EmptyDisk, faults.EmptyDisk}, {faults.PowerLoss, faults.Isolate}} {
 		s.clients.Writes(50)
-		primary, backup := s.Member(census.RolePrimary), s.Member(census.RoleBackup)
+		primary, backup := s.Member(status.RolePrimary), s.Member(status.RoleBackup)
 		blows := []*faults.Blow{s.Strike(pair[0], primary), s.Strike(pair[1], backup)}
 		s.clients.Writes(50)
 		for _, b := range blows {
@@ -115,10 +115,10 @@ func TestTwoMembersAreLostAtOnceWithFOfTwo(t *testing.T) {
 func TestNodesRestartAndFailOverWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
 	s := besiege(t, rig.Quaystall())
-	catalog := s.Strike(faults.CatalogGone, s.Member(census.RolePrimary))
+	catalog := s.Strike(faults.CatalogGone, s.Member(status.RolePrimary))
 	catalog.AwaitBite()
 	for _, fault := range []faults.Fault{faults.PowerLoss, faults.Restart, faults.Kill} {
-		b := s.Strike(fault, s.Member(census.RolePrimary))
+		b := s.Strike(fault, s.Member(status.RolePrimary))
 		s.clients.Writes(50)
 		b.Mend()
 		b.AwaitBite()
@@ -132,8 +132,8 @@ func TestNodesRestartAndFailOverWithoutTheCatalog(t *testing.T) {
 func TestADiskIsLostInABlackout(t *testing.T) {
 	t.Parallel()
 	s := besiege(t, rig.Quaystall())
-	primary := s.Member(census.RolePrimary)
-	behind := s.Strike(faults.Isolate, s.Member(census.RoleBackup))
+	primary := s.Member(status.RolePrimary)
+	behind := s.Strike(faults.Isolate, s.Member(status.RoleBackup))
 	behind.AwaitBite()
 	s.clients.Writes(50)
 	blackout := s.Strike(faults.Blackout, primary)

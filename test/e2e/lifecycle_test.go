@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -115,9 +115,9 @@ func TestANodeJoinsRenewsAndIsRemoved(t *testing.T) {
 
 	c.Run("node", "remove", oslo.Name)
 	clients.Writes(100)
-	status := service.AwaitRedundant()
-	if listed(c, oslo.Name) || slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Site == "oslo" }) {
-		t.Errorf("the node is still listed, or a member: %+v", status)
+	reported := service.AwaitRedundant()
+	if listed(c, oslo.Name) || slices.ContainsFunc(reported.Members, func(m status.MemberStatus) bool { return m.Site == "oslo" }) {
+		t.Errorf("the node is still listed, or a member: %+v", reported)
 	}
 	expectNoFailure(t, clients)
 }
@@ -168,7 +168,7 @@ func TestARevokedPrimaryIsShutOutWithTheCatalogDown(t *testing.T) {
 	clients.Notef("revoke oslo-1")
 	c.Run("node", "revoke", "oslo-1")
 	expectRefusals()
-	service.Await("another primary", func(s census.Status) bool { return s.Primary.Node != "" && s.Primary.Node != "oslo-1" })
+	service.Await("another primary", func(s status.Service) bool { return s.Primary.Node != "" && s.Primary.Node != "oslo-1" })
 	clients.Writes(100)
 	for _, node := range others {
 		c.Must(c.PowerOff(t.Context(), node.Name))

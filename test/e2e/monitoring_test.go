@@ -13,8 +13,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/packaging"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -79,7 +79,7 @@ func TestWhatTheAlertsWatchIsExported(t *testing.T) {
 	const redundant = `driftwell_service_redundant{service="quaystall"}`
 	await("london-1", "redundancy", func(m rig.Metrics) bool { return m[redundant] == 1 })
 	members := service.AwaitRedundant().Members
-	backup := string(members[slices.IndexFunc(members, func(m census.MemberStatus) bool { return m.Role == census.RoleBackup })].Node)
+	backup := string(members[slices.IndexFunc(members, func(m status.MemberStatus) bool { return m.Role == status.RoleBackup })].Node)
 	c.Must(c.Kill(t.Context(), backup))
 	service.Expect("201", "london-1", "POST /stalls/1/bookings", aBooking)
 	await("london-1", "lag and lost redundancy", func(m rig.Metrics) bool {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -87,14 +87,14 @@ func awaitCopying(c *rig.Cluster, source, target string) {
 	})
 }
 
-func memberAt(status census.Status, node string) census.MemberStatus {
-	if i := slices.IndexFunc(status.Members, func(m census.MemberStatus) bool { return string(m.Node) == node }); i >= 0 {
-		return status.Members[i]
+func memberAt(reported status.Service, node string) status.MemberStatus {
+	if i := slices.IndexFunc(reported.Members, func(m status.MemberStatus) bool { return string(m.Node) == node }); i >= 0 {
+		return reported.Members[i]
 	}
-	return census.MemberStatus{}
+	return status.MemberStatus{}
 }
 
-func planOver(status census.Status) bool {
+func planOver(status status.Service) bool {
 	return status.Plan == mover.Plan{} && status.Problem == ""
 }
 
@@ -186,8 +186,8 @@ func moveThroughFault(t *testing.T, phase movePhase, victim moveVictim, fault mo
 	if err := <-commanded; err != nil && !mayBeUndone {
 		t.Error(err)
 	}
-	service.Await("the end of the move", func(s census.Status) bool {
-		return planOver(s) && memberAt(s, "tokyo-1").Role != census.RoleCopying && (s.Primary.Site == "tokyo" || mayBeUndone)
+	service.Await("the end of the move", func(s status.Service) bool {
+		return planOver(s) && memberAt(s, "tokyo-1").Role != status.RoleCopying && (s.Primary.Site == "tokyo" || mayBeUndone)
 	})
 	clients.Writes(50)
 	t.Log(clients.Check(check.Options{}).Summary)

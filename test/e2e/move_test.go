@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -64,7 +64,7 @@ func TestHandoversInARowFailNoRequest(t *testing.T) {
 	for i := range handovers {
 		site := []string{"tokyo", "london", "paris"}[i%3]
 		clients.Writes(20)
-		var status census.Status
+		var status status.Service
 		if c.Must(c.TryJSON(&status, "move", service.Name, "--primary", site)); string(status.Primary.Site) != site {
 			t.Fatalf("after move %d, to %s: %+v", i, site, status)
 		}
@@ -83,7 +83,7 @@ func TestAnInterruptedMoveGoesOnAndAReturningCopyIsReused(t *testing.T) {
 	interrupt := inBackground(c, "move", service.Name, "--primary", "tokyo")
 	awaitCopying(c, "london", "tokyo")
 	interrupt()
-	service.Await("a primary at tokyo, with a witness beside it", func(s census.Status) bool {
+	service.Await("a primary at tokyo, with a witness beside it", func(s status.Service) bool {
 		return planOver(s) && s.Primary.Site == "tokyo" && memberAt(s, "seoul-1").Voter && memberAt(s, "milan-1").Node == ""
 	})
 
@@ -131,9 +131,9 @@ func TestAMoveThatCannotWorkIsRefusedOrAbandoned(t *testing.T) {
 	inBackground(c, "move", service.Name, "--primary", "milan")
 	awaitCopying(c, "london", "milan")
 	c.Must(c.FillDisk(t.Context(), "milan-1", 120<<20))
-	status := service.Await("the move to be abandoned", planOver)
-	if milan := memberAt(status, "milan-1"); status.Primary.Site != "paris" || milan.Role != census.RoleWitness || !milan.Voter {
-		t.Errorf("the group is left as %+v", status)
+	reported := service.Await("the move to be abandoned", planOver)
+	if milan := memberAt(reported, "milan-1"); reported.Primary.Site != "paris" || milan.Role != status.RoleWitness || !milan.Voter {
+		t.Errorf("the group is left as %+v", reported)
 	}
 	if why := lastEvent(service, "plan-abandoned"); !strings.Contains(why, "no room") {
 		t.Errorf("the reason given is %q", why)
@@ -153,11 +153,11 @@ func TestALostStandbyIsReplacedByAWitnessAndThenByACopy(t *testing.T) {
 	clients := service.Load(load.Config{Rate: 100})
 	c.Must(c.PowerOff(t.Context(), "london-1"))
 
-	count := func(s census.Status, role census.Role) int {
-		return len(slices.DeleteFunc(slices.Clone(s.Members), func(m census.MemberStatus) bool { return m.Role != role || !m.Voter || !m.Up }))
+	count := func(s status.Service, role status.Role) int {
+		return len(slices.DeleteFunc(slices.Clone(s.Members), func(m status.MemberStatus) bool { return m.Role != role || !m.Voter || !m.Up }))
 	}
-	service.Await("a second witness", func(s census.Status) bool { return count(s, census.RoleWitness) == 2 })
-	service.Await("a new standby", func(s census.Status) bool { return s.Redundant && count(s, census.RoleBackup) == 1 })
+	service.Await("a second witness", func(s status.Service) bool { return count(s, status.RoleWitness) == 2 })
+	service.Await("a new standby", func(s status.Service) bool { return s.Redundant && count(s, status.RoleBackup) == 1 })
 	c.Must(c.PowerOff(t.Context(), "paris-1"))
 	clients.Writes(50)
 	t.Log(clients.Check(check.Options{}).Summary)

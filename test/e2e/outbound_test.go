@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -154,9 +154,9 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 		}
 	}
 
-	var backup census.MemberStatus
+	var backup status.MemberStatus
 	for _, m := range s.AwaitRedundant().Members {
-		if m.Role == census.RoleBackup {
+		if m.Role == status.RoleBackup {
 			backup = m
 		}
 	}

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/operator"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -46,7 +46,7 @@ func deployFollowed(c *rig.Cluster, changes rig.Spec, flags ...string) *followed
 }
 
 func (f *followed) awaitPrimaryIn(region string) {
-	f.Await("a primary in the "+region, func(s census.Status) bool { return strings.HasPrefix(string(s.Primary.Site), region) })
+	f.Await("a primary in the "+region, func(s status.Service) bool { return strings.HasPrefix(string(s.Primary.Site), region) })
 }
 
 // awaitWaiting returns once the planner wants a step, and is kept from it for that reason.
@@ -192,12 +192,12 @@ func TestAPlannedMoveDoesNotWaitForACopy(t *testing.T) {
 	for _, site := range []string{"east1", "east2"} {
 		c.Must(c.Slow(t.Context(), site, "west1", devcluster.Slowness{Mbit: 2}))
 	}
-	copying := func(status census.Status) bool { return memberAt(status, "west1-1").Role == census.RoleCopying }
+	copying := func(reported status.Service) bool { return memberAt(reported, "west1-1").Role == status.RoleCopying }
 
 	c.Run("placement", "pin", s.Name, "--primary", "west1")
 	s.Await("a copy in transit", copying)
 	c.Run("placement", "pin", s.Name, "--primary", "east2")
-	s.Await("a move beside the copy", func(status census.Status) bool { return status.Primary.Site == "east2" && copying(status) })
+	s.Await("a move beside the copy", func(reported status.Service) bool { return reported.Primary.Site == "east2" && copying(reported) })
 	c.Must(c.Heal(t.Context()))
 	s.Verify()
 }

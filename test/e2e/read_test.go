@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -66,7 +66,7 @@ func at(s *rig.Service, level consistency.Level) *rig.Service {
 func deployEverywhere(c *rig.Cluster, spec rig.Spec) *rig.Service {
 	service := c.Deploy(spec, "--primary", "london")
 	for _, m := range service.AwaitRedundant().Members {
-		if m.Role == census.RoleWitness {
+		if m.Role == status.RoleWitness {
 			c.Run("copy", "add", service.Name, "--site", string(m.Site))
 		}
 	}
@@ -88,8 +88,8 @@ func bookOnce(s *rig.Service, node, key string) (token string) {
 }
 
 func awaitCopiesLevel(s *rig.Service) {
-	s.Await("all copies at one version", func(status census.Status) bool {
-		return !slices.ContainsFunc(status.Members, func(m census.MemberStatus) bool { return m.Version != status.Version })
+	s.Await("all copies at one version", func(reported status.Service) bool {
+		return !slices.ContainsFunc(reported.Members, func(m status.MemberStatus) bool { return m.Version != reported.Version })
 	})
 }
 
@@ -225,7 +225,7 @@ func TestACutOffSiteServesWithinItsStalenessBound(t *testing.T) {
 		for _, node := range sites {
 			c.Must(c.Isolate(t.Context(), node, false))
 		}
-		s.Await("the primary to step down", func(status census.Status) bool { return status.Primary.Node == "" })
+		s.Await("the primary to step down", func(status status.Service) bool { return status.Primary.Node == "" })
 		for _, node := range sites {
 			awaitLocalRead(s, node, "", 1)
 		}

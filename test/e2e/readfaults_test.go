@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -44,13 +44,13 @@ func TestEveryLevelKeepsItsPromiseUnderFaults(t *testing.T) {
 			}
 
 			nemesis := faults.New(service, runs[consistency.Session], rand.Uint64())
-			nemesis.Alone(faults.Pause, census.RolePrimary)
-			nemesis.Alone(faults.Isolate, census.RoleBackup)
-			nemesis.Alone(faults.Mute, census.RolePrimary)
-			nemesis.Alone(faults.OldDisk, census.RoleBackup)
-			nemesis.Alone(faults.AppCrash, census.RolePrimary)
-			nemesis.Alone(faults.PowerLoss, census.RolePrimary)
-			nemesis.Alone(faults.Move, census.RoleBackup)
+			nemesis.Alone(faults.Pause, status.RolePrimary)
+			nemesis.Alone(faults.Isolate, status.RoleBackup)
+			nemesis.Alone(faults.Mute, status.RolePrimary)
+			nemesis.Alone(faults.OldDisk, status.RoleBackup)
+			nemesis.Alone(faults.AppCrash, status.RolePrimary)
+			nemesis.Alone(faults.PowerLoss, status.RolePrimary)
+			nemesis.Alone(faults.Move, status.RoleBackup)
 			for range *readStorms {
 				nemesis.Storm(faults.All)
 			}

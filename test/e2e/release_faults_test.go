@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -58,14 +58,14 @@ func TestADeploySurvivesAFaultInEachPhase(t *testing.T) {
 	killed, paused, cutOff := moveFaults[0], moveFaults[1], moveFaults[2]
 	for name, blow := range map[string]struct {
 		fault moveFault
-		at    census.Role
+		at    status.Role
 		// orphaned kills the command too.
 		orphaned bool
 	}{
-		"primary killed":             {killed, census.RolePrimary, false},
-		"primary cut off":            {cutOff, census.RolePrimary, false},
-		"primary paused, and nobody": {paused, census.RolePrimary, true},
-		"backup killed":              {killed, census.RoleBackup, false},
+		"primary killed":             {killed, status.RolePrimary, false},
+		"primary cut off":            {cutOff, status.RolePrimary, false},
+		"primary paused, and nobody": {paused, status.RolePrimary, true},
+		"backup killed":              {killed, status.RoleBackup, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,7 +74,7 @@ func TestADeploySurvivesAFaultInEachPhase(t *testing.T) {
 	}
 }
 
-func deployThroughFaults(t *testing.T, fault moveFault, at census.Role, orphaned bool) {
+func deployThroughFaults(t *testing.T, fault moveFault, at status.Role, orphaned bool) {
 	topology := threeSites()
 	topology.LinkMbit = 50
 	c := rig.Up(t, topology)

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/release"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -200,7 +200,7 @@ func TestAGatewayThatHasNotHeardOfAReleaseGivesNoWrongAnswer(t *testing.T) {
 	moved := strict.With(rig.Spec{"hosts": []string{"shop.example"}, "sites": []string{"paris", "rome", "oslo"}})
 	c.Eventually("a deploy with the catalog back", func() error { _, err := c.Try(deployArgs(c, moved)...); return err })
 	(&rig.Service{Cluster: c, Name: "shop.example"}).Expect("200", "rome-1", "GET /audit", "")
-	s.Await("the service to leave london", func(status census.Status) bool { return status.Redundant && memberAt(status, "london-1").Role == "" })
+	s.Await("the service to leave london", func(status status.Service) bool { return status.Redundant && memberAt(status, "london-1").Role == "" })
 	other := c.Deploy(rig.Hostile("mmap"))
 	expectFailure(c, deployArgs(c, other.Spec.With(rig.Spec{"hosts": moved["hosts"]})), "belongs to")
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -55,10 +55,10 @@ func TestASiteIsLostWithDozensOfServicesAndNoCatalog(t *testing.T) {
 		service.Expect("201", "paris-2", "POST /stalls/2/bookings", aBooking)
 	}
 	for _, service := range idle[idleServices/2:] {
-		service.Await("a primary that sleeps", func(s census.Status) bool { return s.Asleep && s.Primary.Site != "oslo" })
+		service.Await("a primary that sleeps", func(s status.Service) bool { return s.Asleep && s.Primary.Site != "oslo" })
 	}
 	for _, service := range services {
-		service.Await("full redundancy without the site", func(s census.Status) bool { return s.Redundant })
+		service.Await("full redundancy without the site", func(s status.Service) bool { return s.Redundant })
 	}
 	for _, service := range idle {
 		if stall := service.Expect("200", "dublin-1", "GET /stalls/1", ""); !strings.Contains(stall.Body, "Ada") {

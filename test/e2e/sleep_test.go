@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -103,7 +103,7 @@ func TestAnAppWithBackgroundWorkStaysAwake(t *testing.T) {
 	c.Must(c.Kill(t.Context(), "london"))
 	for _, service := range services[:2] {
 		c.Eventually("the app to run at the next primary, with no request", func() error {
-			status := service.Await("a primary", func(s census.Status) bool { return s.Primary.Node != "" && s.Primary.Site != "london" })
+			status := service.Await("a primary", func(s status.Service) bool { return s.Primary.Node != "" && s.Primary.Site != "london" })
 			for _, node := range c.Nodes() {
 				if node.Name == string(status.Primary.Node) && slices.ContainsFunc(heldOpen(node, service.Name), isMount) {
 					return nil
@@ -112,7 +112,7 @@ func TestAnAppWithBackgroundWorkStaysAwake(t *testing.T) {
 			return errors.New("it has no mount")
 		})
 	}
-	services[2].Await("a primary that sleeps", func(s census.Status) bool { return s.Asleep && s.Primary.Site != "london" })
+	services[2].Await("a primary that sleeps", func(s status.Service) bool { return s.Asleep && s.Primary.Site != "london" })
 }
 
 func isMount(path string) bool { return strings.Contains(path, "/mounts/") }

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -17,8 +17,8 @@ func TestAPrimaryThatCannotMountItsStateGivesWay(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "dublin"))
 	service := c.Deploy(rig.Quaystall())
-	status := service.AwaitRedundant()
-	backup := status.Members[slices.IndexFunc(status.Members, func(m census.MemberStatus) bool { return m.Role == census.RoleBackup })]
+	reported := service.AwaitRedundant()
+	backup := reported.Members[slices.IndexFunc(reported.Members, func(m status.MemberStatus) bool { return m.Role == status.RoleBackup })]
 	old := service.Primary()
 
 	for _, node := range c.Nodes() {
@@ -42,6 +42,6 @@ func TestAPrimaryThatCannotMountItsStateGivesWay(t *testing.T) {
 	})
 	c.Must(c.Start(t.Context(), old))
 
-	service.Await("the old primary again", func(s census.Status) bool { return s.Redundant && string(s.Primary.Node) == old })
+	service.Await("the old primary again", func(s status.Service) bool { return s.Redundant && string(s.Primary.Node) == old })
 	service.Expect("201", old, "POST /stalls/1/bookings", aBooking)
 }

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
-	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -138,7 +138,7 @@ func TestLogsAreFollowedAtEveryCopyAndAcrossFailovers(t *testing.T) {
 		await(text, primary+" primary")
 		if round < 2 {
 			c.Must(c.Kill(t.Context(), primary))
-			s.Await("a failover", func(status census.Status) bool {
+			s.Await("a failover", func(status status.Service) bool {
 				return status.Primary.Node != "" && string(status.Primary.Node) != primary
 			})
 			c.Must(c.Start(t.Context(), primary))
@@ -146,7 +146,7 @@ func TestLogsAreFollowedAtEveryCopyAndAcrossFailovers(t *testing.T) {
 		}
 	}
 	for _, m := range s.AwaitRedundant().Members {
-		if tries := 0; m.Role == census.RoleBackup {
+		if tries := 0; m.Role == status.RoleBackup {
 			c.Eventually("a reader", func() error {
 				tries++
 				if by := s.Expect("200", string(m.Node), fmt.Sprint("GET /echo?log=read-", tries), "").Header.Get("Driftwell-Served-By"); by != string(m.Site) {

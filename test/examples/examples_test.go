@@ -16,7 +16,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
@@ -127,7 +127,7 @@ func (e example) try(t *testing.T, tr trial) {
 
 	// The node that lost power is the one with the most to catch up on.
 	c.Run("move", e.name, "--primary", "london")
-	service.Await("the move", func(s census.Status) bool { return s.Primary.Site == "london" })
+	service.Await("the move", func(s status.Service) bool { return s.Primary.Site == "london" })
 	users.awaitNotes(e.notes)
 	users.stop()
 
@@ -136,9 +136,9 @@ func (e example) try(t *testing.T, tr trial) {
 		u.frozen = tr.readsWrite
 	}
 	for _, m := range service.AwaitRedundant().Members {
-		if m.Role == census.RoleBackup && tr.local {
+		if m.Role == status.RoleBackup && tr.local {
 			users.readEverything(string(m.Node), string(m.Site))
-		} else if m.Role == census.RoleBackup {
+		} else if m.Role == status.RoleBackup {
 			users.readEverything(string(m.Node), "")
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 )
 
 const (
@@ -44,14 +44,14 @@ func (n *Nemesis) Storm(faults []Fault) (struck int) {
 }
 
 // aim picks a node, with a liking for the primary and its fellow members.
-func (n *Nemesis) aim(status *census.Status) string {
+func (n *Nemesis) aim(reported *status.Service) string {
 	// Asking takes seconds while nodes are silent, so a storm that has gone too far keeps its old view.
-	var now census.Status
+	var now status.Service
 	if n.survivable() && n.cluster.TryJSON(&now, "status", n.service.Name) == nil && now.Primary.Node != "" {
-		*status = now
+		*reported = now
 	}
-	member, node := pick(n, status.Members).Node, pick(n, n.cluster.Nodes()).Name
-	return pick(n, []string{string(status.Primary.Node), string(status.Primary.Node), string(member), string(member), node})
+	member, node := pick(n, reported.Members).Node, pick(n, n.cluster.Nodes()).Name
+	return pick(n, []string{string(reported.Primary.Node), string(reported.Primary.Node), string(member), string(member), node})
 }
 
 // allows reports whether the fault can strike that node now, within the promises.

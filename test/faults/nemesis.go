@@ -20,8 +20,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/replica/census"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -167,7 +167,7 @@ func (n *Nemesis) logOf(machine devcluster.Machine) []byte {
 // Alone strikes one fault at a member with that role. It demands that the fault
 // bites, that writes go on if the service should survive it, and that the
 // service is whole again once it is mended.
-func (n *Nemesis) Alone(fault Fault, role census.Role) {
+func (n *Nemesis) Alone(fault Fault, role status.Role) {
 	n.cluster.T.Helper()
 	n.awaitWrites()
 	b := n.Strike(fault, n.Member(role))
@@ -183,9 +183,9 @@ func (n *Nemesis) Alone(fault Fault, role census.Role) {
 }
 
 // Member returns the node of a voter with that role.
-func (n *Nemesis) Member(role census.Role) (node string) {
+func (n *Nemesis) Member(role status.Role) (node string) {
 	n.cluster.T.Helper()
-	n.service.Await("a "+string(role), func(status census.Status) bool {
+	n.service.Await("a "+string(role), func(status status.Service) bool {
 		for _, m := range status.Members {
 			if m.Role == role && m.Voter && m.Up {
 				node = string(m.Node)

@@ -3,7 +3,7 @@ package faults
 import (
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/devcluster"
 )
 

@@ -5,7 +5,7 @@ import (
 	"regexp"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -22,7 +22,7 @@ type tenant struct {
 // verify returns an error while a copy cannot be read, for it may be the first to
 // come upon damage, or meet a change of the group. Copies that differ end the test.
 func (t tenant) verify() error {
-	t.service.Await("no plan", func(status census.Status) bool { return status.Plan == mover.Plan{} })
+	t.service.Await("no plan", func(status status.Service) bool { return status.Plan == mover.Plan{} })
 	t.service.AwaitRedundant()
 	verification, err := t.service.Compare()
 	digests := map[string]bool{}

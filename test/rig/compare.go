@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 
-	"github.com/driftwell/driftwell/internal/replica/operator"
+	"github.com/driftwell/driftwell/internal/control/operator"
 )
 
 // Compare runs `driftwell verify`, and returns what it found even if that is an error.

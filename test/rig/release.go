@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/admin"
-	"github.com/driftwell/driftwell/internal/replica/release"
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/images"
 )

@@ -10,7 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/driftwell/driftwell/internal/replica/census"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -78,34 +78,34 @@ func (c *Cluster) Deploy(spec Spec, flags ...string) *Service {
 }
 
 // Await waits for a status that is as wanted, and returns it.
-func (s *Service) Await(what string, wanted func(census.Status) bool) (status census.Status) {
+func (s *Service) Await(what string, wanted func(status.Service) bool) (reported status.Service) {
 	s.Cluster.T.Helper()
 	s.Cluster.Eventually(what, func() error {
-		status = census.Status{}
-		if err := s.Cluster.TryJSON(&status, "status", s.Name); err != nil || wanted(status) {
+		reported = status.Service{}
+		if err := s.Cluster.TryJSON(&reported, "status", s.Name); err != nil || wanted(reported) {
 			return err
 		}
-		return fmt.Errorf("the status is %+v", status)
+		return fmt.Errorf("the status is %+v", reported)
 	})
-	return status
+	return reported
 }
 
 // Primary waits for the service to have a primary, and returns its node.
 func (s *Service) Primary() string {
 	s.Cluster.T.Helper()
-	return string(s.Await("a primary", func(status census.Status) bool { return status.Primary.Node != "" }).Primary.Node)
+	return string(s.Await("a primary", func(status status.Service) bool { return status.Primary.Node != "" }).Primary.Node)
 }
 
 // AwaitRedundant waits until the service could lose f members, and no member is missing or copying.
-func (s *Service) AwaitRedundant() census.Status {
+func (s *Service) AwaitRedundant() status.Service {
 	s.Cluster.T.Helper()
-	return s.Await("full redundancy", func(status census.Status) bool {
-		for _, m := range status.Members {
-			if !m.Up || m.Role == census.RoleCopying {
+	return s.Await("full redundancy", func(reported status.Service) bool {
+		for _, m := range reported.Members {
+			if !m.Up || m.Role == status.RoleCopying {
 				return false
 			}
 		}
-		return status.Redundant && status.Problem == ""
+		return reported.Redundant && reported.Problem == ""
 	})
 }
 

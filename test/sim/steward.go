@@ -101,14 +101,14 @@ func (s *steward) survey(leader *node) mover.Group {
 		described.Down, described.Draining = s.downFor(n.name, up), n == s.draining
 		g.Nodes = append(g.Nodes, described)
 	}
-	heir, ready := g.Heir()
+	heir, ready := g.Transferee()
 	if !ready {
 		s.heirSince = w.now
 		return g
 	}
-	g.HeirWaited = w.now - s.heirSince
+	g.TransfereeWaited = w.now - s.heirSince
 	for i := range g.Nodes {
-		g.Nodes[i].HeirRTT = w.byName[heir.Name].RTT(g.Nodes[i].Name)
+		g.Nodes[i].TransfereeRTT = w.byName[heir.Name].RTT(g.Nodes[i].Name)
 	}
 	return g
 }

@@ -58,8 +58,8 @@ type Plan struct {
 type Node struct {
 	Name id.Node
 	Site id.Site
-	// RTT is measured from the primary, and HeirRTT from [Group.Heir] if there is one.
-	RTT, HeirRTT time.Duration
+	// RTT is measured from the primary, and TransfereeRTT from [Group.Transferee] if there is one.
+	RTT, TransfereeRTT time.Duration
 	// Rank orders nodes that are equally near, the least first. See [Rank].
 	Rank float64
 	// Down is how long the node has been unreachable, or zero.
@@ -80,10 +80,10 @@ type Group struct {
 	Primary      id.Node
 	Nodes        []Node
 	Plan         Plan
-	// HeirWaited is how long there has been a [Group.Heir].
-	HeirWaited time.Duration
-	// HeirCold says that it is still building its delta index, without which its cuts would be many times larger.
-	HeirCold bool
+	// TransfereeWaited is how long there has been a [Group.Transferee].
+	TransfereeWaited time.Duration
+	// TransfereeCold says that it is still building its delta index, without which its cuts would be many times larger.
+	TransfereeCold bool
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool
 }
@@ -150,26 +150,26 @@ func (g Group) Redundant() bool {
 		g.count(func(n Node) bool { return n.Voter && n.readyCopy() }) >= g.F+1
 }
 
-// Heir returns the member that is to become the primary, once it is ready to.
-func (g Group) Heir() (Node, bool) {
+// Transferee returns the member that is to become the primary, once it is ready to.
+func (g Group) Transferee() (Node, bool) {
 	g.Nodes = g.nearestFirst(fromPrimary)
 	self, _ := g.node(g.Primary)
-	heir, _ := g.node(g.Plan.Primary)
+	transferee, _ := g.node(g.Plan.Primary)
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
-		heir, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
+		transferee, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
 	}
-	return heir, heir.Name != g.Primary && heir.readyCopy() && !g.Undrainable
+	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable
 }
 
-// arranging returns the heir, if the voters are to be the ones that it wants.
+// arranging returns the transferee, if the voters are to be the ones that it wants.
 func (g Group) arranging() (Node, bool) {
-	heir, ok := g.Heir()
+	transferee, ok := g.Transferee()
 	self, _ := g.node(g.Primary)
-	return heir, ok && g.F > 0 && !heir.sharesSite(self) && g.HeirWaited < ArrangeFor
+	return transferee, ok && g.F > 0 && !transferee.sharesSite(self) && g.TransfereeWaited < ArrangeFor
 }
 
-func fromPrimary(n Node) time.Duration { return n.RTT }
-func fromHeir(n Node) time.Duration    { return n.HeirRTT }
+func fromPrimary(n Node) time.Duration    { return n.RTT }
+func fromTransferee(n Node) time.Duration { return n.TransfereeRTT }
 
 // nearestFirst favours a voter a little, so that noise in round trips moves nothing.
 func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {

@@ -39,9 +39,9 @@ func (w *world) step() Action {
 	for i := range w.Nodes {
 		w.Nodes[i].RTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(w.Primary[0])).Abs() * 20 * time.Millisecond
 	}
-	if heir, ok := w.Heir(); ok {
+	if transferee, ok := w.Transferee(); ok {
 		for i := range w.Nodes {
-			w.Nodes[i].HeirRTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(heir.Name[0])).Abs() * 20 * time.Millisecond
+			w.Nodes[i].TransfereeRTT = (time.Duration(w.Nodes[i].Name[0]) - time.Duration(transferee.Name[0])).Abs() * 20 * time.Millisecond
 		}
 	}
 	step := Next(w.Group)
@@ -197,15 +197,15 @@ func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	}
 }
 
-func TestAHandoverWaitsForTheHeirsIndex(t *testing.T) {
+func TestAHandoverWaitsForTheTransfereesIndex(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
 	w.settle()
 	w.ask(MovePrimary, "y")
-	w.HeirCold = true
+	w.TransfereeCold = true
 	if w.settle(); w.shape() != "a1:P b1:V c1:W x1:w y1:C" {
 		t.Errorf("meanwhile the group is %q", w.shape())
 	}
-	w.HeirCold = false
+	w.TransfereeCold = false
 	w.expect("a1:V b1:C x1:W y1:P")
 }
 
@@ -220,7 +220,7 @@ func TestAWitnessThatNeverCatchesUpOnlyDelaysAHandover(t *testing.T) {
 	if w.at("y1").Voter {
 		t.Errorf("the voters changed before all were ready: %s", w.shape())
 	}
-	w.HeirWaited = ArrangeFor
+	w.TransfereeWaited = ArrangeFor
 	if w.step() != Promote || w.step() != HandOver {
 		t.Errorf("no handover in:\n%s", strings.Join(w.steps, "\n"))
 	}

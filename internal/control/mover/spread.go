@@ -23,7 +23,7 @@ func Rank(service string, node id.Node, capacity float64) float64 {
 func (g Group) LevelSites() {
 	for _, rtt := range []func(*Node) *time.Duration{
 		func(n *Node) *time.Duration { return &n.RTT },
-		func(n *Node) *time.Duration { return &n.HeirRTT },
+		func(n *Node) *time.Duration { return &n.TransfereeRTT },
 	} {
 		least := map[id.Site]time.Duration{}
 		for i := range g.Nodes {

@@ -11,9 +11,9 @@ import (
 
 // wantedVoters returns who should vote: 2f+1 nodes, if there are sites enough.
 func (g Group) wantedVoters() []Node {
-	heir, arranging := g.arranging()
+	transferee, arranging := g.arranging()
 	if arranging {
-		g.Nodes = g.nearestFirst(fromHeir)
+		g.Nodes = g.nearestFirst(fromTransferee)
 	}
 	var wanted []Node
 	take := func(limit int, fits func(Node) bool) {
@@ -25,7 +25,7 @@ func (g Group) wantedVoters() []Node {
 	}
 	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) }
 	take(1, func(n Node) bool { return n.Name == g.Primary })
-	take(2, func(n Node) bool { return arranging && n.Name == heir.Name })
+	take(2, func(n Node) bool { return arranging && n.Name == transferee.Name })
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
 	take(2*g.F+1, func(n Node) bool {
@@ -59,22 +59,22 @@ func (g Group) hasVoterAt(site id.Site) bool {
 }
 
 func (g Group) handOver(wanted []Node) (Step, bool) {
-	heir, ready := g.Heir()
+	transferee, ready := g.Transferee()
 	_, arranging := g.arranging()
 	voters, missing := g.count(Node.isVoter), slices.DeleteFunc(slices.Clone(wanted), Node.isVoter)
-	step := Step{Action: HandOver, Node: heir, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}
-	if heir.Name == g.Plan.Primary {
+	step := Step{Action: HandOver, Node: transferee, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}
+	if transferee.Name == g.Plan.Primary {
 		step.Reason = cmp.Or(g.Plan.Reason, "an operator asked for the move")
 	}
 	switch out, spare := g.worstVoter(wanted); {
-	case !ready || g.HeirCold:
+	case !ready || g.TransfereeCold:
 		return Step{}, false
 	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
 		step.In, step.Out = missing[0].Name, out.Name
 	case arranging && (len(missing) > 0 || voters > 2*g.F+1):
 		return Step{}, false
-	case !heir.Voter:
-		return Step{Action: Promote, Node: heir, Reason: "it is to become the primary"}, voters <= 2*g.F+1
+	case !transferee.Voter:
+		return Step{Action: Promote, Node: transferee, Reason: "it is to become the primary"}, voters <= 2*g.F+1
 	}
 	return step, true
 }
@@ -88,7 +88,7 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	// No vote moves until the handover can follow at once, since the group is in an odd shape meanwhile.
 	_, arranging := g.arranging()
 	early := arranging && voters > 2*g.F &&
-		(g.HeirCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
+		(g.TransfereeCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
 		if !early && !n.Voter && n.promotable() {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
@@ -134,8 +134,8 @@ func (g Group) whyVoter(wanted []Node) string {
 	case old.Draining:
 		return fmt.Sprintf("%s is being drained", old.Name)
 	}
-	if heir, arranging := g.arranging(); arranging {
-		return fmt.Sprintf("it is nearer than %s to %s, which is to become the primary", old.Name, heir.Name)
+	if transferee, arranging := g.arranging(); arranging {
+		return fmt.Sprintf("it is nearer than %s to %s, which is to become the primary", old.Name, transferee.Name)
 	}
 	return fmt.Sprintf("it is nearer to the primary than %s", old.Name)
 }

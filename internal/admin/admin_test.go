@@ -1,0 +1,326 @@
+package admin_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const (
+	shop   = "name: shop\nimage: x\nport: 80\nstate: /data\n"
+	digest = "sha256:1"
+	packed = "a packed image"
+)
+
+var (
+	check = testkit.Check
+	await = testkit.Await
+)
+
+type fixture struct {
+	*admintest.Cluster
+	t      *testing.T
+	client *admin.Client
+}
+
+func start(t *testing.T) fixture {
+	t.Parallel()
+	cluster := admintest.New(t, "a", "b", "c", "d")
+	client := admin.NewClient(cluster.Config)
+	t.Cleanup(client.Close)
+	return fixture{cluster, t, client}
+}
+
+func (f fixture) deploy(ctx context.Context, text string, primary id.Site, tar io.Reader) (admin.Deployed, error) {
+	request := admin.Deployment{Spec: text, ImageDigest: digest, Primary: primary}
+	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+	return f.client.Deploy(ctx, "shop", request, image, tar, func(operator.Progress) {})
+}
+
+func (f fixture) mustDeploy(primary id.Site) admin.Deployed {
+	f.t.Helper()
+	deployed, err := f.deploy(f.t.Context(), shop, primary, nil)
+	check(f.t, err)
+	return deployed
+}
+
+// stallDeploy starts a deploy at b that never finishes, and returns its outcome.
+func (f fixture) stallDeploy(ctx context.Context) <-chan error {
+	started, outcome := make(chan struct{}), make(chan error, 1)
+	f.Host.Edit(func(s *admintest.State) {
+		s.Creating = func(ctx context.Context) error {
+			f.Host.Edit(func(s *admintest.State) { s.Creating = nil })
+			close(started)
+			<-ctx.Done()
+			return ctx.Err()
+		}
+	})
+	go func() {
+		_, err := f.deploy(ctx, shop, "b", nil)
+		outcome <- err
+	}()
+	<-started
+	return outcome
+}
+
+// wantLookup checks, without waiting, what those nodes' gateways would find.
+func (f fixture) wantLookup(want error, nodes ...id.Node) {
+	f.t.Helper()
+	for _, node := range nodes {
+		if _, err := f.Nodes[node].Catalog.Lookup("shop"); !errors.Is(err, want) {
+			f.t.Errorf("%s finds %v, want %v", node, err, want)
+		}
+	}
+}
+
+func (f fixture) awaitNothingLeft(nodes ...id.Node) {
+	f.t.Helper()
+	for _, name := range nodes {
+		await(f.t, "nothing is left at "+string(name), func() bool {
+			_, err := f.Nodes[name].Catalog.Lookup("shop")
+			return errors.Is(err, catalog.ErrUnknownService) && !f.Nodes[name].Images.Has(digest)
+		})
+	}
+}
+
+func wantError(t *testing.T, err error, code admin.Code, text string) {
+	t.Helper()
+	refusal, ok := errors.AsType[*admin.Error](err)
+	if !ok || refusal.Code != code || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got %#v (%v), want %s with %q", refusal, err, code, text)
+	}
+}
+
+func TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn(t *testing.T) {
+	f := start(t)
+	f.Nodes["d"].LoseCatalog()
+	state := make([]byte, 20<<20)
+	_, err := rand.Read(state)
+	check(t, err)
+	deployed, err := f.deploy(t.Context(), shop, "c", bytes.NewReader(state))
+	check(t, err)
+	f.wantLookup(nil, "a", "b", "c", "d")
+	if deployed.Primary.Node != "c" || !f.Nodes["c"].Images.Has(digest) || !bytes.Equal(f.Host.State().Tar, state) {
+		t.Errorf("the image and the state did not reach c: %+v", deployed)
+	}
+
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	f.wantLookup(catalog.ErrUnknownService, "a", "b", "c", "d")
+	f.awaitNothingLeft("c")
+	wantError(t, f.client.Delete(t.Context(), "shop", false), admin.NotFound, "shop")
+	events, err := f.client.Events(t.Context(), "shop", 10)
+	check(t, err)
+	if len(events) != 2 || events[0].Kind != "deployed" || events[1].Kind != "deleted" {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+func TestDeployingAgain(t *testing.T) {
+	f := start(t)
+	first := f.mustDeploy("")
+	if again := f.mustDeploy(""); !again.Unchanged || again.Incarnation != first.Incarnation {
+		t.Errorf("got %+v", again)
+	}
+	_, err := f.deploy(t.Context(), shop+"f: 0", "", nil)
+	wantError(t, err, admin.Conflict, "another spec")
+	_, err = f.deploy(t.Context(), shop, "", strings.NewReader("state"))
+	wantError(t, err, admin.Conflict, "--import")
+	f.wantLookup(nil, "a")
+}
+
+func TestPlacement(t *testing.T) {
+	f := start(t)
+	for _, c := range []struct {
+		extra   string
+		primary id.Site
+		want    string
+	}{
+		{"f: 2", "", "needs 5 sites"},
+		{"sites: [a, b, z]", "", "only 2"},
+		{"", "z", "no site named"},
+		{"sites: [a, b, c]", "d", "confines"},
+		{"port: 1", "", "already given"},
+	} {
+		_, err := f.deploy(t.Context(), shop+c.extra, c.primary, nil)
+		wantError(t, err, admin.Invalid, c.want)
+	}
+	f.Nodes["d"].Kill()
+	for _, observer := range []id.Node{"a", "b", "c"} {
+		f.Network.Await(observer, "d", false)
+	}
+	_, err := f.deploy(t.Context(), shop+"sites: [d, c, b]", "", nil)
+	wantError(t, err, admin.Unavailable, "only these answer: b, c")
+	deployed, err := f.deploy(t.Context(), shop+"sites: [d, c, b, a]", "", nil)
+	if err != nil || deployed.Primary.Site != "c" {
+		t.Errorf("got %+v, %v", deployed, err)
+	}
+}
+
+func TestAFailedDeployLeavesNothing(t *testing.T) {
+	f := start(t)
+	f.Host.Edit(func(s *admintest.State) {
+		s.Creating = func(context.Context) error {
+			return &operator.AppError{Err: errors.New("never healthy"), Output: []string{"no such table"}}
+		}
+	})
+	_, err := f.deploy(t.Context(), shop, "b", nil)
+	wantError(t, err, admin.Failed, "never healthy")
+	if refusal, _ := errors.AsType[*admin.Error](err); !slices.Equal(refusal.Output, []string{"no such table"}) {
+		t.Errorf("the app's output is %q", refusal.Output)
+	}
+	f.wantLookup(catalog.ErrUnknownService, "a", "b", "c", "d")
+	f.awaitNothingLeft("b")
+}
+
+func TestAnImportThatBreaksOffIsNotDeployed(t *testing.T) {
+	f := start(t)
+	unreadable := errors.New("unreadable file")
+	tar := io.MultiReader(bytes.NewReader(make([]byte, 32<<20)), iotest.ErrReader(unreadable))
+	if _, err := f.deploy(t.Context(), shop, "b", tar); !errors.Is(err, unreadable) {
+		t.Errorf("got %v", err)
+	}
+	f.awaitNothingLeft("a", "b")
+}
+
+func TestAnInterruptedDeployLeavesNothing(t *testing.T) {
+	f := start(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	outcome := f.stallDeploy(ctx)
+	f.wantLookup(catalog.ErrCreating, "a", "b")
+	_, err := f.deploy(t.Context(), shop, "a", nil)
+	wantError(t, err, admin.Conflict, "already running")
+	interrupt()
+	if err := <-outcome; !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	f.wantLookup(catalog.ErrUnknownService, "a", "b", "c", "d")
+	f.mustDeploy("b")
+}
+
+func TestDeleteEndsARunningDeploy(t *testing.T) {
+	f := start(t)
+	outcome := f.stallDeploy(t.Context())
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	wantError(t, <-outcome, admin.Conflict, "ended from elsewhere")
+	f.awaitNothingLeft("a", "b")
+}
+
+func TestADeadFounderDoesNotHoldTheName(t *testing.T) {
+	f := start(t)
+	outcome := f.stallDeploy(t.Context())
+	f.Nodes["b"].Kill()
+	wantError(t, <-outcome, admin.Unavailable, "lost the node")
+	f.mustDeploy("a")
+}
+
+func TestADeployThatNobodyRunsIsSweptUp(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("a")
+	record, _ := f.Nodes["a"].Catalog.Service("shop")
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	f.Nodes["b"].Kill()
+	for _, founder := range []id.Node{"c", "b"} { // one that restarted, and one that stays dead
+		_, err := f.Nodes["a"].Catalog.Create(t.Context(), "", record.Spec, digest, founder)
+		check(t, err)
+		f.awaitNothingLeft("a")
+	}
+}
+
+func TestDeleteNeedsTheGroupsWordOrForce(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("")
+	f.Host.Edit(func(s *admintest.State) { s.Failure = errors.New("no quorum") })
+	wantError(t, f.client.Delete(t.Context(), "shop", false), admin.Unavailable, "--force")
+	f.wantLookup(nil, "a")
+	check(t, f.client.Delete(t.Context(), "shop", true))
+	f.wantLookup(catalog.ErrUnknownService, "a")
+}
+
+func TestDrain(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	wantError(t, f.client.Drain(t.Context(), "z", nil), admin.NotFound, "z")
+	check(t, f.client.Drain(t.Context(), "b", func(operator.Progress) {
+		f.Host.Edit(func(s *admintest.State) { s.Primary, s.Members = "c", []id.Node{"c"} })
+	}))
+	if f.Host.State().Primary != "c" {
+		t.Error("the drain did not wait for the service to leave")
+	}
+	draining := func(want bool) func() bool {
+		return func() bool {
+			for _, node := range f.Nodes {
+				if b, _ := node.Catalog.Node("b"); b.Draining != want {
+					return false
+				}
+			}
+			return true
+		}
+	}
+	await(t, "b is draining", draining(true))
+	wantError(t, f.client.Drain(t.Context(), "c", nil), admin.Conflict, "for want of another site")
+	check(t, f.client.Undrain(t.Context(), "b"))
+	await(t, "b is not draining", draining(false))
+}
+
+func TestTheClientPassesOverDeadPausedAndIsolatedNodes(t *testing.T) {
+	f := start(t)
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { check(t, paused.Close()) })
+	f.Network.Isolate("a")
+	for _, other := range []id.Node{"b", "c", "d"} {
+		f.Network.Await("a", other, false)
+		f.Network.Await(other, "a", false)
+	}
+	config := f.Config
+	unfit := []credentials.Endpoint{{Address: paused.Addr().String()}, {Address: controltest.FreeAddr(t)}}
+	config.Endpoints = slices.Concat(unfit, config.Endpoints)
+	nodes, err := admin.NewClient(config).Nodes(t.Context())
+	if err != nil || nodes[0].Up || !nodes[1].Up {
+		t.Errorf("the answer is not that of a node in touch: %+v, %v", nodes, err)
+	}
+
+	config.Endpoints = config.Endpoints[:3]
+	if nodes, err = admin.NewClient(config).Nodes(t.Context()); err != nil || !nodes[0].Up {
+		t.Errorf("an isolated node is better than none: %+v, %v", nodes, err)
+	}
+	config.Endpoints = unfit
+	_, err = admin.NewClient(config).Nodes(t.Context())
+	wantError(t, err, admin.Unavailable, "no node")
+}
+
+func TestEverythingNeedsTheToken(t *testing.T) {
+	f := start(t)
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: f.Config.TLS()}}
+	defer client.CloseIdleConnections()
+	for _, path := range []string{"/v1/services", "/metrics", "/debug/pprof/", "/debug/pprof/heap"} {
+		for token, want := range map[string]int{"": 401, "wrong": 401, f.Config.Token: 200} {
+			request, err := http.NewRequest("GET", "https://"+f.Config.Endpoints[0].Address+path, nil)
+			check(t, err)
+			request.Header.Set("Authorization", "Bearer "+token)
+			response, err := client.Do(request)
+			check(t, err)
+			check(t, response.Body.Close())
+			if response.StatusCode != want {
+				t.Errorf("%s with the token %q: got %d, want %d", path, token, response.StatusCode, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+// Package admintest runs admin servers for tests, on a real catalog, mesh and
+// HTTPS, with a [Host] that runs no containers. All that it starts ends with
+// the test.
+package admintest
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// Cluster is some nodes, each at a site of its own name.
+type Cluster struct {
+	Etcd    *controltest.Cluster
+	Network *peertest.Cluster
+	// Host and Metrics stand for those of all nodes.
+	Host    *Host
+	Metrics *prometheus.Registry
+	Nodes   map[id.Node]*Node
+	Config  credentials.ClientConfig
+}
+
+// Node is one admin server and its parts.
+type Node struct {
+	Catalog *catalog.Catalog
+	Images  *Images
+	Traffic traffic.Meter
+	// LoseCatalog cuts the node off from the catalog for good.
+	LoseCatalog func()
+	// Kill silences the node, and leaves it no chance to clear up.
+	Kill func()
+}
+
+// New returns once every node knows the others.
+func New(t testing.TB, names ...id.Node) *Cluster {
+	c := &Cluster{
+		Etcd: controltest.NewCluster(t, 1), Network: peertest.New(t, names...),
+		Host: new(Host), Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
+	}
+	c.Config = c.Etcd.Authority.ClientConfig(nil)
+	for _, name := range names {
+		c.start(t, name)
+	}
+	for _, node := range c.Nodes {
+		testkit.Await(t, "all nodes have joined", func() bool { return node.Catalog.Connected() && len(node.Catalog.Nodes()) == len(names) })
+	}
+	return c
+}
+
+func (c *Cluster) start(t testing.TB, name id.Node) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.Check(t, err)
+	address, quiet := listener.Addr().String(), slog.New(slog.DiscardHandler)
+	issued, err := credentials.LoadNode(c.Etcd.Issue(name))
+	testkit.Check(t, err)
+	events := event.Open(t.TempDir(), name, quiet)
+	t.Cleanup(events.Close)
+
+	node := &Node{Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
+	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
+	vault, err := release.NewVault(issued.SecretsKey)
+	testkit.Check(t, err)
+	server := admin.NewServer(admin.Config{
+		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
+		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
+	})
+	stopSweeping := testkit.Run(t, server.Run)
+	stopServing := testkit.Run(t, func(ctx context.Context) {
+		https := server.HTTPServer()
+		context.AfterFunc(ctx, func() { _ = https.Close() })
+		_ = https.ServeTLS(listener, "", "") // it ends only by being closed
+	})
+	node.Kill = func() {
+		node.LoseCatalog()
+		c.Network.Isolate(name)
+		stopSweeping()
+		stopServing()
+	}
+	c.Nodes[name] = node
+	c.Config.Endpoints = append(c.Config.Endpoints, credentials.Endpoint{Node: name, Address: address})
+}
+
+// Images remembers which images it was given.
+type Images struct{ digests sync.Map }
+
+// PutWithin reads only a little, and leaves the rest to its caller.
+func (i *Images) PutWithin(digest string, packed io.Reader, _ int64) error {
+	i.digests.Store(digest, true)
+	_, err := packed.Read(make([]byte, 1))
+	return err
+}
+
+// Prune forgets the images that are not to be kept.
+func (i *Images) Prune(keep func(string) bool) error {
+	for digest := range i.digests.Range {
+		if !keep(digest.(string)) {
+			i.digests.Delete(digest)
+		}
+	}
+	return nil
+}
+
+// Has reports whether an image is stored.
+func (i *Images) Has(digest string) bool {
+	_, ok := i.digests.Load(digest)
+	return ok
+}

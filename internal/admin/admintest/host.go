@@ -1,0 +1,148 @@
+package admintest
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+// Host is an admin.Host for one service, whose state is the tar that it was given.
+type Host struct {
+	mu    sync.Mutex
+	state State
+}
+
+// State is all that a [Host] knows. Tests set it to choose what the host does.
+type State struct {
+	// Creating, if set, ends each Create.
+	Creating func(context.Context) error
+	// Failure is returned by Retire, and by Export after it has written the tar.
+	Failure   error
+	Tar       []byte
+	History   release.History
+	Primary   id.Node
+	Members   []id.Node
+	Differ    bool
+	Recovered bool
+}
+
+// Edit reads or changes the host's state.
+func (h *Host) Edit(edit func(*State)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	edit(&h.state)
+}
+
+// State returns the host's state.
+func (h *Host) State() (state State) {
+	h.Edit(func(s *State) { state = *s })
+	return state
+}
+
+// Create keeps the tar.
+func (h *Host) Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) (err error) {
+	var tar []byte
+	if founding.State != nil {
+		if tar, err = io.ReadAll(founding.State); err != nil {
+			return err
+		}
+	}
+	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
+	h.Edit(func(s *State) { s.History = release.Found(founding.First, time.Now()) })
+	progress(operator.Progress{Phase: "starting the app", Node: service.Founder})
+	if creating := h.State().Creating; creating != nil {
+		return creating(ctx)
+	}
+	return nil
+}
+
+// Deploy makes each release current at once, and publishes none.
+func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ func(operator.Progress)) (deployed operator.Deployed, err error) {
+	h.Edit(func(s *State) {
+		var granted release.Release
+		s.History, granted, err = s.History.Begin(request, time.Now())
+		s.History = s.History.Promote(granted.Number)
+		deployed = operator.Deployed{Number: granted.Number, History: s.History, Unchanged: granted.State == release.Current}
+	})
+	return deployed, err
+}
+
+// Releases returns the book.
+func (h *Host) Releases(context.Context, string) (release.History, error) {
+	return h.State().History, nil
+}
+
+// ImagesInUse leaves that to the catalog.
+func (h *Host) ImagesInUse() []string { return nil }
+
+// Status lists the primary and the members.
+func (h *Host) Status(context.Context, string) (status.Service, error) {
+	s := h.State()
+	service := status.Service{Primary: status.Place{Node: s.Primary, Site: id.Site(s.Primary)}}
+	for _, member := range s.Members {
+		service.Members = append(service.Members, status.MemberStatus{Node: member})
+	}
+	return service, nil
+}
+
+// Export writes the tar.
+func (h *Host) Export(_ context.Context, _ string, tar io.Writer) error {
+	if _, err := tar.Write(h.State().Tar); err != nil {
+		return err
+	}
+	return h.State().Failure
+}
+
+// Snapshot writes a manifest, and then what Export does.
+func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
+	if err := json.NewEncoder(w).Encode(operator.Manifest{Service: id.Service{Name: name}}); err != nil {
+		return err
+	}
+	return h.Export(ctx, name, w)
+}
+
+// Verify finds what the state says.
+func (h *Host) Verify(context.Context, string) (operator.Verification, error) {
+	return operator.Verification{Identical: !h.State().Differ}, nil
+}
+
+// Logs returns a line that would clear a terminal.
+func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]operator.LogLine, error) {
+	return []operator.LogLine{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}, nil
+}
+
+// Change takes every request for a move.
+func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(operator.Progress)) error {
+	h.Edit(func(s *State) { s.Primary = id.Node(request.Site) })
+	return nil
+}
+
+// Placement shows the order that it was given, and no other.
+func (h *Host) Placement(_ context.Context, name string, order placement.Order) (operator.Placement, error) {
+	return operator.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
+}
+
+// Retire only fails or succeeds.
+func (h *Host) Retire(context.Context, string) error { return h.State().Failure }
+
+// PlanRecovery always has a plan.
+func (h *Host) PlanRecovery(context.Context, string) (operator.Recovery, error) {
+	return operator.Recovery{From: h.State().Primary, Warning: "Later writes may be lost."}, nil
+}
+
+// Recover notes that it was called.
+func (h *Host) Recover(context.Context, string, operator.Recovery) error {
+	h.Edit(func(s *State) { s.Recovered = true })
+	return nil
+}

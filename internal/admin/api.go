@@ -1,0 +1,181 @@
+// Package admin is the operators' API: a [Server] on every node, and the
+// [Client] that the command line uses. Any node can do anything, except that a
+// deploy is sent straight to the node that will be the first primary.
+//
+// It speaks JSON over HTTPS, and every request, metrics and profiles included,
+// needs a bearer token: the operators', or a tenant's. Long work answers with a
+// stream of updates, one JSON object to a line, of which the last holds the
+// result or the error. A stream that ends without one has failed.
+//
+// It promises that:
+//   - a tenant reaches only its own services, since every route says whom it is for;
+//   - when a deploy or a delete returns, every live node has the new record;
+//   - a first deploy that fails or is interrupted leaves nothing behind. If its node
+//     dies or cannot reach the catalog, any other node clears up, at the latest
+//     when the name is next wanted.
+//
+// Handlers run on the HTTP server's goroutines. The one that clears up belongs
+// to [Server.Run].
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Code is a stable name for a kind of failure.
+type Code string
+
+// The kinds of failure.
+const (
+	// Invalid means that the request can never succeed as it is.
+	Invalid      Code = "invalid"
+	Unauthorized Code = "unauthorized"
+	// Forbidden means that the token is good, but not for this.
+	Forbidden Code = "forbidden"
+	NotFound  Code = "not-found"
+	// Conflict means that the request is at odds with what exists.
+	Conflict Code = "conflict"
+	// Unavailable means that the cluster, or enough of it, did not answer.
+	Unavailable Code = "unavailable"
+	// Failed means that the work was tried and did not succeed.
+	Failed Code = "failed"
+)
+
+var statusOf = map[Code]int{
+	Invalid:      http.StatusBadRequest,
+	Unauthorized: http.StatusUnauthorized,
+	Forbidden:    http.StatusForbidden,
+	NotFound:     http.StatusNotFound,
+	Conflict:     http.StatusConflict,
+	Unavailable:  http.StatusServiceUnavailable,
+	Failed:       http.StatusInternalServerError,
+}
+
+// Error is a failure as the API reports it.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// Output is the last that an app printed, if the failure was the app's.
+	Output []string `json:"output,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// describe gives any error its code.
+func describe(err error) *Error {
+	described := &Error{Code: Failed, Message: err.Error()}
+	if known, ok := errors.AsType[*Error](err); ok {
+		described.Code = known.Code
+	}
+	if app, ok := errors.AsType[*operator.AppError](err); ok {
+		described.Output = app.Output
+	}
+	switch {
+	case errors.Is(err, catalog.ErrConflict), errors.As(err, new(release.Refusal)):
+		described.Code = Conflict
+	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded), errors.Is(err, operator.ErrUnsettled):
+		described.Code = Unavailable
+	}
+	return described
+}
+
+// Fitness is how well a node can serve an operator.
+type Fitness struct {
+	// InTouch is false if it has not read the catalog or is cut off from its peers.
+	InTouch bool `json:"in_touch"`
+	// Catalog is true if it can reach the catalog.
+	Catalog bool `json:"catalog"`
+}
+
+// NodeStatus is one node, as the node that was asked sees it.
+type NodeStatus struct {
+	catalog.Node
+	Up        bool    `json:"up"`
+	RTTMillis float64 `json:"rtt_ms"`
+	// Problem says why it is not up.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Summary is one service, as the catalog has it.
+type Summary struct {
+	Name        string         `json:"name"`
+	Tenant      id.Tenant      `json:"tenant,omitempty"`
+	Incarnation id.Incarnation `json:"incarnation"`
+	State       catalog.State  `json:"state"`
+	Release     id.Release     `json:"release"`
+	Image       string         `json:"image"`
+	// Primary is the last that was published, and may be out of date.
+	Primary status.Place `json:"primary"`
+	Hosts   []string     `json:"hosts"`
+}
+
+// Deployment is a request to deploy.
+type Deployment struct {
+	Rollout
+	// Spec is the YAML that the tenant wrote.
+	Spec        string `json:"spec"`
+	ImageDigest string `json:"image_digest"`
+	// ImageBytes is the length of the packed image.
+	ImageBytes int64 `json:"image_bytes"`
+	// Import says that a tar of the first state follows the image.
+	Import bool `json:"import"`
+	// Restore says that the state is a snapshot's, and so followed by a tar of its ledger.
+	Restore bool `json:"restore,omitempty"`
+	// Primary is the site of the first primary, or empty for any.
+	Primary id.Site `json:"primary,omitempty"`
+	// Tenant is for an operator who deploys on a tenant's behalf.
+	Tenant id.Tenant `json:"tenant,omitempty"`
+}
+
+// Deployed is the result of a deploy.
+type Deployed struct {
+	Summary
+	// Unchanged means that the service was already deployed just so.
+	Unchanged bool `json:"unchanged"`
+}
+
+// plan says where to send a first deploy, or else that the service exists.
+type plan struct {
+	Founder  catalog.Node `json:"founder,omitzero"`
+	Existing *Summary     `json:"existing,omitempty"`
+}
+
+// update is one line of a stream. It has exactly one of its fields.
+type update[T any] struct {
+	Progress *operator.Progress `json:"progress,omitempty"`
+	Result   *T                 `json:"result,omitempty"`
+	Error    *Error             `json:"error,omitempty"`
+}
+
+// A download's trailer says how it ended, since a tar that is cut off between
+// two files looks whole.
+const (
+	outcomeTrailer = "Driftwell-Outcome"
+	outcomeWhole   = "whole"
+)
+
+// keepAlive makes each end notice within seconds that the other is paused, cut
+// off or without power, however long the work itself takes. The large buffers
+// are for imports and exports over long round trips.
+func keepAlive() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout:               2 * time.Second,
+		PingTimeout:                   8 * time.Second,
+		MaxReadFrameSize:              256 << 10,
+		MaxReceiveBufferPerStream:     16 << 20,
+		MaxReceiveBufferPerConnection: 16 << 20,
+	}
+}

@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/operator"
+)
+
+const (
+	// raceStagger is each endpoint's head start over the next.
+	raceStagger = 50 * time.Millisecond
+	// raceGrace is how long to wait for a fitter node once an unfit one answered.
+	raceGrace   = time.Second
+	raceTimeout = 5 * time.Second
+	// maxTries is how many nodes are asked a question that is safe to repeat.
+	maxTries = 3
+)
+
+// Client uses a cluster's admin API through whichever node answers best.
+type Client struct {
+	config credentials.ClientConfig
+	http   *http.Client
+}
+
+// NewClient returns a client, which connects when it is first used.
+func NewClient(config credentials.ClientConfig) *Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	return &Client{config: config, http: &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: raceTimeout}).DialContext,
+		TLSClientConfig:     config.TLS(),
+		TLSHandshakeTimeout: raceTimeout,
+		Protocols:           &protocols,
+		HTTP2:               keepAlive(),
+		IdleConnTimeout:     time.Minute,
+	}}}
+}
+
+// Close closes the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// lostError reports a node that could not be reached, or stopped answering.
+type lostError struct {
+	address string
+	err     error
+}
+
+func (e *lostError) Error() string { return fmt.Sprintf("lost the node at %s: %v", e.address, e.err) }
+
+func (e *lostError) Unwrap() []error { return []error{&Error{Code: Unavailable}, e.err} }
+
+// pick returns the first node to say that it is fit, or else the best of those
+// that answer at all. Dead, paused and isolated nodes cost almost no time.
+func (c *Client) pick(ctx context.Context, except []string) (string, error) {
+	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(c.config.Endpoints))*raceStagger)
+	defer cancel()
+	type entrant struct {
+		address string
+		fitness Fitness
+		err     error
+	}
+	entrants := make(chan entrant, len(c.config.Endpoints))
+	running := 0
+	for _, endpoint := range c.config.Endpoints {
+		if slices.Contains(except, endpoint.Address) {
+			continue
+		}
+		start := time.After(time.Duration(running) * raceStagger)
+		running++
+		go func() {
+			select {
+			case <-start:
+			case <-race.Done():
+			}
+			fitness, err := call[Fitness](race, c, endpoint.Address, "GET", "/v1/fitness", nil)
+			entrants <- entrant{endpoint.Address, fitness, err}
+		}()
+	}
+
+	var best entrant
+	var failure error
+	for range running {
+		switch e := <-entrants; {
+		case isCode(e.err, Unauthorized):
+			return "", e.err
+		case e.err != nil:
+			failure = cmp.Or(failure, e.err)
+		case e.fitness.InTouch && e.fitness.Catalog:
+			return e.address, nil
+		case best.address == "":
+			defer time.AfterFunc(raceGrace, cancel).Stop()
+			best = e
+		case e.fitness.rank() > best.fitness.rank():
+			best = e
+		}
+	}
+	if best.address == "" {
+		return "", cmp.Or[error](ctx.Err(), errorf(Unavailable, "no node of the cluster answers; is it up? (%v)", failure))
+	}
+	return best.address, nil
+}
+
+func (f Fitness) rank() int {
+	switch {
+	case f.InTouch:
+		return 2
+	case f.Catalog:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func isCode(err error, code Code) bool {
+	described, ok := errors.AsType[*Error](err)
+	return ok && described.Code == code
+}
+
+// IsRefusal reports whether err is about the client's token, and so will not pass.
+func IsRefusal(err error) bool { return isCode(err, Unauthorized) || isCode(err, Forbidden) }
+
+func isLost(err error) bool {
+	_, lost := errors.AsType[*lostError](err)
+	return lost
+}
+
+// ask makes a request that is safe to repeat.
+func ask[T any](ctx context.Context, c *Client, method, path string, request any) (T, error) {
+	return atAnyNode(ctx, c, func(address string) (T, error) { return call[T](ctx, c, address, method, path, request) })
+}
+
+// atAnyNode calls try with a node's address, and with another if that node is lost.
+func atAnyNode[T any](ctx context.Context, c *Client, try func(address string) (T, error)) (T, error) {
+	return atEachNode(ctx, c, isLost, try)
+}
+
+// atEachNode calls try with one node's address after another, while again says so of its error.
+func atEachNode[T any](ctx context.Context, c *Client, again func(error) bool, try func(address string) (T, error)) (result T, err error) {
+	var tried []string
+	for len(tried) < min(maxTries, len(c.config.Endpoints)) {
+		address, failure := c.pick(ctx, tried)
+		if failure != nil {
+			return result, cmp.Or(err, failure)
+		}
+		if result, err = try(address); !again(err) {
+			break
+		}
+		tried = append(tried, address)
+	}
+	return result, err
+}
+
+// order makes a request that must not be repeated behind the operator's back.
+func order[T any](ctx context.Context, c *Client, method, path string, request any) (result T, err error) {
+	address, err := c.pick(ctx, nil)
+	if err != nil {
+		return result, err
+	}
+	return call[T](ctx, c, address, method, path, request)
+}
+
+func call[T any](ctx context.Context, c *Client, address, method, path string, request any) (result T, err error) {
+	var body io.Reader
+	if request != nil {
+		encoded, err := json.Marshal(request)
+		if err != nil {
+			return result, err
+		}
+		body = bytes.NewReader(encoded)
+	}
+	response, err := c.send(ctx, address, method, path, body)
+	if err != nil {
+		return result, err
+	}
+	defer discard(response)
+	if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
+		return result, lost(ctx, address, err)
+	}
+	return result, nil
+}
+
+// follow makes a request that is answered by a stream of updates.
+func follow[T any](ctx context.Context, c *Client, address, path string, body io.Reader, progress func(operator.Progress)) (result T, err error) {
+	response, err := c.send(ctx, address, "POST", path, body)
+	if err != nil {
+		return result, err
+	}
+	defer discard(response)
+	for updates := json.NewDecoder(response.Body); ; {
+		var u update[T]
+		switch err := updates.Decode(&u); {
+		case err != nil:
+			return result, lost(ctx, address, err)
+		case u.Error != nil:
+			return result, u.Error
+		case u.Result != nil:
+			return *u.Result, nil
+		case u.Progress != nil:
+			progress(*u.Progress)
+		}
+	}
+}
+
+// send returns a response whose status is 200.
+func (c *Client) send(ctx context.Context, address, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, lost(ctx, address, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer discard(response)
+	var refusal Error
+	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Code == "" {
+		return nil, errorf(Failed, "the node at %s answered %s", address, response.Status)
+	}
+	return nil, &refusal
+}
+
+// lost describes a failure of the connection, unless the caller caused it.
+func lost(ctx context.Context, address string, err error) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return ctx.Err()
+	}
+	if request, ok := errors.AsType[*url.Error](err); ok {
+		err = request.Err
+	}
+	return &lostError{address, err}
+}
+
+// discard closes a body whose content, or whose failure, has been dealt with.
+func discard(response *http.Response) { _ = response.Body.Close() }

@@ -1,0 +1,164 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
+
+// deploy founds a service on this node. The body is a [Deployment], and straight
+// after it the packed image and then any tar to import.
+func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
+	request, payload, err := readJSON[Deployment](r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	declared, owner, err := s.admit(r.Context(), request)
+	if err != nil {
+		return Deployed{}, err
+	}
+	first := release.Request{Reason: "deploy", Code: request.code(declared)}
+	if request.Restore {
+		first.Reason = "restore"
+	}
+	first, err = s.seal(declared.Name, request.Rollout, first)
+	if err != nil {
+		return Deployed{}, err
+	}
+	self, _ := s.Catalog.Node(s.self)
+	if _, err := s.awaitFounder(r.Context(), declared, self.Site); err != nil {
+		return Deployed{}, err
+	}
+	if !s.beginDeploy(declared.Name) {
+		return Deployed{}, errDeploying
+	}
+	defer s.endDeploy(declared.Name)
+
+	// If a change to the catalog were cut short, its outcome would be unknown.
+	steady := context.WithoutCancel(r.Context())
+	service, err := s.Catalog.Create(steady, owner, declared, request.ImageDigest, s.self)
+	if err != nil {
+		return Deployed{}, err
+	}
+	s.announce(steady, service)
+	if err := s.found(r, service, request, first, payload, progress); err != nil {
+		if failure := s.abandon(steady, service, err.Error()); failure != nil {
+			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
+		}
+		return Deployed{}, err
+	}
+	if service, err = s.Catalog.Activate(steady, service.ID); err != nil {
+		return Deployed{}, fmt.Errorf("the deploy could not be confirmed, and is undone unless `driftwell list` shows it as ready: %w", err)
+	}
+	s.announce(steady, service)
+	s.Events.Record(declared.Name, "deployed", fmt.Sprintf("incarnation %d runs the image %s", service.ID.Incarnation, service.ImageDigest))
+	return Deployed{Summary: s.summarize(service)}, nil
+}
+
+// found stores the image and starts the service. It gives up if the client goes
+// or another node abandons the deploy.
+func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, first release.Request, payload io.Reader, progress func(operator.Progress)) error {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	go func() {
+		s.awaitAbandoned(ctx, service)
+		cancel(errorf(Conflict, "the deploy was ended from elsewhere; `driftwell events %s` says why", service.ID.Name))
+	}()
+
+	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
+		return err
+	}
+	if err := s.receiveImage(service, request, payload); err != nil {
+		return err
+	}
+	founding := replica.Founding{First: first}
+	if request.Import {
+		founding.State, founding.Restored = payload, request.Restore
+	}
+	err := s.Host.Create(ctx, service, founding, progress)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (s *Server) awaitAbandoned(ctx context.Context, service catalog.Service) {
+	for ctx.Err() == nil {
+		changed := s.Catalog.Changed()
+		if now, _ := s.Catalog.Service(service.ID.Name); now.ID != service.ID || now.State == catalog.Deleted {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) beginDeploy(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	running := s.deploying[name]
+	s.deploying[name] = true
+	return !running
+}
+
+func (s *Server) endDeploy(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.deploying, name)
+}
+
+// abandon undoes a deploy: the tombstone makes every node erase what it has.
+func (s *Server) abandon(ctx context.Context, service catalog.Service, reason string) error {
+	tombstone, err := s.Catalog.Abandon(ctx, service.ID)
+	if err != nil {
+		return err
+	}
+	s.announce(ctx, tombstone)
+	s.Events.Record(service.ID.Name, "deploy-abandoned", reason)
+	return nil
+}
+
+// clearStale abandons the deploy of a name if its founder is no longer running
+// it, and returns the record, which is then ready or a tombstone.
+//
+// A founder that is only cut off loses its deploy too. That is safe, since the
+// service has taken no request, and the catalog refuses to activate it.
+func (s *Server) clearStale(ctx context.Context, name string) (catalog.Service, error) {
+	service, err := s.Catalog.Fetch(ctx, name)
+	if err != nil || service.State != catalog.Creating {
+		return service, err
+	}
+	asking, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	running, err := peer.CallJSON[bool](asking, s.Peers, service.Founder, methodDeploying, name)
+	if running || err != nil && s.Peers.Alive(service.Founder) {
+		return service, errDeploying
+	}
+	err = s.abandon(ctx, service, fmt.Sprintf("%s stopped before it had finished the deploy", service.Founder))
+	if errors.Is(err, catalog.ErrConflict) {
+		return service, errDeploying // it finished meanwhile, so the caller must look again
+	}
+	service.State = catalog.Deleted
+	return service, err
+}
+
+// clearDeploy is for a client that has lost its deploy's node. It returns what
+// became of the deploy.
+func (s *Server) clearDeploy(r *http.Request) (summary Summary, err error) {
+	err = settle(r.Context(), errDeploying, func() error {
+		service, err := s.clearStale(r.Context(), r.PathValue("name"))
+		summary = s.summarize(service)
+		return err
+	})
+	return summary, err
+}

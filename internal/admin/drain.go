@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	drainPoll = 500 * time.Millisecond
+	// maxStatusCalls bounds how many services a drain asks about at once.
+	maxStatusCalls = 32
+)
+
+// drain marks a node, and watches its services leave. Each primary moves its own
+// members, so the drain goes on if this node or the operator does not.
+func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done struct{}, err error) {
+	ctx := r.Context()
+	node, err := s.setDraining(r, true)
+	if err != nil {
+		return done, err
+	}
+	others := slices.DeleteFunc(s.Catalog.Nodes(), func(n catalog.Node) bool { return n.Name == node })
+	canLeave := func(service catalog.Service) bool {
+		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
+	}
+	held, copying := s.heldBy(ctx, node, s.Catalog.Services())
+	for slices.ContainsFunc(held, canLeave) {
+		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
+		progress(copying)
+		select {
+		case <-ctx.Done():
+			return done, ctx.Err()
+		case <-time.After(drainPoll):
+		}
+		held, copying = s.heldBy(ctx, node, held)
+	}
+	if len(held) > 0 {
+		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
+	}
+	return done, nil
+}
+
+func (s *Server) undrain(r *http.Request) (struct{}, error) {
+	_, err := s.setDraining(r, false)
+	return struct{}{}, err
+}
+
+func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
+	node := id.Node(r.PathValue("name"))
+	if _, ok := s.Catalog.Node(node); !ok {
+		return node, errorf(NotFound, "there is no node named %q; `driftwell nodes` shows those there are", node)
+	}
+	if err := s.Catalog.SetDraining(r.Context(), node, draining); err != nil {
+		return node, err
+	}
+	s.Events.Record("", "drain", fmt.Sprintf("an operator set draining to %t for %s", draining, node))
+	return node, nil
+}
+
+// heldBy returns those of the services that have a member at node, and how
+// far their new copies have come.
+func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress) {
+	var asking sync.WaitGroup
+	slots := make(chan struct{}, maxStatusCalls)
+	holds, statuses := make([]bool, len(services)), make([]status.Service, len(services))
+	for i, service := range services {
+		slots <- struct{}{}
+		asking.Go(func() {
+			holds[i], statuses[i] = s.holds(ctx, node, service.ID.Name)
+			<-slots
+		})
+	}
+	asking.Wait()
+	for i, service := range services {
+		if holds[i] {
+			held = append(held, service)
+			for _, m := range statuses[i].Members {
+				copying.Done, copying.Total = copying.Done+m.CopiedBytes, copying.Total+m.TotalBytes
+			}
+		}
+	}
+	return held, copying
+}
+
+// holds goes by the primary's word, or by the catalog's hint if there is none.
+func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, status.Service) {
+	record, _ := s.Catalog.Service(name)
+	if record.State == catalog.Deleted {
+		return false, status.Service{}
+	}
+	service, err := s.Host.Status(ctx, name)
+	if err != nil || service.Primary.Node == "" {
+		return slices.Contains(record.Members, node), service
+	}
+	return slices.ContainsFunc(service.Members, func(m status.MemberStatus) bool { return m.Node == node }), service
+}
+
+func names(services []catalog.Service) string {
+	const most = 3
+	if len(services) > most {
+		return fmt.Sprintf("%d services", len(services))
+	}
+	var names []string
+	for _, service := range services {
+		names = append(names, service.ID.Name)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,244 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// maxRequestIDBytes bounds what a caller can put in a service's book.
+const maxRequestIDBytes = 64
+
+// Rollout is what every request for a release has.
+type Rollout struct {
+	// ID makes the request safe to repeat. A [Client] sets it.
+	ID string `json:"id,omitempty"`
+	// Unrehearsed skips the start on a private copy of the state.
+	Unrehearsed bool `json:"unrehearsed,omitempty"`
+	// Secrets are set, beside those that the service has.
+	Secrets map[string]string `json:"secrets,omitempty"`
+}
+
+// Rollback asks for an earlier release's image and spec, on the present state.
+type Rollback struct {
+	Rollout
+	// To is zero for the last release that had another image or spec.
+	To id.Release `json:"to,omitempty"`
+}
+
+// SecretsChange asks for a release that differs only in its secrets.
+type SecretsChange struct {
+	Rollout
+	Unset []string `json:"unset,omitempty"`
+}
+
+// Release is a release as the API shows it, with no value of a secret in any form.
+type Release struct {
+	Number  id.Release    `json:"number"`
+	State   release.State `json:"state"`
+	Time    time.Time     `json:"time"`
+	Reason  string        `json:"reason"`
+	Image   string        `json:"image"`
+	Spec    string        `json:"spec"`
+	Secrets []string      `json:"secrets"`
+	Failure string        `json:"failure,omitempty"`
+	Output  []string      `json:"output,omitempty"`
+}
+
+func (s *Server) releases(ctx context.Context, name string) ([]Release, error) {
+	book, err := s.Host.Releases(ctx, name)
+	shown := make([]Release, len(book))
+	for i, r := range book {
+		shown[i] = Release{
+			Number: r.Number, State: r.State, Time: r.Time, Reason: r.Reason, Image: r.ImageDigest, Spec: r.Source,
+			Secrets: orEmpty(r.SecretNames()), Failure: r.Failure, Output: r.Output,
+		}
+	}
+	return shown, err
+}
+
+// redeploy gives a ready service a new image or spec. The body is a [Deployment],
+// and straight after it the packed image, unless the service runs that already.
+func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
+	service, err := s.ready(r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	request, payload, err := readJSON[Deployment](r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	code, err := s.admitSuccessor(r.Context(), service, request)
+	if err != nil {
+		return Deployed{}, err
+	}
+	defer s.holdImage(request.ImageDigest)()
+	if request.ImageBytes > 0 {
+		err = s.receiveImage(service, request, payload)
+	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
+		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
+	}
+	if err != nil {
+		return Deployed{}, err
+	}
+	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "deploy", Code: code}, progress)
+}
+
+func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
+	service, err := s.ready(r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	request, _, err := readJSON[Rollback](r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	book, err := s.Host.Releases(r.Context(), service.ID.Name)
+	if err != nil {
+		return Deployed{}, err
+	}
+	target, err := book.RollbackTarget(request.To)
+	if err != nil {
+		return Deployed{}, err
+	}
+	code, err := s.admitSuccessor(r.Context(), service, Deployment{Spec: target.Source, ImageDigest: target.ImageDigest})
+	if err != nil {
+		return Deployed{}, err
+	}
+	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
+}
+
+func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
+	service, err := s.ready(r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	request, _, err := readJSON[SecretsChange](r)
+	if err != nil {
+		return Deployed{}, err
+	}
+	names := slices.Concat(slices.Sorted(maps.Keys(request.Secrets)), request.Unset)
+	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "secrets: " + strings.Join(names, ", "), Unset: request.Unset}, progress)
+}
+
+// admitSuccessor returns what a deployment would have a ready service run.
+func (s *Server) admitSuccessor(ctx context.Context, service catalog.Service, request Deployment) (*release.Code, error) {
+	declared, _, err := s.admit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if declared.Name != service.ID.Name {
+		return nil, errorf(Invalid, "the spec is of %s, and not of %s", declared.Name, service.ID.Name)
+	}
+	return request.code(declared), s.checkSuccessor(service, request, declared)
+}
+
+func (d Deployment) code(declared spec.Spec) *release.Code {
+	return &release.Code{Source: d.Spec, Spec: declared, ImageDigest: d.ImageDigest}
+}
+
+// checkSuccessor finds what it can before any image is sent.
+func (s *Server) checkSuccessor(service catalog.Service, request Deployment, declared spec.Spec) error {
+	if request.Import {
+		return errorf(Conflict, "%s is already deployed, and neither --import nor a restore replaces a service's state; delete it first", declared.Name)
+	}
+	if err := service.Spec.CheckSuccessor(declared); err != nil {
+		return errorf(Conflict, "%v", err)
+	}
+	if slices.Equal(service.Spec.Sites, declared.Sites) {
+		return nil
+	}
+	return checkEnoughSites(declared, usable(declared, s.Catalog.Nodes()))
+}
+
+// seal completes a request with what its rollout says.
+func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ release.Request, err error) {
+	if rollout.ID == "" || len(rollout.ID) > maxRequestIDBytes {
+		return request, errorf(Invalid, "the request needs an id of up to %d bytes", maxRequestIDBytes)
+	}
+	request.ID, request.Unrehearsed = rollout.ID, rollout.Unrehearsed
+	if request.Set, err = s.Vault.Seal(name, rollout.Secrets); err != nil {
+		return request, errorf(Invalid, "%v", err)
+	}
+	return request, nil
+}
+
+// roll has a service's group carry out a request, and then tells every node.
+func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Rollout, request release.Request, progress func(operator.Progress)) (Deployed, error) {
+	name := service.ID.Name
+	request, err := s.seal(name, rollout, request)
+	if err != nil {
+		return Deployed{}, err
+	}
+	outcome, err := s.Host.Deploy(ctx, name, request, progress)
+	if err != nil {
+		return Deployed{}, err
+	}
+	service, unaware := s.spread(ctx, service, outcome.Number)
+	now, _ := outcome.History.Find(outcome.Number)
+	if before, ok := outcome.History.Before(now.Number); ok && before.Spec.MayUndercut(now.Spec) && len(unaware) > 0 {
+		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer reads "+
+			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
+	}
+	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
+	deployed.Release, deployed.Image = now.Number, now.ImageDigest
+	return deployed, nil
+}
+
+// spread waits for the primary to publish a release, and gives that record to
+// all nodes. It returns the record, and the nodes that may not have it.
+func (s *Server) spread(ctx context.Context, service catalog.Service, number id.Release) (_ catalog.Service, unaware []id.Node) {
+	errUnpublished := errorf(Unavailable, "the release is not in the catalog yet")
+	var aware []id.Node
+	if settle(ctx, errUnpublished, func() error {
+		if record, _ := s.Catalog.Service(service.ID.Name); record.ID == service.ID && record.Release >= number {
+			service = record
+			return nil
+		}
+		return errUnpublished
+	}) == nil {
+		aware = s.announce(ctx, service)
+	}
+	for _, node := range s.Catalog.Nodes() {
+		if !slices.Contains(aware, node.Name) {
+			unaware = append(unaware, node.Name)
+		}
+	}
+	return service, unaware
+}
+
+func (s *Server) receiveImage(service catalog.Service, request Deployment, payload io.Reader) error {
+	owner, _ := s.Catalog.Tenant(service.Tenant) // an operator has no limit but the store's
+	packed := io.LimitReader(payload, request.ImageBytes)
+	if err := s.Images.PutWithin(request.ImageDigest, packed, owner.ImageBytes); err != nil {
+		return fmt.Errorf("store the image: %w", err)
+	}
+	if _, err := io.Copy(io.Discard, packed); err != nil {
+		return fmt.Errorf("receive the image: %w", err)
+	}
+	return nil
+}
+
+// holdImage keeps an image that no record names yet from being pruned.
+func (s *Server) holdImage(digest string) (letGo func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heldImages = append(s.heldImages, digest)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		i := slices.Index(s.heldImages, digest)
+		s.heldImages = slices.Delete(s.heldImages, i, i+1)
+	}
+}

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+)
+
+// Releases returns those that a service remembers, oldest first.
+func (c *Client) Releases(ctx context.Context, name string) ([]Release, error) {
+	return ask[[]Release](ctx, c, "GET", servicePath(name)+"/releases", nil)
+}
+
+// RollBack returns once an earlier release's image and spec are serving again.
+func (c *Client) RollBack(ctx context.Context, name string, request Rollback, progress func(operator.Progress)) (Deployed, error) {
+	request.ID = rand.Text()
+	return c.roll(ctx, servicePath(name)+"/rollbacks", request, noImage, progress)
+}
+
+// ChangeSecrets returns once a release with the changed secrets is serving.
+func (c *Client) ChangeSecrets(ctx context.Context, name string, request SecretsChange, progress func(operator.Progress)) (Deployed, error) {
+	request.ID = rand.Text()
+	return c.roll(ctx, servicePath(name)+"/secrets", request, noImage, progress)
+}
+
+func noImage() io.Reader { return strings.NewReader("") }
+
+// roll asks for a release. The request has an ID, so it goes on at another node
+// if one is lost, or is cut off from the primary.
+func (c *Client) roll(ctx context.Context, path string, request any, image func() io.Reader, progress func(operator.Progress)) (Deployed, error) {
+	header, err := json.Marshal(request)
+	if err != nil {
+		return Deployed{}, err
+	}
+	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, func(address string) (Deployed, error) {
+		return follow[Deployed](ctx, c, address, path, io.MultiReader(bytes.NewReader(header), image()), progress)
+	})
+}
+
+// imageSender reads a packed image, and reports how far it has come.
+type imageSender struct {
+	image    *io.SectionReader
+	sent     int64
+	progress func(operator.Progress)
+}
+
+func (s *imageSender) Read(p []byte) (int, error) {
+	n, err := s.image.Read(p)
+	if s.sent += int64(n); n > 0 {
+		s.progress(operator.Progress{Phase: "sending the image", Done: s.sent, Total: s.image.Size()})
+	}
+	return n, err
+}

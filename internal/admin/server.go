@@ -1,0 +1,230 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica"
+)
+
+// Host runs services. It is a *[replica.Host] and an *[operator.Client] together.
+type Host interface {
+	Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) error
+	Deploy(ctx context.Context, name string, request release.Request, progress func(operator.Progress)) (operator.Deployed, error)
+	Releases(ctx context.Context, name string) (release.History, error)
+	ImagesInUse() []string
+	Status(ctx context.Context, name string) (status.Service, error)
+	Export(ctx context.Context, name string, tar io.Writer) error
+	Snapshot(ctx context.Context, name string, w io.Writer) error
+	Verify(ctx context.Context, name string) (operator.Verification, error)
+	Logs(ctx context.Context, name string, after operator.LogCursor) ([]operator.LogLine, error)
+	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
+	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
+	Retire(ctx context.Context, name string) error
+	PlanRecovery(ctx context.Context, name string) (operator.Recovery, error)
+	Recover(ctx context.Context, name string, plan operator.Recovery) error
+}
+
+// Images is a node's store of images.
+type Images interface {
+	PutWithin(digest string, packed io.Reader, maxBytes int64) error
+	Prune(keep func(digest string) bool) error
+}
+
+// Config holds the parts of a node that the API works with.
+type Config struct {
+	Credentials *credentials.Node
+	Catalog     *catalog.Catalog
+	Desk        *enrol.Desk
+	Peers       *peer.Mesh
+	Host        Host
+	Images      Images
+	Vault       *release.Vault
+	Events      *event.Log
+	Traffic     *traffic.Meter
+	Metrics     prometheus.Gatherer
+	// Domain is the cluster's: a service answers to NAME.Domain.
+	Domain string
+	Logger *slog.Logger
+}
+
+// Server is one node's admin API.
+type Server struct {
+	Config
+	self id.Node
+	mux  *http.ServeMux
+
+	mu        sync.Mutex
+	deploying map[string]bool   // by name: the deploys that this node is running
+	calls     map[id.Tenant]int // how many each has running
+	// heldImages has the digest of each deploy over a ready service that this node is running.
+	heldImages []string
+}
+
+// NewServer returns a server, which at once answers its peers.
+func NewServer(config Config) *Server {
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool), calls: make(map[id.Tenant]int)}
+	s.handlePeers()
+	for pattern, route := range s.routes() {
+		s.mux.Handle(pattern, s.guard(route))
+	}
+	return s
+}
+
+func (s *Server) routes() map[string]route {
+	return map[string]route{
+		"GET /v1/fitness":                    forAnyTenant(answer(s.fitness)),
+		"GET /v1/nodes":                      forOperator(answer(s.nodes)),
+		"POST /v1/nodes/{name}/drain":        forOperator(stream(s.drain)),
+		"DELETE /v1/nodes/{name}/drain":      forOperator(answer(s.undrain)),
+		"GET /v1/overview":                   forAnyTenant(answer(s.overview)),
+		"GET /v1/events":                     forAnyTenant(answer(s.events)),
+		"POST /v1/plans":                     forAnyTenant(answer(s.plan)),
+		"POST /v1/deploys":                   forAnyTenant(stream(s.deploy)),
+		"DELETE /v1/deploys/{name}":          forOwner(answer(s.clearDeploy)),
+		"GET /v1/services":                   forAnyTenant(answer(s.list)),
+		"GET /v1/services/{name}":            forOwner(answer(onReady(s, s.Host.Status))),
+		"DELETE /v1/services/{name}":         forOwner(answer(s.delete)),
+		"GET /v1/services/{name}/logs":       forOwner(answer(s.logs)),
+		"GET /v1/services/{name}/state":      forOwner(s.download(s.Host.Export)),
+		"GET /v1/services/{name}/snapshot":   forOwner(s.download(s.Host.Snapshot)),
+		"GET /v1/services/{name}/comparison": forOwner(answer(onReady(s, s.Host.Verify))),
+		"POST /v1/services/{name}/changes":   forOwner(stream(s.change)),
+		"GET /v1/services/{name}/recovery":   forOwner(answer(onReady(s, s.Host.PlanRecovery))),
+		"POST /v1/services/{name}/recovery":  forOwner(answer(s.recover)),
+		"GET /v1/services/{name}/placement":  forOwner(answer(onReady(s, s.placement))),
+		"PUT /v1/services/{name}/placement":  forOwner(answer(s.orderPlacement)),
+		"GET /v1/permits":                    forOperator(answer(s.permits)),
+		"GET /metrics":                       forAnyTenant(http.HandlerFunc(s.metrics)),
+		"/debug/pprof/":                      forOperator(http.HandlerFunc(pprof.Index)),
+		"/debug/pprof/profile":               forOperator(http.HandlerFunc(pprof.Profile)),
+		"/debug/pprof/symbol":                forOperator(http.HandlerFunc(pprof.Symbol)),
+		"/debug/pprof/trace":                 forOperator(http.HandlerFunc(pprof.Trace)),
+
+		"GET /v1/services/{name}/releases":   forOwner(answer(onReady(s, s.releases))),
+		"POST /v1/services/{name}/releases":  forOwner(stream(s.redeploy)),
+		"POST /v1/services/{name}/rollbacks": forOwner(stream(s.rollBack)),
+		"POST /v1/services/{name}/secrets":   forOwner(stream(s.changeSecrets)),
+
+		"POST " + enrol.Path:      forAnyone(answer(s.enrol)),
+		"POST /v1/revocations":    forOperator(answer(s.revoke)),
+		"GET /v1/catalog/members": forOperator(answer(s.catalogMembers)),
+
+		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),
+		"GET /v1/tenants/{tenant}":                   forTenant(answer(s.tenant)),
+		"POST /v1/tenants/{tenant}":                  forOperator(answer(s.setTerms)),
+		"PUT /v1/tenants/{tenant}":                   forOperator(answer(s.setTerms)),
+		"DELETE /v1/tenants/{tenant}":                forOperator(answer(s.deleteTenant)),
+		"POST /v1/tenants/{tenant}/tokens":           forOperator(answer(s.createToken)),
+		"DELETE /v1/tenants/{tenant}/tokens/{token}": forTenant(answer(s.revokeToken)),
+	}
+}
+
+// HTTPServer returns a server to be started with ServeTLS and no file names.
+func (s *Server) HTTPServer() *http.Server {
+	return &http.Server{
+		Handler:           s.mux,
+		TLSConfig:         s.Credentials.OpenTLS(),
+		HTTP2:             keepAlive(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		// Clients that race several nodes break off handshakes all the time.
+		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// answer serves a function's result as JSON.
+func answer[T any](work func(*http.Request) (T, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if result, err := work(r); err != nil {
+			writeError(w, err)
+		} else {
+			writeJSON(w, http.StatusOK, result)
+		}
+	})
+}
+
+// stream serves a function's progress, and then its result. Progress is dropped
+// rather than let a slow client hold up the work.
+func stream[T any](work func(*http.Request, func(operator.Progress)) (T, error)) http.Handler {
+	const backlog = 256
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		_ = control.EnableFullDuplex() // only HTTP/1 needs telling
+		w.Header().Set("Content-Type", "application/jsonl")
+		send := func(u update[T]) {
+			// A client that has gone cancels the work through the request's context.
+			_ = json.NewEncoder(w).Encode(u)
+			_ = control.Flush()
+		}
+		progress, finished := make(chan operator.Progress, backlog), make(chan struct{})
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			for {
+				select {
+				case p := <-progress:
+					send(update[T]{Progress: &p})
+				case <-finished:
+					if len(progress) == 0 {
+						return
+					}
+				}
+			}
+		})
+		result, err := work(r, func(p operator.Progress) {
+			select {
+			case progress <- p:
+			default:
+			}
+		})
+		close(finished)
+		sending.Wait()
+		if err != nil {
+			send(update[T]{Error: describe(err)})
+		} else {
+			send(update[T]{Result: &result})
+		}
+	})
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	described := describe(err)
+	writeJSON(w, statusOf[described.Code], described)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+}
+
+// readJSON reads the value that a body begins with, and returns what follows.
+func readJSON[T any](r *http.Request) (value T, rest io.Reader, err error) {
+	const maxBytes = 2 << 20
+	decoder := json.NewDecoder(io.LimitReader(r.Body, maxBytes))
+	if err := decoder.Decode(&value); err != nil {
+		return value, nil, errorf(Invalid, "the request is not the JSON that was expected: %v", err)
+	}
+	return value, io.MultiReader(decoder.Buffered(), r.Body), nil
+}

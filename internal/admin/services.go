@@ -1,0 +1,199 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
+)
+
+// retireTimeout allows a group to fail over before a delete gives up on it.
+const retireTimeout = 15 * time.Second
+
+func (s *Server) unknown(name string) error {
+	if !s.Catalog.Loaded() {
+		return catalog.ErrNotLoaded
+	}
+	return errorf(NotFound, "there is no service named %q; `driftwell list` shows those there are", name)
+}
+
+// named returns the service that a request's path names.
+func (s *Server) named(r *http.Request) (catalog.Service, error) {
+	service, ok := s.Catalog.Service(r.PathValue("name"))
+	if !ok || service.State == catalog.Deleted {
+		return service, s.unknown(r.PathValue("name"))
+	}
+	return service, nil
+}
+
+// ready is like named, for what cannot be done to a service during its deploy.
+func (s *Server) ready(r *http.Request) (catalog.Service, error) {
+	service, err := s.named(r)
+	if err == nil && service.State != catalog.Ready {
+		err = errorf(Conflict, "%s is still being deployed", service.ID.Name)
+	}
+	return service, err
+}
+
+func onReady[T any](s *Server, work func(context.Context, string) (T, error)) func(*http.Request) (T, error) {
+	return func(r *http.Request) (result T, err error) {
+		service, err := s.ready(r)
+		if err != nil {
+			return result, err
+		}
+		return work(r.Context(), service.ID.Name)
+	}
+}
+
+func (s *Server) summarize(service catalog.Service) Summary {
+	primary, _ := s.Catalog.Node(service.Primary)
+	return Summary{
+		Name:        service.ID.Name,
+		Tenant:      service.Tenant,
+		Incarnation: service.ID.Incarnation,
+		State:       service.State,
+		Release:     service.Release,
+		Image:       service.ImageDigest,
+		Primary:     status.Place{Node: service.Primary, Site: primary.Site},
+		Hosts:       append([]string{service.ID.Name + "." + s.Domain}, service.Spec.Hosts...),
+	}
+}
+
+func (s *Server) list(r *http.Request) ([]Summary, error) {
+	if !s.Catalog.Loaded() {
+		return nil, catalog.ErrNotLoaded
+	}
+	summaries := []Summary{}
+	for _, service := range s.Catalog.Services() {
+		if service.State != catalog.Deleted && callerOf(r.Context()).Owns(service) {
+			summaries = append(summaries, s.summarize(service))
+		}
+	}
+	return summaries, nil
+}
+
+func (s *Server) logs(r *http.Request) ([]operator.LogLine, error) {
+	service, err := s.named(r)
+	if err != nil {
+		return nil, err
+	}
+	var after operator.LogCursor
+	if err := json.Unmarshal([]byte(cmp.Or(r.FormValue("after"), "{}")), &after); err != nil {
+		return nil, errorf(Invalid, "the cursor cannot be read: %v", err)
+	}
+	lines, err := s.Host.Logs(r.Context(), service.ID.Name, after)
+	return orEmpty(lines), err
+}
+
+// download serves what produce writes of a ready service.
+func (s *Server) download(produce func(ctx context.Context, name string, w io.Writer) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		service, err := s.ready(r)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Trailer", outcomeTrailer)
+		body := &watchedWriter{Writer: w}
+		switch err := produce(r.Context(), service.ID.Name, body); {
+		case err == nil:
+			w.Header().Set(outcomeTrailer, outcomeWhole)
+		case body.begun:
+			w.Header().Set(outcomeTrailer, strconv.QuoteToASCII(err.Error()))
+		default:
+			writeError(w, err)
+		}
+	})
+}
+
+type watchedWriter struct {
+	io.Writer
+	begun bool
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	w.begun = true
+	return w.Writer.Write(p)
+}
+
+func (s *Server) change(r *http.Request, progress func(operator.Progress)) (status.Service, error) {
+	service, err := s.ready(r)
+	if err != nil {
+		return status.Service{}, err
+	}
+	request, _, err := readJSON[mover.Request](r)
+	if err != nil {
+		return status.Service{}, err
+	}
+	if err := checkSite(service.Spec, s.Catalog.Nodes(), request.Site); err != nil {
+		return status.Service{}, err
+	}
+	if err := s.Host.Change(r.Context(), service.ID.Name, request, progress); err != nil {
+		return status.Service{}, err
+	}
+	return s.Host.Status(r.Context(), service.ID.Name)
+}
+
+func (s *Server) recover(r *http.Request) (status.Service, error) {
+	service, err := s.ready(r)
+	if err != nil {
+		return status.Service{}, err
+	}
+	plan, _, err := readJSON[operator.Recovery](r)
+	if err != nil {
+		return status.Service{}, err
+	}
+	name := service.ID.Name
+	if err := s.Host.Recover(r.Context(), name, plan); err != nil {
+		return status.Service{}, err
+	}
+	// The service is back either way, and mirrors also follow the catalog.
+	if recovered, err := s.Catalog.Fetch(r.Context(), name); err == nil {
+		s.announce(r.Context(), recovered)
+	}
+	return s.Host.Status(r.Context(), name)
+}
+
+// delete stops a service's group before it frees the name, so that no gateway,
+// however far behind, can get a write acknowledged by a deleted service.
+func (s *Server) delete(r *http.Request) (struct{}, error) {
+	// Half a delete would leave a dead service that holds its name.
+	ctx := context.WithoutCancel(r.Context())
+	service, err := s.Catalog.Fetch(ctx, r.PathValue("name"))
+	switch {
+	case err != nil:
+	case service.State == catalog.Deleted:
+		err = s.unknown(service.ID.Name)
+	case service.State == catalog.Creating:
+		err = s.abandon(ctx, service, callerOf(ctx).String()+" deleted it")
+	default:
+		err = s.deleteReady(ctx, service, r.URL.Query().Has("force"))
+	}
+	return struct{}{}, err
+}
+
+func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force bool) error {
+	name := service.ID.Name
+	retiring, cancel := context.WithTimeout(ctx, retireTimeout)
+	defer cancel()
+	if err := s.Host.Retire(retiring, name); err != nil && !force {
+		return errorf(Unavailable, "the members of %s did not confirm that they have stopped (%v); try again, or use --force if they are gone for good", name, err)
+	}
+	tombstone, err := s.Catalog.Delete(ctx, service.ID)
+	if err != nil {
+		return fmt.Errorf("%s has stopped, but its name is not free yet, so delete it again: %w", name, err)
+	}
+	s.announce(ctx, tombstone)
+	s.Events.Record(name, "deleted", callerOf(ctx).String()+" deleted the service")
+	return nil
+}

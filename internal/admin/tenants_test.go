@@ -1,0 +1,147 @@
+package admin_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// asTenant creates a tenant, and returns the fixture with its client.
+func (f fixture) asTenant(name id.Tenant, terms tenant.Terms) (fixture, admin.IssuedToken) {
+	_, err := f.client.CreateTenant(f.t.Context(), name, terms)
+	check(f.t, err)
+	token, config, err := f.client.CreateToken(f.t.Context(), name, admin.TokenRequest{})
+	check(f.t, err)
+	f.client = admin.NewClient(config)
+	f.t.Cleanup(f.client.Close)
+	return f, token
+}
+
+func (f fixture) deployNamed(name, more string) error {
+	request := admin.Deployment{Spec: strings.Replace(shop, "shop", name, 1) + more, ImageDigest: digest}
+	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+	_, err := f.client.Deploy(f.t.Context(), name, request, image, nil, func(operator.Progress) {})
+	return err
+}
+
+// call makes a request of a route at one node, about the service shop and the tenant alice.
+func (f fixture) call(node int, token, pattern string) (status int, body string) {
+	method, path, ok := strings.Cut(pattern, " ")
+	if !ok {
+		method, path = "GET", pattern
+	}
+	path = strings.NewReplacer("{name}", "shop", "{tenant}", "alice", "{", "", "}", "").Replace(path)
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "https://"+f.Config.Endpoints[node].Address+path+"?limit=100", nil)
+	check(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: f.Config.TLS(), DisableKeepAlives: true}}).Do(request)
+	check(f.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(f.t, err)
+	return response.StatusCode, string(text)
+}
+
+// It goes through the server's own table, so it covers routes that are yet to be written.
+func TestNoRouteGivesAwayAnotherTenant(t *testing.T) {
+	f := start(t)
+	alice, _ := f.asTenant("alice", tenant.DefaultTerms())
+	mallory, token := f.asTenant("mallory", tenant.DefaultTerms())
+	alice.mustDeploy("")
+	check(t, mallory.deployNamed("stall", ""))
+	sizes := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "size"}, []string{"service"})
+	f.Metrics.MustRegister(sizes, prometheus.NewGauge(prometheus.GaugeOpts{Name: "all_shops"}))
+	sizes.WithLabelValues("shop").Set(1)
+	sizes.WithLabelValues("stall").Set(1)
+
+	operator, owner, ofTenant, all := admin.RoutesFor()
+	for want, patterns := range map[int][]string{http.StatusForbidden: slices.Concat(operator, ofTenant), http.StatusNotFound: owner} {
+		for _, pattern := range patterns {
+			if got, body := f.call(0, token.Secret, pattern); got != want {
+				t.Errorf("%s answered %d %s", pattern, got, body)
+			}
+		}
+	}
+	for _, pattern := range all {
+		if _, body := f.call(0, token.Secret, pattern); strings.Contains(pattern, "{") || strings.Contains(body, "shop") || strings.Contains(body, "alice") {
+			t.Errorf("%s answered %s", pattern, body)
+		}
+	}
+	for _, pattern := range []string{"GET /v1/services", "GET /v1/events", "GET /metrics"} {
+		_, own := f.call(0, token.Secret, pattern)
+		if _, whole := f.call(0, f.Config.Token, pattern); !strings.Contains(own, "stall") || !strings.Contains(whole, "shop") {
+			t.Errorf("%s shows its tenant %s, and the operator %s", pattern, own, whole)
+		}
+	}
+}
+
+func TestANameStaysWithItsTenant(t *testing.T) {
+	f := start(t)
+	alice, _ := f.asTenant("alice", tenant.DefaultTerms())
+	mallory, _ := f.asTenant("mallory", tenant.DefaultTerms())
+	alice.mustDeploy("")
+	wantError(t, mallory.deployNamed("shop", ""), admin.Conflict, "another tenant")
+	wantError(t, f.client.DeleteTenant(t.Context(), "alice"), admin.Conflict, "still has 1 services")
+	check(t, alice.client.Delete(t.Context(), "shop", false))
+	wantError(t, mallory.deployNamed("shop", ""), admin.Conflict, "another tenant")
+	for _, host := range []string{"shop", "shop.localhost", "unused.localhost"} {
+		wantError(t, mallory.deployNamed("stall", "hosts: ["+host+"]"), admin.Forbidden, "names of services")
+	}
+	_, err := mallory.client.Deploy(t.Context(), "shop", admin.Deployment{Spec: shop, Tenant: "alice"}, io.NewSectionReader(nil, 0, 0), nil, nil)
+	wantError(t, err, admin.Forbidden, "speaks only for")
+	alice.mustDeploy("")
+}
+
+func TestTermsBindDeploysThatRace(t *testing.T) {
+	f, terms := start(t), tenant.DefaultTerms()
+	terms.Services = 2
+	alice, _ := f.asTenant("alice", terms)
+	alice.mustDeploy("")
+	if record, _ := f.Nodes["a"].Catalog.Service("shop"); record.Spec.Resources != terms.Resources {
+		t.Errorf("a silent spec got %+v", record.Spec.Resources)
+	}
+	wantError(t, alice.deployNamed("big", "resources: {cpus: 3}\ncopies: 6"), admin.Forbidden, "resources.cpus is at most 2, copies is at most 5")
+	var racing sync.WaitGroup
+	for i := range 6 {
+		racing.Go(func() { _ = alice.deployNamed(fmt.Sprint("racer", i), "") }) // all may lose
+	}
+	racing.Wait()
+	if listed, err := alice.client.List(t.Context()); err != nil || len(listed) > terms.Services {
+		t.Errorf("it has %+v, %v", listed, err)
+	}
+}
+
+func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
+	f := start(t)
+	alice, token := f.asTenant("alice", tenant.DefaultTerms())
+	expired, _, err := f.client.CreateToken(t.Context(), "alice", admin.TokenRequest{Lifetime: time.Nanosecond})
+	check(t, err)
+	if record, _ := f.Nodes["a"].Catalog.Tenant("alice"); strings.Contains(fmt.Sprintf("%v %s", record, record.Tokens[0].Hash), token.Secret) {
+		t.Error("the catalog holds the secret")
+	}
+	running := alice.stallDeploy(t.Context())
+	f.Nodes["d"].LoseCatalog()
+	check(t, f.client.RevokeToken(t.Context(), "alice", token.ID))
+	for node := range f.Config.Endpoints {
+		for _, secret := range []string{token.Secret, expired.Secret, "dwt_alice_", "dwt__"} {
+			if got, _ := f.call(node, secret, "GET /v1/services"); got != http.StatusUnauthorized {
+				t.Errorf("node %d answered %d", node, got)
+			}
+		}
+	}
+	if err := <-running; err == nil {
+		t.Error("a deploy outlived its token")
+	}
+}

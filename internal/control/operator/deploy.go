@@ -1,0 +1,103 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const phaseStaging = "sending the image to the members"
+
+// ErrUnsettled means that a deploy could not be seen to its end from this node.
+// The same request may be made again, at any node.
+var ErrUnsettled = errors.New("the deploy has not ended")
+
+// Deployed is how a request for a release ended well.
+type Deployed struct {
+	// Number is the release that grants the request, in History.
+	Number  id.Release
+	History release.History
+	// Unchanged means that it was serving before the request was made.
+	Unchanged bool
+}
+
+// ReleaseRequest asks a primary to record a release.
+type ReleaseRequest struct {
+	Service id.Service
+	release.Request
+	// ImageAt is a node that has the image, if it is new.
+	ImageAt id.Node
+}
+
+// ReleaseReply names the release that grants the request, or says why none does.
+type ReleaseReply struct {
+	Number    id.Release
+	Unchanged bool
+	Refusal   release.Refusal
+}
+
+// HistoryReply is a primary's committed history.
+type HistoryReply struct {
+	History release.History `json:"Book"`
+	// Phase is that of the pending release.
+	Phase string
+}
+
+// Deploy records a request for a release in the service's log, and waits until it
+// has ended. A new image must be in this node's store. The error is a
+// [release.Refusal] if nothing was done, and an [*AppError] if the release failed.
+// Once recorded, the deploy goes on even if the caller or this node does not.
+func (cl *Client) Deploy(ctx context.Context, name string, request release.Request, progress func(Progress)) (Deployed, error) {
+	if request.Code != nil {
+		progress(Progress{Phase: phaseStaging})
+	}
+	var accepted ReleaseReply
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
+		accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{c.Record.ID, request, cl.Self})
+		return err
+	})
+	if err != nil {
+		return Deployed{}, fmt.Errorf("%w: %w; `driftwell releases %s` shows whether it was recorded", ErrUnsettled, err, name)
+	} else if accepted.Refusal != "" {
+		return Deployed{}, accepted.Refusal
+	}
+	for {
+		now, err := cl.askBook(ctx, name)
+		if err != nil {
+			return Deployed{}, fmt.Errorf("%w: %w; release %d is recorded, and `driftwell releases %s` will show how it ends", ErrUnsettled, err, accepted.Number, name)
+		}
+		switch r, _ := now.History.Find(accepted.Number); {
+		case r.State == release.Failed:
+			return Deployed{}, &AppError{
+				Err: fmt.Errorf("release %d failed, and release %d goes on serving: %s", r.Number, now.History.Current().Number, r.Failure), Output: r.Output,
+			}
+		case r.State != release.Pending:
+			return Deployed{Number: accepted.Number, History: now.History, Unchanged: accepted.Unchanged}, nil
+		case now.Phase != "":
+			progress(Progress{Phase: now.Phase})
+		}
+		if !notify.Sleep(ctx, ProgressPoll) {
+			return Deployed{}, context.Cause(ctx)
+		}
+	}
+}
+
+// Releases returns a service's committed history.
+func (cl *Client) Releases(ctx context.Context, name string) (release.History, error) {
+	reply, err := cl.askBook(ctx, name)
+	return reply.History, err
+}
+
+func (cl *Client) askBook(ctx context.Context, name string) (reply HistoryReply, err error) {
+	_, err = cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
+		reply, err = peer.CallJSON[HistoryReply](ctx, cl.Peers, primary, MethodHistory, c.Record.ID)
+		return err
+	})
+	return reply, err
+}

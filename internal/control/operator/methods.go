@@ -1,0 +1,23 @@
+package operator
+
+// What a Client asks of other nodes. Each comment gives the request and the reply,
+// where there is one.
+const (
+	MethodCommitted = "replica.committed" // id.Service, id.Version
+	MethodRetire    = "replica.retire"    // id.Service
+	MethodPlan      = "replica.plan"      // PlanRequest, PlanReply
+	MethodPlacement = "replica.placement" // PlacementRequest, Placement
+	MethodRelease   = "replica.release"   // ReleaseRequest, ReleaseReply
+	MethodHistory   = "replica.book"      // id.Service, HistoryReply
+	MethodLogs      = "replica.logs"      // LogsRequest, []LogLine
+	MethodPin       = "replica.pin"       // PinRequest
+	MethodDigest    = "replica.digest"    // PinRequest, DigestReply
+	MethodSurvey    = "replica.survey"    // id.Service, Remains
+	MethodRecover   = "replica.recover"   // Recovery
+)
+
+// The streams that it opens, with the subject of each.
+const (
+	MethodExport   = "replica.export"   // an id.Service, as text
+	MethodSnapshot = "replica.snapshot" // a SnapshotRequest, as JSON
+)

@@ -1,0 +1,99 @@
+// Package operator carries out commands on a service from any node, whether or not
+// that holds a part of it. It finds the members by collecting their reports, and asks them; package
+// replica answers.
+//
+// But for a recovery, a change is recorded in the group's log before it takes
+// effect, so the group finishes it even if the caller or this node does not. The
+// package keeps no state, and its goroutines have ended when a call returns.
+package operator
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	// primaryWait is how long an operator's command waits out an election.
+	primaryWait = 10 * time.Second
+	// ProgressPoll is how often a long command looks at what it is waiting for.
+	ProgressPoll = 100 * time.Millisecond
+)
+
+// Catalog is the node's mirror of the catalog. Its reads never block.
+type Catalog interface {
+	status.Catalog
+	Nodes() []catalog.Node
+}
+
+// Client gives commands from one node. It is safe for concurrent use.
+type Client struct {
+	Self    id.Node
+	Peers   *peer.Mesh
+	Catalog Catalog
+}
+
+// Progress says how far a long command has come.
+type Progress struct {
+	Phase string  `json:"phase"`
+	Node  id.Node `json:"node,omitempty"`
+	// Done and Total count bytes, and Total is zero where it is not known.
+	Done  int64 `json:"done,omitempty"`
+	Total int64 `json:"total,omitempty"`
+}
+
+// AppError reports an app that did not become healthy.
+type AppError struct {
+	Err error
+	// Output is the last that it printed.
+	Output []string
+}
+
+func (e *AppError) Error() string { return e.Err.Error() }
+
+func (e *AppError) Unwrap() error { return e.Err }
+
+// Status describes the service of that name. It works on any node.
+func (cl *Client) Status(ctx context.Context, name string) (status.Service, error) {
+	c, err := cl.takeCensus(ctx, name)
+	if err != nil {
+		return status.Service{}, err
+	}
+	return c.Status(), nil
+}
+
+// Retire commits a service's tombstone, after which its group answers nothing.
+func (cl *Client) Retire(ctx context.Context, name string) error {
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
+		_, err := peer.CallJSON[struct{}](ctx, cl.Peers, primary, MethodRetire, c.Record.ID)
+		return err
+	})
+	return err
+}
+
+func (cl *Client) takeCensus(ctx context.Context, name string) (*status.Reports, error) {
+	return status.Collect(ctx, cl.Peers, cl.Catalog, cl.Self, name)
+}
+
+// atPrimary calls f with a service's primary, and again until it succeeds or the
+// wait is over. f must be safe to repeat.
+func (cl *Client) atPrimary(ctx context.Context, name string, f func(c *status.Reports, primary id.Node) error) (*status.Reports, error) {
+	for deadline := time.Now().Add(primaryWait); ; {
+		c, err := cl.takeCensus(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		primary, err := c.Primary()
+		if err == nil {
+			err = f(c, primary)
+		}
+		if err == nil || time.Now().After(deadline) || !notify.Sleep(ctx, ProgressPoll) {
+			return c, err
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package operator
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+// maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
+const maxSourceLag = 1000
+
+// Manifest begins a snapshot, as JSON. Straight after it come the packed image, a
+// tar of the state and a tar of the ledger, all of one committed version.
+type Manifest struct {
+	Service id.Service `json:"service"`
+	Version id.Version `json:"version"`
+	Release id.Release `json:"release"`
+	Time    time.Time  `json:"time"`
+	// Spec is the YAML that the tenant wrote.
+	Spec        string `json:"spec"`
+	ImageDigest string `json:"image_digest"`
+	ImageBytes  int64  `json:"image_bytes"`
+	StateBytes  int64  `json:"state_bytes"`
+	// Secrets are only named. No snapshot holds their values, in any form.
+	Secrets []string `json:"secrets,omitempty"`
+}
+
+// SnapshotRequest asks a full copy for a snapshot that is no older than AtLeast.
+type SnapshotRequest struct {
+	Service id.Service
+	AtLeast id.Version
+}
+
+// Export writes a service's state as a tar archive. It is one committed version,
+// with every write that was acknowledged before the call.
+func (cl *Client) Export(ctx context.Context, name string, tar io.Writer) error {
+	var stream io.ReadCloser
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
+		stream, err = cl.download(ctx, primary, MethodExport, c.Record.ID.String())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	_, err = io.Copy(tar, stream)
+	return err
+}
+
+// Snapshot writes all that it takes to run a service again elsewhere, with every
+// write that was acknowledged before the call. Writes go on meanwhile.
+func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error {
+	var stream io.ReadCloser
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
+		version, err := peer.CallJSON[id.Version](ctx, cl.Peers, primary, MethodCommitted, c.Record.ID)
+		if err == nil {
+			subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version}) // a string and numbers
+			stream, err = cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	_, err = io.Copy(w, stream)
+	return err
+}
+
+// download returns once the first byte has come. A node's refusal arrives in its
+// place, and until then the request may still be made again.
+func (cl *Client) download(ctx context.Context, node id.Node, method, subject string) (io.ReadCloser, error) {
+	stream, err := cl.Peers.StreamAbout(ctx, node, method, subject)
+	if err != nil {
+		return nil, err
+	}
+	buffered := bufio.NewReader(stream)
+	if _, err := buffered.Peek(1); err != nil {
+		_ = stream.Close() // it has failed already
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{buffered, stream}, nil
+}
+
+// snapshotSource spares the primary's disk and links, if a backup is fit to be read.
+func (cl *Client) snapshotSource(c *status.Reports, primary id.Node) id.Node {
+	fit := slices.DeleteFunc(c.Status().Members, func(m status.MemberStatus) bool { return m.Role != status.RoleBackup || !m.Up || m.Lag > maxSourceLag })
+	if len(fit) == 0 {
+		return primary
+	}
+	return slices.MinFunc(fit, func(a, b status.MemberStatus) int { return cmp.Compare(cl.Peers.RTT(a.Node), cl.Peers.RTT(b.Node)) }).Node
+}

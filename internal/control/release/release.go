@@ -1,0 +1,271 @@
+// Package release says which code goes with which state.
+//
+// A release is an image, a spec and secrets. A service's [History] of them is a file
+// in its volume, under the root that the app never sees. So a release takes over
+// in the same cut as whatever its first start wrote, and every version of the
+// state, on any copy, names the one release that may run on it (I12).
+//
+// A history always has exactly one current release, and at most one that is pending.
+// Secrets are in it only as a [Vault] sealed them, and only while a release may
+// still run.
+//
+// The package starts no goroutines and reads no clock.
+package release
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// keepEach is how many superseded releases a history remembers, and how many failed ones.
+const keepEach = 10
+
+// State is where a release is in its life.
+type State string
+
+// A pending release becomes current or failed, and a current one superseded.
+const (
+	Pending    State = "pending"
+	Current    State = "current"
+	Superseded State = "superseded"
+	Failed     State = "failed"
+)
+
+// Code is what a release runs.
+type Code struct {
+	// Source is the spec as its tenant wrote it, and Spec what the cluster made of that.
+	Source      string    `json:"source"`
+	Spec        spec.Spec `json:"spec"`
+	ImageDigest string    `json:"image_digest"`
+}
+
+// Equal reports whether two releases run the same thing, however their specs are spelled.
+func (c Code) Equal(other Code) bool {
+	return c.ImageDigest == other.ImageDigest && c.Spec.Equal(other.Spec)
+}
+
+// Release is one entry of a history.
+type Release struct {
+	Number id.Release `json:"number"`
+	// Request is the ID of the [Request] that began it.
+	Request string    `json:"request"`
+	State   State     `json:"state"`
+	Time    time.Time `json:"time"`
+	Reason  string    `json:"reason"`
+	Code
+	// Secrets holds sealed values, by the names of their variables.
+	Secrets     map[string][]byte `json:"secrets,omitempty"`
+	Unrehearsed bool              `json:"unrehearsed,omitempty"`
+	// Attempts counts the times that a primary has taken it up.
+	Attempts int `json:"attempts,omitempty"`
+	// Failure is why it failed, and Output the last that its app printed.
+	Failure string   `json:"failure,omitempty"`
+	Output  []string `json:"output,omitempty"`
+}
+
+// SecretNames returns the names of the release's secrets, in order.
+func (r Release) SecretNames() []string { return slices.Sorted(maps.Keys(r.Secrets)) }
+
+// Request asks for a release that differs from the current one.
+type Request struct {
+	// ID makes the request safe to repeat.
+	ID     string
+	Reason string
+	// Code is nil to keep the current release's.
+	Code *Code
+	// Set holds sealed values.
+	Set   map[string][]byte
+	Unset []string
+	// Unrehearsed skips the start on a private copy of the state.
+	Unrehearsed bool
+}
+
+// Refusal is why a request cannot be granted as things stand.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Refusef formats a [Refusal].
+func Refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+// History is a service's releases, oldest first. Its methods never change it.
+type History []Release
+
+// Found returns the history of a new service.
+func Found(first Request, now time.Time) History {
+	return History{{Number: 1, Request: first.ID, State: Current, Time: now, Reason: first.Reason, Code: *first.Code, Secrets: first.Set}}
+}
+
+func (b History) last(matches func(Release) bool) (Release, bool) {
+	for _, r := range slices.Backward(b) {
+		if matches(r) {
+			return r, true
+		}
+	}
+	return Release{}, false
+}
+
+// Current returns the release that goes with the state that the history was read from.
+func (b History) Current() Release {
+	r, _ := b.last(func(r Release) bool { return r.State == Current })
+	return r
+}
+
+// Pending returns the release that is being deployed.
+func (b History) Pending() (Release, bool) {
+	return b.last(func(r Release) bool { return r.State == Pending })
+}
+
+// Find returns the release of that number.
+func (b History) Find(number id.Release) (Release, bool) {
+	return b.last(func(r Release) bool { return r.Number == number })
+}
+
+// Before returns the release that the one of that number took over from.
+func (b History) Before(number id.Release) (Release, bool) {
+	return b.last(func(r Release) bool { return r.State == Superseded && r.Number < number })
+}
+
+// RollbackTarget returns the release of that number if it has ever served. For
+// zero it returns the last that ran other code than the current one.
+func (b History) RollbackTarget(number id.Release) (Release, error) {
+	if current := b.Current(); number == 0 {
+		if r, ok := b.last(func(r Release) bool { return r.State == Superseded && !r.Equal(current.Code) }); ok {
+			return r, nil
+		}
+		return Release{}, Refusef("no earlier release had another image or spec")
+	}
+	r, ok := b.Find(number)
+	switch {
+	case !ok:
+		return r, Refusef("there is no release %d, or it is too old to be remembered", number)
+	case r.State == Failed || r.State == Pending:
+		return r, Refusef("release %d has never served; deploy its spec to try it again", number)
+	}
+	return r, nil
+}
+
+// Images returns the sorted digests of the images that may be run again.
+func (b History) Images() (digests []string) {
+	for _, r := range b {
+		if r.State != Failed {
+			digests = append(digests, r.ImageDigest)
+		}
+	}
+	slices.Sort(digests)
+	return slices.Compact(digests)
+}
+
+// Callers returns the different values of idempotency.caller with which the service has run.
+func (b History) Callers() (callers [][]string) {
+	for _, r := range b {
+		if r.State == Current || r.State == Superseded {
+			callers = append(callers, r.Spec.Idempotency.Caller)
+		}
+	}
+	slices.SortFunc(callers, slices.Compare)
+	return slices.CompactFunc(callers, slices.Equal)
+}
+
+// Begin returns the history in which a request is granted, and the release that
+// grants it. That is an earlier one if the request is a repeat, and the current
+// one if it changes nothing. Its only error is a [Refusal].
+func (b History) Begin(request Request, now time.Time) (History, Release, error) {
+	if r, repeated := b.last(func(r Release) bool { return r.Request == request.ID }); repeated {
+		return b, r, nil
+	}
+	current := b.Current()
+	next, err := request.after(current)
+	if err != nil {
+		return b, next, err
+	}
+	pending, busy := b.Pending()
+	switch {
+	case busy && pending.runsAs(next):
+		return b, pending, nil
+	case busy:
+		return b, next, Refusef("release %d (%s) is still being deployed; try again when `driftwell releases %s` shows that it has ended",
+			pending.Number, pending.Reason, current.Spec.Name)
+	case current.runsAs(next):
+		return b, current, nil
+	}
+	next.Number, next.Time = b[len(b)-1].Number+1, now
+	return append(slices.Clone(b), next), next, nil
+}
+
+func (r Release) runsAs(other Release) bool {
+	return r.Equal(other.Code) && maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
+}
+
+// after returns what the request makes of the current release.
+func (r Request) after(current Release) (Release, error) {
+	next := Release{
+		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
+		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed,
+	}
+	maps.Copy(next.Secrets, current.Secrets)
+	maps.Copy(next.Secrets, r.Set)
+	for _, name := range r.Unset {
+		if _, ok := current.Secrets[name]; !ok {
+			return next, Refusef("there is no secret named %q; the secrets are: %s", name, cmp.Or(strings.Join(current.SecretNames(), ", "), "none"))
+		}
+		delete(next.Secrets, name)
+	}
+	if len(next.Secrets) > MaxSecrets {
+		return next, Refusef("a service may have %d secrets", MaxSecrets)
+	}
+	if err := current.Spec.CheckSuccessor(next.Spec); err != nil {
+		return next, Refusal(err.Error())
+	}
+	return next, nil
+}
+
+// Attempt counts one more attempt at the release of that number, if it is pending.
+func (b History) Attempt(number id.Release) History {
+	return b.changePending(number, func(_ History, r *Release) { r.Attempts++ })
+}
+
+// Promote makes the release of that number current, if it is pending.
+func (b History) Promote(number id.Release) History {
+	return b.changePending(number, func(changed History, r *Release) {
+		old := &changed[slices.IndexFunc(changed, func(r Release) bool { return r.State == Current })]
+		old.State, old.Secrets, r.State = Superseded, nil, Current
+	}).forgetOld(Superseded)
+}
+
+// Fail ends the release of that number, if it is pending.
+func (b History) Fail(number id.Release, why string, output []string) History {
+	return b.changePending(number, func(_ History, r *Release) {
+		r.State, r.Secrets, r.Failure, r.Output = Failed, nil, why, output
+	}).forgetOld(Failed)
+}
+
+func (b History) changePending(number id.Release, change func(changed History, r *Release)) History {
+	b = slices.Clone(b)
+	if r := &b[len(b)-1]; r.Number == number && r.State == Pending {
+		change(b, r)
+	}
+	return b
+}
+
+// forgetOld counts each state by itself, so that no run of failures pushes out
+// the release to roll back to. It changes b.
+func (b History) forgetOld(state State) History {
+	kept := 0
+	for i := len(b) - 1; i >= 0; i-- {
+		if b[i].State == state {
+			if kept++; kept > keepEach {
+				b = slices.Delete(b, i, i+1)
+			}
+		}
+	}
+	return b
+}

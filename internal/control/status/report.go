@@ -1,0 +1,92 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Method asks a node for its [Report] of an [id.Service].
+const Method = "replica.report"
+
+// Timeout is how long a node that seems to be up may take to describe itself.
+const Timeout = 3 * time.Second
+
+// MemberStats are the figures of one member, as its own node has them.
+type MemberStats struct {
+	Service id.Service `json:"service"`
+	// Role is empty while the node is not in the group.
+	Role    Role       `json:"role"`
+	Version id.Version `json:"version"`
+	// Asleep is set while the member's app is stopped for want of use.
+	Asleep bool `json:"asleep"`
+
+	StateBytes int64 `json:"state_bytes"`
+	DiskBytes  int64 `json:"disk_bytes"`
+	LogBytes   int64 `json:"log_bytes"`
+	IndexBytes int64 `json:"index_bytes"`
+	// IndexReady is set once the delta index covers the whole state.
+	IndexReady bool `json:"index_ready"`
+	// DeltaFallbacks counts the deltas that did not decode, and were sent as plain bytes instead.
+	DeltaFallbacks uint64 `json:"delta_fallbacks"`
+	// Reader counts from when the copy was opened.
+	Reader ReaderStats `json:"reader,omitzero"`
+
+	// The rest is known only to a primary, and counts from its start.
+	BytesWritten uint64             `json:"bytes_written"`
+	BytesShipped uint64             `json:"bytes_shipped"`
+	Cuts         uint64             `json:"cuts"`
+	UnquietCuts  uint64             `json:"unquiet_cuts"`
+	LedgerBytes  int64              `json:"ledger_bytes"`
+	Lag          map[id.Node]uint64 `json:"lag,omitempty"`
+	// Redundant is [Service.Redundant], as far as the primary can tell without asking.
+	Redundant bool `json:"redundant,omitempty"`
+}
+
+// Report is what one node knows of a service.
+type Report struct {
+	MemberStats
+	Running                 bool
+	Group                   driver.Status
+	Plan                    mover.Plan
+	Release                 id.Release
+	Problem                 string
+	Serving                 bool
+	CopiedBytes, TotalBytes int64
+	// Indexing is set while a copy is on its way, or its delta index is being built.
+	Indexing bool
+	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
+	FreeBytes, RoomBytes int64
+	RTTs                 map[id.Node]time.Duration
+}
+
+func (r Report) knowsMoreThan(other Report) bool {
+	if leads := r.Role == RolePrimary; leads != (other.Role == RolePrimary) {
+		return leads
+	}
+	return cmp.Or(cmp.Compare(r.Group.Term, other.Group.Term), cmp.Compare(r.Group.Last, other.Group.Last)) > 0
+}
+
+// Ask returns one node's report.
+func Ask(ctx context.Context, peers *peer.Mesh, node id.Node, service id.Service) (Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	return peer.CallJSON[Report](ctx, peers, node, Method, service)
+}
+
+// ReaderStats describes the containers that answer reads from a copy.
+type ReaderStats struct {
+	Kind    spec.Readers // of the next container
+	Running bool
+	Version id.Version // that the running container shows
+
+	Served, Refused             uint64
+	Starts, Advances            uint64
+	Restarts, Demotions, Failed uint64
+}

@@ -1,0 +1,144 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Role is what a member does for its group.
+type Role string
+
+// The roles.
+const (
+	RolePrimary Role = "primary"
+	RoleBackup  Role = "backup"
+	RoleWitness Role = "witness"
+	// RoleCopying is a member that is to be a backup, and has no sound copy yet.
+	RoleCopying Role = "copying"
+)
+
+// RoleOf returns the role of a member that does not lead, or none for a node outside the group.
+func RoleOf(kind driver.Kind, hasCopy bool) Role {
+	switch {
+	case kind == driver.Witness:
+		return RoleWitness
+	case kind == driver.Full && hasCopy:
+		return RoleBackup
+	case kind == driver.Full:
+		return RoleCopying
+	}
+	return ""
+}
+
+// Place is a node and its site.
+type Place struct {
+	Node id.Node `json:"node"`
+	Site id.Site `json:"site"`
+}
+
+// Service describes a service, as the members that could be reached see it.
+type Service struct {
+	Name        string         `json:"name"`
+	Incarnation id.Incarnation `json:"incarnation"`
+	// Primary is empty while there is none.
+	Primary Place      `json:"primary"`
+	Version id.Version `json:"version"`
+	// Release is the one that is serving.
+	Release id.Release     `json:"release"`
+	Members []MemberStatus `json:"members"`
+	// Redundant is set while the service could lose f members.
+	Redundant bool `json:"redundant"`
+	// Problem says why the service does not answer, or not with full redundancy.
+	Problem string `json:"problem,omitempty"`
+	// Asleep is set while the service is idle, and its app is stopped until the next request.
+	Asleep bool `json:"asleep"`
+	// Plan is the change that an operator or the planner asked for, until it is done.
+	Plan mover.Plan `json:"plan,omitzero"`
+
+	StateBytes int64 `json:"state_bytes"`
+	// BytesWritten is what the app has changed under the present primary, and
+	// BytesShipped the entries that this became.
+	BytesWritten uint64 `json:"bytes_written"`
+	BytesShipped uint64 `json:"bytes_shipped"`
+}
+
+// MemberStatus describes one member.
+type MemberStatus struct {
+	Node  id.Node `json:"node"`
+	Site  id.Site `json:"site"`
+	Role  Role    `json:"role"`
+	Voter bool    `json:"voter"`
+	// Version is that of its copy. For a witness it is an estimate of where its log ends.
+	Version id.Version `json:"version"`
+	Up      bool       `json:"up"`
+	// Lag counts the committed entries that its log lacks.
+	Lag     uint64 `json:"lag"`
+	Problem string `json:"problem,omitempty"`
+	// CopiedBytes of TotalBytes have arrived, while it is copying.
+	CopiedBytes int64 `json:"copied_bytes,omitempty"`
+	TotalBytes  int64 `json:"total_bytes,omitempty"`
+}
+
+// Member returns the member at a node, or the zero value.
+func (s Service) Member(node id.Node) MemberStatus {
+	if i := slices.IndexFunc(s.Members, func(m MemberStatus) bool { return m.Node == node }); i >= 0 {
+		return s.Members[i]
+	}
+	return MemberStatus{}
+}
+
+// Status sums up the reports.
+func (c *Reports) Status() Service {
+	best, f := c.Reports[c.Best], c.Record.Spec.F
+	status := Service{
+		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
+		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
+	}
+	for _, r := range c.Reports {
+		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)
+		status.Release = max(status.Release, r.Release)
+	}
+	voters, copies := 0, 0
+	for _, m := range best.Group.Members {
+		member := c.memberStatus(m, status.Version)
+		status.Members = append(status.Members, member)
+		if member.Role == RolePrimary {
+			status.Primary = Place{m.Node, m.Site}
+		}
+		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
+		if member.Up && m.Voter && (m.CaughtUp || member.Role == RoleCopying) && c.Reports[m.Node].Group.Admitted {
+			voters++
+			if member.Role == RolePrimary || member.Role == RoleBackup {
+				copies++
+			}
+		}
+	}
+	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Node, b.Node) })
+	status.Redundant = voters > 2*f && copies > f
+	if best.Role != RolePrimary {
+		status.Problem = c.WhyNoPrimary()
+	} else if status.Problem == "" && !status.Redundant {
+		status.Problem = fmt.Sprintf("redundancy is reduced: %d of %d voters and %d of %d full copies are working", voters, 2*f+1, copies, f+1)
+	}
+	return status
+}
+
+func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberStatus {
+	r, lag := c.Reports[m.Node], c.Reports[c.Best].Lag[m.Node]
+	status := MemberStatus{
+		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
+		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Keeper)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
+	}
+	if m.Node == c.Best && r.Role == RolePrimary {
+		status.Role = RolePrimary
+	}
+	if status.Role == RoleWitness && r.Running || !r.Running && lag > 0 {
+		status.Version = newest - min(id.Version(lag), newest)
+	}
+	return status
+}

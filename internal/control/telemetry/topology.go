@@ -1,0 +1,147 @@
+package telemetry
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	methodVitals = "replica.vitals"
+
+	// topologyTTL is how long a topology of the cluster is used before the nodes are asked again.
+	topologyTTL = 10 * time.Second
+	// topologyTTLPerNode keeps what that costs the same in a larger cluster.
+	topologyTTLPerNode = 500 * time.Millisecond
+	topologyTimeout    = 2 * time.Second
+	// unmeasuredRTT stands for a round trip that neither end has ever measured.
+	unmeasuredRTT = time.Second
+)
+
+// vitals is what a node tells planners about itself.
+type vitals struct {
+	Free placement.Resources
+	// RTT is to the nearest working node of each other site.
+	RTT map[id.Site]time.Duration
+}
+
+// Topology is the cluster at one time. It never changes.
+type Topology struct {
+	Network *placement.Network
+	Free    map[id.Node]placement.Resources
+}
+
+// SurveyorConfig is what a Surveyor works with.
+type SurveyorConfig struct {
+	Site  id.Site
+	Peers *peer.Mesh
+	// Nodes lists the cluster, and FreeDiskBytes asks this node's disk.
+	Nodes         func() []catalog.Node
+	FreeDiskBytes func() int64
+}
+
+// Surveyor measures the topology that all of a node's planners share. It asks other nodes
+// only when a planner asks it. It is safe for concurrent use.
+type Surveyor struct {
+	config SurveyorConfig
+
+	mu         sync.Mutex
+	measuredAt time.Time
+	topology   Topology
+	// rtts keeps the last word on each pair, so that a site stays on the map when it is down.
+	rtts map[[2]id.Site]time.Duration
+}
+
+// NewSurveyor returns a Surveyor, which from then on answers those of other nodes.
+func NewSurveyor(config SurveyorConfig) *Surveyor {
+	a := &Surveyor{config: config, rtts: map[[2]id.Site]time.Duration{}}
+	peer.HandleJSON(config.Peers, methodVitals, a.vitals)
+	return a
+}
+
+// Topology returns a recent topology, for which it may have to ask every node.
+func (a *Surveyor) Topology(ctx context.Context) Topology {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.measuredAt) < max(topologyTTL, time.Duration(len(a.topology.Free))*topologyTTLPerNode) {
+		return a.topology
+	}
+	siteOf := map[id.Node]id.Site{}
+	for _, n := range a.config.Nodes() {
+		siteOf[n.Name] = n.Site
+	}
+	// Other planners will use this topology, even if the caller's term ends meanwhile.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), topologyTimeout)
+	defer cancel()
+	free, measured := map[id.Node]placement.Resources{}, map[[2]id.Site]time.Duration{}
+	for _, r := range peer.CallAll[vitals](ctx, a.config.Peers, slices.Collect(maps.Keys(siteOf)), methodVitals, struct{}{}) {
+		if r.Err == nil {
+			free[r.Node] = r.Value.Free
+		}
+		for site, rtt := range r.Value.RTT {
+			keepLeast(measured, sitePair(siteOf[r.Node], site), rtt)
+		}
+	}
+	maps.Copy(a.rtts, measured)
+	network := placement.NewNetwork(slices.Compact(slices.Sorted(maps.Values(siteOf))), func(from, to id.Site) time.Duration {
+		if rtt, known := a.rtts[sitePair(from, to)]; known {
+			return rtt
+		}
+		return unmeasuredRTT
+	})
+	a.topology, a.measuredAt = Topology{network, free}, time.Now()
+	return a.topology
+}
+
+func sitePair(a, b id.Site) [2]id.Site { return [2]id.Site{min(a, b), max(a, b)} }
+
+func keepLeast[K comparable](least map[K]time.Duration, key K, rtt time.Duration) {
+	if other, known := least[key]; !known || rtt < other {
+		least[key] = rtt
+	}
+}
+
+func (a *Surveyor) vitals(context.Context, id.Node, struct{}) (vitals, error) {
+	v := vitals{Free: freeOfMachine(), RTT: map[id.Site]time.Duration{}}
+	v.Free.DiskBytes = a.config.FreeDiskBytes()
+	for _, n := range a.config.Nodes() {
+		if rtt := a.config.Peers.RTT(n.Name); n.Site != a.config.Site && rtt > 0 && a.config.Peers.Alive(n.Name) {
+			keepLeast(v.RTT, n.Site, rtt)
+		}
+	}
+	return v, nil
+}
+
+// freeOfMachine leaves at zero whatever the kernel will not say.
+func freeOfMachine() (free placement.Resources) {
+	var availableKiB int64
+	if scanAfter("/proc/meminfo", "MemAvailable:", &availableKiB) {
+		free.MemoryBytes = availableKiB << 10
+	}
+	var load float64
+	if scanAfter("/proc/loadavg", "", &load) {
+		free.CPUs = max(0, float64(runtime.NumCPU())-load)
+	}
+	return free
+}
+
+// scanAfter reads the number that follows label in a file.
+func scanAfter(path, label string, number any) bool {
+	text, err := os.ReadFile(path)
+	_, rest, found := strings.Cut(string(text), label)
+	if err == nil && found {
+		_, err = fmt.Sscan(rest, number)
+	}
+	return err == nil && found
+}

@@ -1,0 +1,143 @@
+// Package diskspace decides what a member may still put on its node's disk, and
+// retains the volumes of dropped copies for as long as there is space.
+//
+// A node gives way in steps as its disk fills, because all its members share one
+// log, and a write to it that failed would stop them all. The service that fills
+// the disk gives way first. The package starts no goroutines.
+package diskspace
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+)
+
+// The steps, in free bytes, and what is allowed for between them.
+const (
+	// Below WriteReserveBytes a primary refuses writes, and no body is spooled.
+	WriteReserveBytes = 256 << 20
+	// CopyReserveBytes is the free disk at which a copy stops, well before the
+	// node's log or its other members would feel the want of it.
+	CopyReserveBytes = WriteReserveBytes + 64<<20
+	// Below FloorBytes no volume spills, no log grows and no member starts. What is
+	// left is for checkpoints, which are how space comes back.
+	FloorBytes = 128 << 20
+	// overdraftBytes of entries may pass the floor, so that a primary can finish its writes and hand over.
+	overdraftBytes = 4 << 20
+	// floorPatience is how long a member goes without entries before it leaves its group.
+	floorPatience = 5 * time.Second
+
+	// A log may outgrow its limit while it waits for checkpoints (I7). Writes are
+	// refused once it has doubled, or grown by minLogSlackBytes if that is more.
+	minLogSlackBytes = 128 << 20
+	// runningBytes allows for the writes that were running when others were first refused.
+	runningBytes = WriteReserveBytes - FloorBytes
+
+	// A service gives way earlier by a quarter of its state, up to this much, so that
+	// the one that fills a disk is stopped while the small ones still have room.
+	maxHeadroomBytes = 512 << 20
+	// culpritBytes of growth, after its writes were first refused, show who that is.
+	culpritBytes = 32 << 20
+)
+
+// SpoolReserveBytes is the free disk that a node's buffered bodies must leave.
+const SpoolReserveBytes = WriteReserveBytes
+
+// ImageReserveBytes is the same for images, which stay, and so must leave more.
+const ImageReserveBytes = WriteReserveBytes + FloorBytes
+
+var (
+	// ErrDiskFull refuses what the disk has no room for.
+	ErrDiskFull = errors.New("the node's disk is full")
+	errLogFull  = errors.New("the log is full, because too few full copies are keeping up with it")
+)
+
+// Budget decides what one member may still put on its node's disk. It is safe for concurrent use.
+type Budget struct {
+	// FreeBytes asks the node's disk.
+	FreeBytes func() int64
+	// Log is the member's, and LimitBytes how much of it the spec wants kept.
+	Log        *wal.Log
+	LimitBytes func() int64
+
+	overdrawnBytes atomic.Int64
+	// roomyBytes is the size of the state when there was last room for its writes.
+	roomyBytes atomic.Int64
+	// refusingSince is when ForEntry began to refuse, or nil.
+	refusingSince atomic.Pointer[time.Time]
+}
+
+func (r *Budget) logBytes() int64 { return r.Log.Bytes(r.Log.First()) }
+
+func (r *Budget) fullLogBytes() int64 { return r.LimitBytes() + max(r.LimitBytes(), minLogSlackBytes) }
+
+// RetainBytes is how much log is worth keeping for members that are away.
+func (r *Budget) RetainBytes(freeBytes int64) int64 {
+	return min(r.LimitBytes(), max(0, freeBytes+r.logBytes()-2*WriteReserveBytes)/4)
+}
+
+// ForWrite returns why a write that needs so much room should be refused, or nil.
+func (r *Budget) ForWrite(neededBytes int64) error {
+	switch {
+	case r.FreeBytes() < WriteReserveBytes+neededBytes:
+		return ErrDiskFull
+	case r.logBytes() > r.fullLogBytes():
+		return errLogFull
+	}
+	return nil
+}
+
+// HeadroomBytes is how much earlier than a small service one with such a state gives way.
+func HeadroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
+
+// Crowded reports whether an app must be told that the disk is full: its writes are
+// being refused, and still it has gone on filling the disk. No other app is told,
+// since its error would be saved as a request's answer, where another node has room.
+func (r *Budget) Crowded(stateBytes int64) bool {
+	free := r.FreeBytes() - HeadroomBytes(stateBytes)
+	if free >= WriteReserveBytes || r.roomyBytes.Load() == 0 {
+		r.roomyBytes.Store(stateBytes)
+	}
+	return free < FloorBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
+}
+
+// ForDelete is ForWrite for a request that is likely to free space, and so may dip into the reserve.
+func (r *Budget) ForDelete() error {
+	if err := r.ForWrite(0); !errors.Is(err, ErrDiskFull) || r.FreeBytes() < FloorBytes+overdraftBytes {
+		return err
+	}
+	return nil
+}
+
+// ForProposal is ForEntry at a primary, which alone can stop a log from growing.
+func (r *Budget) ForProposal(entryBytes int) error {
+	if r.logBytes() > r.fullLogBytes()+runningBytes {
+		return errLogFull
+	}
+	return r.ForEntry(entryBytes)
+}
+
+// ForEntry returns why the log cannot take so many more bytes, or nil.
+func (r *Budget) ForEntry(bytes int) error {
+	if r.FreeBytes() >= FloorBytes {
+		r.overdrawnBytes.Store(0)
+		r.refusingSince.Store(nil)
+		return nil
+	}
+	if r.overdrawnBytes.Add(int64(bytes)) <= overdraftBytes {
+		return nil
+	}
+	r.refusingSince.CompareAndSwap(nil, new(time.Now()))
+	return ErrDiskFull
+}
+
+// Exhausted reports whether entries have been refused for too long to hope for a checkpoint's help.
+func (r *Budget) Exhausted() bool {
+	since := r.refusingSince.Load()
+	return since != nil && time.Since(*since) >= floorPatience && r.FreeBytes() < FloorBytes
+}
+
+// ForCopy returns the free disk that a node needs to be given a copy of a state.
+func ForCopy(stateBytes int64) int64 { return stateBytes*5/4 + CopyReserveBytes }
