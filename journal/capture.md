@@ -74,6 +74,30 @@ socket stays open while any thread is stuck). Without that signal `TestKilledNod
 What is left: if node and flusher get SIGKILL together, in the instant of such a wait, the mount has to be aborted
 by hand.
 
+## Round trips for a small file
+
+**Problem.** Two rounds in 40 of the [soak](soak.md#the-closing-audit-of-many-small-files) failed because an app took over 5 s to read a few thousand
+small files on a cold mount. On a crowded machine a round trip can cost a whole time slice, so only their number matters.
+
+Requests that the app waits for, for each file that Go's `os.ReadFile` reads (`go test -run - -bench SmallFiles -benchtime 1x ./internal/state/capture`;
+the earlier figures are from reading the code). A release follows each, in the background. `driftwell_mount_requests_total` counts the same on a node.
+
+| With locks tracked | Before | Now |
+|---|---|---|
+| cold, on either kind of mount | 4: lookup, open, read, flush | 1.05: open |
+| warm, on a reader's | 2: open, flush | 1: open |
+| warm, on a primary's | 3: open, getattr, flush | 2: open, getattr |
+
+- **Lookups.** After eight first lookups in a directory, the flusher lists it, and is answered with the attributes of the next 512 entries.
+  Answering the app's own listings in that way would not have helped, because this app never lists.
+- **Reads.** A file of up to 32 KiB is stored in the page cache before its first open is answered.
+- **Flushes** served only to tell whether the holder of an `flock` had closed its file. A lock is now refused once the mount has been idle for
+  an instant, which shows that no release is on its way.
+
+**What is left.** Under the writeback cache every close makes the kernel forget the file's count of blocks, so the next `fstat` asks again, whatever
+the server says. Opens could be left to the kernel altogether, but only for a whole mount, and a cut needs them: they say which files can have dirty pages.
+`syncfs` is no substitute, because it does not wait on FUSE. A live reader needs them too, to know what its app has open.
+
 ## Errors
 
 The kernel marks a page clean even if its writeback failed. So that failure is kept by the server and fails every

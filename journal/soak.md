@@ -77,13 +77,13 @@ still use up a write's time. They should be bounded by the app's rate too. An ap
 
 **A wrong guess:** uploads on a link of 5 Mbit/s. Tried by itself, that never held writes up for more than 5.6 s.
 
-## Open: the closing audit of many small files
+## The closing audit of many small files
 
 At 856fc17, **two of 40 rounds failed** (seeds 84588044 and 2386459530), four at a time on 8-core machines. In both, the checker passed, and then
 the `renames` app's `GET /audit`, which reads every one of its files on a cold mount, got 503 after the spec's 5 s. One had a live reader and
 one a snapshot. It is the failure of seed 645102516 again, so [that fix](bugs.md) made a first read of a small file cheaper and not cheap enough. The
 other 38 rounds passed, with 1,010 faults, and so had three sets of 40 or more rounds at the commits just before. The test is unchanged.
-Next: answer a directory's lookups in one request, and hand the kernel a small file's page when it is opened.
+Such a read has since gone [from four round trips to one](capture.md#round-trips-for-a-small-file).
 
 ## Separate machines
 

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -46,6 +47,8 @@ var (
 	peerSent     = describe("peer_sent_bytes_total", "Bytes sent on connections dialled to a peer.", "peer")
 	peerReceived = describe("peer_received_bytes_total", "Bytes received on connections dialled to a peer.", "peer")
 	peerDropped  = describe("peer_dropped_messages_total", "Messages for a peer that never left this node.", "peer")
+
+	mountRequests = describe("mount_requests_total", "Requests from the kernel to the mounts of this node's apps.", "operation")
 
 	spoolBytes  = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
 	memoryBytes = describe("memory_bytes", "The memory of the node's process, without what the kernel can take back.")
@@ -153,6 +156,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		counter(peerSent, float64(peer.SentBytes), name)
 		counter(peerReceived, float64(peer.ReceivedBytes), name)
 		counter(peerDropped, float64(peer.DroppedMessages), name)
+	}
+	for operation, count := range capture.Requests() {
+		counter(mountRequests, float64(count), operation)
 	}
 	spool := m.node.spool.Stats()
 	gauge(spoolBytes, float64(spool.MemoryBytes), "memory")

@@ -128,6 +128,17 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		b, err := os.ReadFile(c.Path)
 		o.Text = string(b)
 		return err
+	case "catMany": // the files from Path0 to PathLen-1, in that order
+		for i := int64(0); i < c.Len && err == nil; i++ {
+			_, err = os.ReadFile(fmt.Sprint(c.Path, i))
+		}
+		return err
+	case "relock": // takes a lock, and lets it go by closing the file
+		fd, err := unix.Open(c.Path, unix.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.Close(fd))
 	case "put":
 		return os.WriteFile(c.Path, c.data(), 0o666)
 	case "tree":

@@ -141,7 +141,6 @@ func (m *Mount) Activity() <-chan struct{} { return m.fs.activity }
 
 // probe brings writes that nobody is waiting for out of the page cache.
 func (m *Mount) probe() {
-	defer close(m.probed)
 	if m.fs.opts.Follow {
 		return
 	}

@@ -57,8 +57,8 @@
 //
 // # Goroutines
 //
-// A Mount owns the FUSE server's goroutines and one that probes for background
-// writes; Close ends them. The process that serves a mount must not make calls
+// A Mount owns the FUSE server's goroutines, one that probes for background writes
+// and one that prefetches directories; Close ends them. The process that serves a mount must not make calls
 // on it (package flusher says why), nor change the app's files through the view,
 // which the kernel's caches would not show.
 package capture

@@ -50,6 +50,7 @@ type fileSystem struct {
 	advancing     atomic.Bool  // so an open may have to wait
 	tampering     tampering
 	warming       *warming
+	prefetch      prefetcher
 	undo          undoList
 
 	bytesWritten atomic.Uint64
@@ -64,6 +65,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
 		warming:       newWarming(opts.Hot),
+		prefetch:      prefetcher{due: make(chan volume.Inode, 1)},
 		unmounted:     make(chan struct{}),
 	}
 }
@@ -74,10 +76,10 @@ func (fs *fileSystem) String() string { return "driftwell" }
 // then for a lock that every other change needs.
 func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	switch op {
-	case fusedev.OpReadDir, fusedev.OpSetLk, fusedev.OpSetLkw:
+	case fusedev.OpReadDir, fusedev.OpReadDirPlus, fusedev.OpSetLk, fusedev.OpSetLkw:
 		return true
 	case fusedev.OpOpen:
-		return fs.advancing.Load()
+		return fs.advancing.Load() || fs.prefetch.diskBound.Load()
 	case fusedev.OpWrite:
 		return fs.valve.isShut()
 	}

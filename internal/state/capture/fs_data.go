@@ -20,20 +20,21 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	fs.warm(volume.Inode(in.NodeId))
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
+	fs.prefetchSmallFile(volume.Inode(in.NodeId))
 	*out = fs.open(volume.Inode(in.NodeId), in.Flags)
 	return fuse.OK
 }
 
 func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
-	out := fuse.OpenOut{
+	return fuse.OpenOut{
 		Fh:        fs.nodes.open(inode, flags&syscall.O_ACCMODE != syscall.O_RDONLY),
-		OpenFlags: fuse.FOPEN_KEEP_CACHE,
+		OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH,
 	}
-	if !fs.opts.Locks {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
-	return out
 }
+
+// Flush makes the kernel stop reporting each close, which under the writeback cache it
+// would do in spite of FOPEN_NOFLUSH.
+func (fs *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.flocks.Release(in.NodeId, in.Fh)

@@ -16,6 +16,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	}
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
 	if err == nil {
+		fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
 		return fs.status(fs.enter(attr, name, out))
 	}
 	if status := fs.status(err); status != fuse.ENOENT {
@@ -149,9 +150,22 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 
 func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.nodes.release(in.Fh) }
 
-// ReadDir lists the directory as it was when the handle last read from the
-// start, so that offsets stay good while entries come and go.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.readDir(in, out.AddDirEntry)
+}
+
+// ReadDirPlus gives the app names without attributes, as ReadDir does. If it goes
+// on to look them up, they are prefetched, in a way that cannot race with an advance.
+func (fs *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if fs.fromFlusher(&in.InHeader) {
+		return fs.listOffered(volume.Inode(in.NodeId), out)
+	}
+	return fs.readDir(in, func(e fuse.DirEntry) bool { return out.AddDirLookupEntry(e) != nil })
+}
+
+// readDir lists the directory as it was when the handle last read from the
+// start, so that offsets stay good while entries come and go.
+func (fs *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry) (fits bool)) fuse.Status {
 	var entries []volume.Entry
 	fs.nodes.withHandle(in.Fh, func(h *handle) { entries = h.entries })
 	if entries == nil || in.Offset == 0 {
@@ -164,7 +178,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		}
 	}
 	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
-		if !out.AddDirEntry(fuse.DirEntry{Name: e.Name, Ino: uint64(e.Inode), Mode: e.Mode}) {
+		if !add(fuse.DirEntry{Name: e.Name, Ino: uint64(e.Inode), Mode: e.Mode}) {
 			break
 		}
 	}

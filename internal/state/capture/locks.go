@@ -69,9 +69,9 @@ func (m *Mount) LocksDue() bool {
 
 // SetLkw serves flock. The kernel keeps fcntl locks to itself.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	for conflict := fs.flock(in); conflict != nil; conflict = fs.flock(in) {
+	for retry := fs.flock(in); retry != nil; retry = fs.flock(in) {
 		select {
-		case <-conflict.Retry:
+		case <-retry:
 		case <-cancel:
 			return fuse.EINTR
 		case <-fs.unmounted:
@@ -81,26 +81,27 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 	return fuse.OK
 }
 
-// SetLk serves flock with LOCK_NB. It waits only where the lock in the way may
-// belong to a file that is closed already.
+// SetLk serves flock with LOCK_NB. The lock in the way may belong to a file that is
+// closed already, so it refuses only when no release can still be on its way.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	giveUp := time.After(releaseGrace)
-	for conflict := fs.flock(in); conflict != nil; conflict = fs.flock(in) {
-		closed := conflict.Handle != 0
-		fs.nodes.withHandle(conflict.Handle, func(h *handle) { closed = h.closed })
-		if !closed {
-			return fuse.EAGAIN
-		}
-		select {
-		case <-conflict.Retry:
-		case <-giveUp:
-			return fuse.EAGAIN
-		}
-	}
-	return fuse.OK
+	return fs.tryFlock(in, fs.server.Idle)
 }
 
-func (fs *fileSystem) flock(in *fuse.LkIn) *locks.Conflict {
+func (fs *fileSystem) tryFlock(in *fuse.LkIn, idle func() bool) fuse.Status {
+	const recheck = 50 * time.Microsecond
+	giveUp := time.Now().Add(releaseGrace)
+	for {
+		settled := idle() || time.Now().After(giveUp)
+		if fs.flock(in) == nil {
+			return fuse.OK
+		} else if settled {
+			return fuse.EAGAIN
+		}
+		time.Sleep(recheck)
+	}
+}
+
+func (fs *fileSystem) flock(in *fuse.LkIn) (retry <-chan struct{}) {
 	if in.Lk.Typ == syscall.F_UNLCK {
 		fs.flocks.Release(in.NodeId, in.Fh)
 		return nil
@@ -108,13 +109,4 @@ func (fs *fileSystem) flock(in *fuse.LkIn) *locks.Conflict {
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
 	return fs.flocks.Acquire(in.NodeId, in.Fh, in.Lk.Typ == syscall.F_WRLCK)
-}
-
-// Flush is how the kernel says that a descriptor was closed.
-func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if !fs.opts.Locks {
-		return fuse.ENOSYS
-	}
-	fs.nodes.withHandle(in.Fh, func(h *handle) { h.closed = true })
-	return fuse.OK
 }

@@ -69,8 +69,9 @@ type Mount struct {
 	server *fusedev.Device
 	link   *flusher.Link
 
-	served, probed, closing chan struct{}
-	close                   func() error
+	served, closing chan struct{}
+	background      sync.WaitGroup
+	close           func() error
 
 	flushMu sync.Mutex     // held for a whole cut, probe or advance
 	tracked []flusher.File // that the flusher has open
@@ -89,7 +90,6 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 		dir:     dir,
 		fs:      newFileSystem(view, opts),
 		served:  make(chan struct{}),
-		probed:  make(chan struct{}),
 		closing: make(chan struct{}),
 	}
 	m.close = sync.OnceValue(m.shutDown)
@@ -112,7 +112,8 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 		}
 	}
 	go m.fs.warming.hot()
-	go m.probe()
+	m.background.Go(m.probe)
+	m.background.Go(m.prefetchNames)
 	return m, nil
 }
 
@@ -143,7 +144,7 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 		ExplicitDataCacheControl: true,
 		IDMappedMount:            true,
 		DisableXAttrs:            true,
-		DisableReadDirPlus:       true,
+		ExtraCapabilities:        fuse.CAP_READDIRPLUS_AUTO,
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,
 		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
@@ -151,9 +152,9 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 		},
 	}
 	if fs.opts.Follow {
-		opts.ExtraCapabilities = fuse.CAP_EXPORT_SUPPORT
+		opts.ExtraCapabilities |= fuse.CAP_EXPORT_SUPPORT
 	} else {
-		opts.ExtraCapabilities = fuse.CAP_WRITEBACK_CACHE
+		opts.ExtraCapabilities |= fuse.CAP_WRITEBACK_CACHE
 	}
 	return opts
 }
@@ -184,6 +185,10 @@ func (m *Mount) Stats() Stats {
 	}
 }
 
+// Requests returns how many requests the kernel has sent to all the mounts of this
+// process, by operation. The app waits for each, except for writes, releases and forgets.
+func Requests() map[string]uint64 { return fusedev.AllRequests() }
+
 // Close aborts the connection, which drops the kernel's dirty pages and fails
 // whatever still uses the mount, a Cut in progress included. It may be repeated.
 func (m *Mount) Close() error { return m.close() }
@@ -198,7 +203,7 @@ func (m *Mount) shutDown() error {
 	if !m.server.Connected() {
 		<-m.served
 	}
-	<-m.probed
+	m.background.Wait()
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
 	m.locks.locker.Close()

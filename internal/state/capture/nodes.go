@@ -31,13 +31,15 @@ type node struct {
 	writers int
 	orphan  bool
 	scan    scan
+
+	everOpened bool      // by the app, so the kernel may have pages that the view lacks
+	cursor     dirCursor // of a directory
 }
 
 // handle is an open file or directory.
 type handle struct {
 	inode    volume.Inode
 	writable bool
-	closed   bool           // some descriptor of it was closed, so its release may be near
 	entries  []volume.Entry // a directory's, as of the first read
 }
 
@@ -166,6 +168,7 @@ func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {
 	t.handles[t.lastHandle] = &handle{inode: inode, writable: writable}
 	t.update(inode, func(n *node) {
 		n.handles++
+		n.everOpened = true
 		if writable {
 			n.writers++
 		}

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -17,19 +19,34 @@ func TestALockEndsWithCloseThoughTheReleaseIsLate(t *testing.T) {
 		file := fuse.InHeader{NodeId: 7}
 		fs := newFileSystem(nil, Options{Locks: true})
 		fs.nodes.remember(volume.Attr{Inode: 7, Mode: syscall.S_IFREG}, "lock")
+		var releasing atomic.Bool
+		idle := func() bool { return !releasing.Load() }
 		tryLock := func() (uint64, fuse.Status) {
-			var opened fuse.OpenOut
-			fs.Open(nil, &fuse.OpenIn{InHeader: file}, &opened)
-			return opened.Fh, fs.SetLk(nil, &fuse.LkIn{InHeader: file, Fh: opened.Fh, Lk: fuse.FileLock{Typ: syscall.F_WRLCK}})
+			opened := fs.open(7, syscall.O_RDONLY)
+			return opened.Fh, fs.tryFlock(&fuse.LkIn{InHeader: file, Fh: opened.Fh, Lk: fuse.FileLock{Typ: syscall.F_WRLCK}}, idle)
 		}
 		first, _ := tryLock()
 		if _, status := tryLock(); status != fuse.EAGAIN {
 			t.Fatalf("a lock that is held gave %v", status)
 		}
-		fs.Flush(nil, &fuse.FlushIn{InHeader: file, Fh: first})
+		releasing.Store(true)
 		time.AfterFunc(200*time.Millisecond, func() { fs.Release(nil, &fuse.ReleaseIn{InHeader: file, Fh: first}) })
 		if _, status := tryLock(); !status.Ok() {
 			t.Errorf("the lock of a closed file gave %v", status)
 		}
 	})
+}
+
+func TestALockIsFreeThoughItsReleaseIsQueuedBehindWriteback(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(call{Op: "put", Path: "lock", Text: "x"}, call{Op: "relock", Path: "lock"})
+	writer, release := startApp(t, "puppet", p.Dir()), p.Hold()
+	writer.send(call{Op: "put", Path: "large", Len: 2 * maxBackgroundRequests * fusedev.MaxDataBytes})
+	eventually(t, "the kernel's queue is full", func() bool { return p.server.Requests()["write"] > maxBackgroundRequests })
+	p.send(call{Op: "relock", Path: "lock", Repeat: 2})
+	eventually(t, "the second lock is asked for", func() bool { return p.server.Requests()["setlk"] == 3 })
+	release()
+	if errno := p.receive().Errno; errno != 0 {
+		t.Errorf("the lock of a closed file gave %v", errno)
+	}
 }

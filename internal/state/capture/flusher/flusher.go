@@ -118,6 +118,13 @@ func (l *Link) Stat(files []File) error {
 	return err
 }
 
+// List reads the start of a directory again and again, until the server answers with
+// no entries. Each time the kernel asks for their attributes too, and caches them.
+func (l *Link) List(dir uint64) error {
+	_, err := l.call(request{op: opList, files: []File{{Node: dir}}})
+	return err
+}
+
 // Prefetch has the kernel read parts of a tracked file, and does not wait for it.
 func (l *Link) Prefetch(f File, spans []Span) error {
 	_, err := l.call(request{op: opPrefetch, files: []File{f}, spans: spans})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ func (m *mount) do(c conn, r request) ([]locks.Lock, error) {
 		return nil, m.stat(r.files)
 	case opLend:
 		return nil, m.lend(c, r.files[0].Node)
+	case opList:
+		return nil, m.list(r.files[0].Node)
 	case opPrefetch:
 		return nil, m.prefetch(r.files[0].Node, r.spans)
 	case opTrack:
@@ -96,6 +99,23 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 		}
 	}()
 	return nil
+}
+
+func (m *mount) list(dir uint64) error {
+	fd, err := m.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	entries := make([]byte, 128<<10) // from Linux 6.16 on, the kernel asks the server for as much
+	for {
+		if n, err := unix.Getdents(fd, entries); n == 0 || err != nil {
+			return err
+		}
+		if _, err := unix.Seek(fd, 0, io.SeekStart); err != nil {
+			return err
+		}
+	}
 }
 
 func (m *mount) stat(files []File) error {

@@ -25,6 +25,7 @@ const (
 	opStat
 	opPrefetch
 	opTrickle
+	opList
 )
 
 type request struct {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -32,7 +33,10 @@ type Device struct {
 	raw  syscall.RawConn
 	bell *bell
 	// opening is shared by each open, from before it is judged until it is answered or has a goroutine.
-	opening sync.RWMutex
+	opening  sync.RWMutex
+	requests opCounts
+	// begun and ended count the work that [Device.Idle] waits for.
+	begun, ended atomic.Int64
 }
 
 // Mount mounts a file system at dir. Whoever uses it waits until [Device.Serve] is called.
@@ -104,17 +108,32 @@ func (d *Device) InodeNotifyStoreCache(node uint64, offset int64, data []byte) f
 
 // Connected reports whether the kernel still talks to the Device. After an
 // abort, cached writes succeed and so can a flush, though it delivers nothing.
-func (d *Device) Connected() (connected bool) {
-	_ = d.raw.Control(func(fd uintptr) { // a closed Device is not connected
-		fds := []unix.PollFd{{Fd: int32(fd)}}
-		for {
-			if _, err := unix.Poll(fds, 0); !errors.Is(err, unix.EINTR) {
-				connected = err == nil && fds[0].Revents == 0
-				return
-			}
+func (d *Device) Connected() bool { return d.poll(0) == 0 }
+
+// Idle reports whether, at some instant during the call, the kernel had no request
+// queued and none was being answered, apart from those that wait for a lock or a listing.
+//
+// The kernel queues the release of a file before close returns, or else when the last
+// read or write of it is answered. So by then every earlier close has been heard of.
+func (d *Device) Idle() bool {
+	ended := d.ended.Load()
+	return d.poll(unix.POLLIN)&unix.POLLIN == 0 && d.begun.Load() == ended
+}
+
+// poll returns those of the events that have come about, and any failure, without waiting.
+func (d *Device) poll(events int16) (happened int16) {
+	happened = unix.POLLERR
+	_ = d.raw.Control(func(fd uintptr) { // a closed Device has failed
+		fds := []unix.PollFd{{Fd: int32(fd), Events: events}}
+		_, err := unix.Poll(fds, 0)
+		for errors.Is(err, unix.EINTR) {
+			_, err = unix.Poll(fds, 0)
+		}
+		if err == nil {
+			happened = fds[0].Revents
 		}
 	})
-	return connected
+	return happened
 }
 
 // Close lets go of the connection, which aborts the mount if nothing else has.

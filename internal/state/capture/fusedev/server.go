@@ -12,20 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Op is the kind of a request.
-type Op uint32
-
-// The kinds that a file system may want to tell apart, with the kernel's numbers.
-const (
-	OpOpen    Op = 14
-	OpWrite   Op = 16
-	OpReadDir Op = 28
-	OpSetLk   Op = 32
-	OpSetLkw  Op = 33
-
-	opUnlink, opRename, opRead, opCreate Op = 10, 12, 15, 35
-)
-
 // FileSystem answers requests.
 type FileSystem interface {
 	fuse.RawFileSystem
@@ -92,7 +78,11 @@ func (s *server) drain() (connected bool) {
 	in := buffers.Get().(*buffer)
 	defer buffers.Put(in)
 	for taken := 0; ; {
+		s.begun.Add(1) // before the request leaves the kernel's queue, so that Idle cannot miss it
 		n, err := s.read(in[:])
+		if err != nil {
+			s.begun.Add(-1)
+		}
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
 			continue
@@ -103,6 +93,7 @@ func (s *server) drain() (connected bool) {
 			s.addHelper()
 		}
 		s.dispatch(in[:n])
+		s.ended.Add(1)
 	}
 }
 
@@ -123,6 +114,8 @@ func (d *Device) AwaitQuickOpens() {
 
 func (s *server) dispatch(request []byte) {
 	op := Op(headerOf(request).Opcode)
+	s.requests.add(op)
+	allRequests.add(op)
 	if op == OpOpen {
 		s.opening.RLock()
 		defer s.opening.RUnlock()
@@ -132,7 +125,7 @@ func (s *server) dispatch(request []byte) {
 		s.dispatchRead(request)
 	case s.fs.MayWait(op):
 		request := bytes.Clone(request)
-		s.handOff(func() {
+		s.handOff(op, func() {
 			s.fs.AwaitTurn(op)
 			s.answer(request)
 		})
@@ -158,13 +151,21 @@ func (s *server) dispatchRead(request []byte) {
 		return
 	}
 	own := bytes.Clone(request)
-	s.handOff(func() { answer(own) })
+	s.handOff(opRead, func() { answer(own) })
 }
 
 // handOff ends any vigil, because a new goroutine is queued on this processor, which a vigil would keep from it.
-func (s *server) handOff(answer func()) {
+func (s *server) handOff(op Op, answer func()) {
 	s.vigil.cancel()
-	s.goroutines.Go(answer)
+	if op != opRead && op != OpWrite {
+		s.goroutines.Go(answer)
+		return
+	}
+	s.begun.Add(1)
+	s.goroutines.Go(func() {
+		defer s.ended.Add(1)
+		answer()
+	})
 }
 
 func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }

@@ -16,29 +16,23 @@ type Table struct {
 	freed   chan struct{} // closed when a lock goes; nil while nobody waits
 }
 
-// Conflict says why a lock was not granted.
-type Conflict struct {
-	Handle uint64          // of one lock in the way; zero if it is held by proxy
-	Retry  <-chan struct{} // closed when it is worth trying again
-}
-
 func wholeFile(inode uint64, write bool) Lock {
 	return Lock{Inode: inode, End: EndOfFile, Write: write, Flock: true}
 }
 
-// Acquire locks a file, and returns nil if it could. As in the kernel, a handle's
-// old lock is gone even if it could not.
-func (t *Table) Acquire(inode, handle uint64, write bool) *Conflict {
+// Acquire locks a file, and returns nil if it could, or else a channel that is closed when it
+// is worth trying again. As in the kernel, a handle's old lock is gone even if it could not.
+func (t *Table) Acquire(inode, handle uint64, write bool) (retry <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.release(inode, handle)
-	for other, otherWrites := range t.files[inode] {
+	for _, otherWrites := range t.files[inode] {
 		if write || otherWrites {
-			return t.conflict(other)
+			return t.conflict()
 		}
 	}
 	if write && slices.Contains(t.proxies, wholeFile(inode, false)) {
-		return t.conflict(0)
+		return t.conflict()
 	}
 	if t.files == nil {
 		t.files = make(map[uint64]map[uint64]bool)
@@ -53,11 +47,11 @@ func (t *Table) Acquire(inode, handle uint64, write bool) *Conflict {
 	return nil
 }
 
-func (t *Table) conflict(handle uint64) *Conflict {
+func (t *Table) conflict() <-chan struct{} {
 	if t.freed == nil {
 		t.freed = make(chan struct{})
 	}
-	return &Conflict{handle, t.freed}
+	return t.freed
 }
 
 // Release drops a handle's lock, if it has one.

@@ -1,0 +1,54 @@
+package fusedev
+
+import "sync/atomic"
+
+// Op is the kind of a request.
+type Op uint32
+
+// The kinds that a file system may want to tell apart, with the kernel's numbers.
+const (
+	OpOpen        Op = 14
+	OpWrite       Op = 16
+	OpReadDir     Op = 28
+	OpSetLk       Op = 32
+	OpSetLkw      Op = 33
+	OpReadDirPlus Op = 44
+
+	opUnlink, opRename, opRead, opCreate Op = 10, 12, 15, 35
+)
+
+// opNames lists the kinds that are counted separately. Number 0 stands for all others.
+var opNames = [...]string{
+	0: "other", 1: "lookup", 2: "forget", 3: "getattr", 4: "setattr", 5: "readlink", 6: "symlink", 8: "mknod", 9: "mkdir",
+	opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", OpOpen: "open", opRead: "read", OpWrite: "write",
+	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
+	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", 43: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
+}
+
+type opCounts [len(opNames)]atomic.Uint64
+
+// allRequests counts for every Device that this process has had.
+var allRequests opCounts
+
+func (c *opCounts) add(op Op) {
+	if int(op) >= len(opNames) || opNames[op] == "" {
+		op = 0
+	}
+	c[op].Add(1)
+}
+
+func (c *opCounts) byName() map[string]uint64 {
+	counts := map[string]uint64{}
+	for op := range c {
+		if n := c[op].Load(); n > 0 {
+			counts[opNames[op]] = n
+		}
+	}
+	return counts
+}
+
+// Requests returns how many requests the Device has received, by the name of their kind.
+func (d *Device) Requests() map[string]uint64 { return d.requests.byName() }
+
+// AllRequests is [Device.Requests] summed over every Device that this process has had.
+func AllRequests() map[string]uint64 { return allRequests.byName() }

@@ -1,0 +1,148 @@
+package capture
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// The first read of a small file would cost the app three round trips: a lookup, an
+// open and a read. Prefetching leaves only the open.
+const (
+	// After lookupsPerBatch files of one directory have been looked up for the first
+	// time, the kernel is given the next batchEntries of its entries. Their ratio bounds
+	// the work and memory that are wasted on an app which wanted no more.
+	lookupsPerBatch, batchEntries = 8, 512
+	// A file of up to maxSmallFileBytes is put in the page cache when it is first opened.
+	maxSmallFileBytes = 32 << 10
+	// An open that took slowOpen had to wait for the disk, so the next one gets a goroutine.
+	slowOpen = 500 * time.Microsecond
+)
+
+// prefetcher is the state of prefetching. The kernel accepts entries only as the answer
+// to a listing, so the flusher lists the directory, and is answered from offered.
+type prefetcher struct {
+	due       chan volume.Inode // directories that have earned a batch
+	diskBound atomic.Bool       // the last small file was slow to read
+
+	mu      sync.Mutex
+	offered []volume.Entry
+}
+
+// dirCursor is how far a directory has been prefetched.
+type dirCursor struct {
+	lookups int
+	after   string
+}
+
+// noteLookup counts a lookup in dir, if the kernel did not have the file.
+func (fs *fileSystem) noteLookup(dir, file volume.Inode) {
+	if _, known := fs.nodes.get(file); known {
+		return
+	}
+	fs.nodes.withNode(dir, func(n *node) {
+		if n.cursor.lookups++; n.cursor.lookups%lookupsPerBatch == 0 {
+			select {
+			case fs.prefetch.due <- dir:
+			default: // later lookups will ask again
+			}
+		}
+	})
+}
+
+// prefetchNames gives the kernel a batch of each directory that is due one, until the mount closes.
+func (m *Mount) prefetchNames() {
+	for {
+		select {
+		case <-m.closing:
+			return
+		case dir := <-m.fs.prefetch.due:
+			m.flushMu.Lock() // which keeps an advance from overtaking the listing
+			if err := m.offer(dir, m.fs.nextBatch(dir)); err != nil {
+				m.fs.opts.Logger.Debug("prefetching a directory", "error", err) // the next pass meets whatever is wrong
+			}
+			m.flushMu.Unlock()
+		}
+	}
+}
+
+// nextBatch moves a directory's cursor on, and returns the entries passed that the kernel lacks.
+func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
+	n, _ := fs.nodes.get(dir)
+	entries, _ := fs.view.ReadDir(dir, n.cursor.after, batchEntries) // a directory that is gone has none
+	next := ""
+	if len(entries) == batchEntries {
+		next = entries[len(entries)-1].Name
+	}
+	fs.nodes.withNode(dir, func(n *node) { n.cursor.after = next })
+	for _, e := range entries {
+		if _, known := fs.nodes.get(e.Inode); !known {
+			batch = append(batch, e)
+		}
+	}
+	return batch
+}
+
+// offer makes the kernel cache some entries of a directory that it knows, with their
+// attributes. The caller holds flushMu.
+func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	p := &m.fs.prefetch
+	p.mu.Lock()
+	p.offered = entries
+	p.mu.Unlock()
+	return m.link.List(uint64(dir))
+}
+
+// listOffered answers the flusher's listing. The app may have changed the directory since
+// the offer, but cannot now, because the kernel has it locked.
+func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse.Status {
+	p := &fs.prefetch
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ; len(p.offered) > 0; p.offered = p.offered[1:] {
+		name := p.offered[0].Name
+		attr, err := fs.view.Lookup(dir, name)
+		if err != nil {
+			continue
+		}
+		entry := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Ino: uint64(attr.Inode), Mode: attr.Mode})
+		if entry == nil {
+			break
+		}
+		if err := fs.enter(attr, name, entry); err != nil {
+			return fs.status(err)
+		}
+	}
+	return fuse.OK
+}
+
+// prefetchSmallFile puts a small file in the page cache, unless the app has had it open:
+// the cache may then hold what the app wrote. It must come before each answer to an open.
+func (fs *fileSystem) prefetchSmallFile(inode volume.Inode) {
+	if n, _ := fs.nodes.get(inode); n.everOpened {
+		return
+	}
+	if attr, err := fs.view.GetAttr(inode); err != nil || attr.Size == 0 || attr.Size > maxSmallFileBytes {
+		return
+	}
+	buffer := storeBuffers.Get().(*[storeChunkBytes]byte)
+	defer storeBuffers.Put(buffer)
+	fs.gate.Lock() // against a truncation, which needs no open, and against another first open
+	defer fs.gate.Unlock()
+	if n, _ := fs.nodes.get(inode); n.everOpened {
+		return
+	}
+	began := time.Now()
+	if n, err := fs.view.ReadAt(inode, buffer[:maxSmallFileBytes], 0); err == nil && n > 0 {
+		fs.server.InodeNotifyStoreCache(uint64(inode), 0, buffer[:n]) // failing only leaves it cold
+	}
+	fs.prefetch.diskBound.Store(time.Since(began) > slowOpen)
+	fs.nodes.withNode(inode, func(n *node) { n.everOpened = true })
+}

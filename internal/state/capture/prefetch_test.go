@@ -1,0 +1,92 @@
+package capture
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// volumeOfSmallFiles has files from f0 on, in its root.
+func volumeOfSmallFiles(t testing.TB, files int) *volume.Volume {
+	v := newVolume(t, volume.Options{})
+	head, err := v.Head()
+	check(t, err)
+	defer head.Close()
+	for i := range files {
+		file, err := head.Create(volume.RootInode, fmt.Sprint("f", i), volume.NewFile{Mode: syscall.S_IFREG | 0o666}, 1)
+		check(t, err)
+		_, err = head.WriteAt(file.Inode, fmt.Append(nil, "file ", i), 0, 1)
+		check(t, err)
+	}
+	check(t, sealAndCommit(v, head))
+	return v
+}
+
+// requestsDuring returns the requests that a mount receives while do runs.
+func requestsDuring(m *Mount, do func()) map[string]uint64 {
+	before := m.server.Requests()
+	do()
+	after := m.server.Requests()
+	for op := range after {
+		if after[op] -= before[op]; after[op] == 0 {
+			delete(after, op)
+		}
+	}
+	return after
+}
+
+var kindsOfMount = map[string]Options{"primary": {Locks: true}, "reader": {Locks: true, Follow: true}}
+
+func TestAColdSmallFileCostsOneRoundTrip(t *testing.T) {
+	const files = 5000
+	v := volumeOfSmallFiles(t, files)
+	for name, opts := range kindsOfMount {
+		t.Run(name, func(t *testing.T) {
+			view := v.View()
+			t.Cleanup(view.Close)
+			m := mountView(t, view, opts)
+			app := startApp(t, "puppet", m.Dir())
+			requests := requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files}) })
+			t.Log(requests)
+			var awaited uint64
+			for op, count := range requests {
+				if op != "release" {
+					awaited += count
+				}
+			}
+			if awaited > files*3/2 {
+				t.Errorf("the app waited for %d requests to read %d files", awaited, files)
+			}
+			sameTree(t, "the mount", app.must(call{Op: "tree"}).Tree, committedTree(t, v))
+		})
+	}
+}
+
+func TestASmallFileIsNotPrefetchedOverWhatTheAppWrote(t *testing.T) {
+	p := startPrimary(t, volumeOfSmallFiles(t, 1), Options{})
+	p.must(create(0, "f0"), call{Op: "write", Text: "mine"})
+	if got := p.must(call{Op: "cat", Path: "f0"}).Text; got != "mine 0" {
+		t.Errorf("the file holds %q", got)
+	}
+}
+
+// BenchmarkSmallFiles reads 20,000 files, on a new mount and again.
+func BenchmarkSmallFiles(b *testing.B) {
+	const files = 20_000
+	v := volumeOfSmallFiles(b, files)
+	for name, opts := range kindsOfMount {
+		view := v.View()
+		b.Cleanup(view.Close)
+		m := mountView(b, view, opts)
+		app := startApp(b, "puppet", m.Dir())
+		for _, cache := range []string{"cold", "warm"} {
+			b.Run(name+"/"+cache, func(b *testing.B) {
+				for op, count := range requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files, Repeat: b.N}) }) {
+					b.ReportMetric(float64(count)/files/float64(b.N), op+"/file")
+				}
+			})
+		}
+	}
+}
