@@ -126,7 +126,7 @@ One run of each at e40acc8, on 8-core virtual machines, with `-state-mib 7680 -t
 | bbolt | 1,200 | 91 | 5.5 |
 
 Random files grew by 0.15–0.81% before packet headers. The index took 21–22 MB a GB, and the disk 10.62 GB of 12.51 allowed. Ten minutes' absence was made up
-from the log in 8 min 44 s over 20 Mbit/s, at 1,198 bookings/s. The checker passed, and so did `TestBounds -full-size`. **Step 3 is not met**, by the figures in bold and these:
+from the log in 8 min 44 s over 20 Mbit/s, at 1,198 bookings/s. The checker passed, and so did `TestBounds -full-size`. **The targets are not all met**, by the figures in bold and these:
 
 - **The step in memory is only partly gone.** The primary took 683, 671, 677, 667, 766 and 764 MB: **1.14×**, where the run before had 1.07×. The follower's
   queue now adds 5 MB to the live heap, not 38. The index adds 19, waiting requests 9 and the log's table 3, and the collector nearly doubles each.
