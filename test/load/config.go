@@ -55,6 +55,10 @@ type Config struct {
 	Patience time.Duration
 	// AttemptTimeout (5 s) is how long it waits for one answer.
 	AttemptTimeout time.Duration
+	// Impatient makes clients behave like real ones. They abandon an attempt after
+	// 0.3 to 3 s and retry with the same key, often at another site. Most wait as
+	// long as Retry-After says, and some ignore it.
+	Impatient bool
 	// MaxInFlight (two thirds of the limit on open files, and at most 30,000)
 	// bounds sockets and memory. Requests that arrive beyond it are recorded as
 	// never sent, and their wait is infinite.

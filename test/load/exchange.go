@@ -28,6 +28,8 @@ type request struct {
 	home   *site
 	due    time.Duration
 	timed  bool
+	// timeout is how long the current attempt waits, if that is less than usual.
+	timeout time.Duration
 
 	stalls    []int64 // sorted; a write has one
 	body      []byte  // nil for a read
@@ -71,7 +73,7 @@ func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 	}
 	method, path := q.target()
 	o.Sent = r.Elapsed()
-	resp, body, err := r.roundTrip(g, method, path, header, q.body)
+	resp, body, err := r.roundTrip(g, message{method, path, r.config.Host, header, q.body}, cmp.Or(q.timeout, r.config.AttemptTimeout))
 	o.Done = r.Elapsed()
 	if err != nil {
 		o.Fate, o.Detail = Lost, err.Error()
@@ -84,9 +86,9 @@ func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 	return o
 }
 
-func (r *Run) roundTrip(g *gateway, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
+func (r *Run) roundTrip(g *gateway, m message, timeout time.Duration) (*http.Response, []byte, error) {
 	_, reachable := g.state()
-	return g.pool.exchange(reachable, message{method, path, r.config.Host, header, body}, time.Now().Add(r.config.AttemptTimeout))
+	return g.pool.exchange(reachable, m, time.Now().Add(timeout))
 }
 
 func (a *Attempt) set(t Traits, on bool) {

@@ -257,7 +257,7 @@ func (r *Run) page(c *client, after int64) ([]booking, error) {
 	header := http.Header{}
 	c.present(header)
 	path := fmt.Sprintf("/bookings?after=%d&limit=%d", after, closingPage)
-	resp, body, err := r.roundTrip(r.route(anyOf(r.sites)), http.MethodGet, path, header, nil)
+	resp, body, err := r.roundTrip(r.route(anyOf(r.sites)), message{method: http.MethodGet, path: path, host: r.config.Host, header: header}, r.config.AttemptTimeout)
 	if err != nil {
 		return nil, err
 	}
