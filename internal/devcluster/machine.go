@@ -43,6 +43,7 @@ type machine struct {
 	dir         string
 	disk        loopdisk.Disk // nodes only
 	diskBytes   int64
+	cpus        []int // empty if it may use all
 	binary      string
 	args        []string
 	extra       Extra
@@ -227,6 +228,11 @@ func (m *machine) spawn(extra Extra) error {
 	m.run.Store(r)
 	if err := m.cgroup.Add(r.process.Pid); err != nil {
 		return err
+	}
+	if len(m.cpus) > 0 {
+		if err := m.cgroup.Confine(m.cpus); err != nil {
+			return fmt.Errorf("confine %s to its cores: %w", m.name, err)
+		}
 	}
 	_, err = gate.Write([]byte("\n"))
 	return err

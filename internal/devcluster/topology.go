@@ -54,6 +54,8 @@ type Site struct {
 	Lon   float64 `yaml:"lon" json:"lon"`
 	Nodes int     `yaml:"nodes" json:"nodes"` // zero means one
 	Disk  string  `yaml:"disk" json:"disk"`   // of each node; empty means 16GiB, which is sparse
+	// Cores confines each node, with its containers, to that many of this machine's. Zero means all of them.
+	Cores int `yaml:"cores" json:"cores"`
 }
 
 // DefaultTopology has two sites on each of three continents.
@@ -108,6 +110,7 @@ func (t Topology) check() error {
 		require(!t.namesMachine(s.Name), "site %q: that name is taken by the catalog or by another site's node", s.Name)
 		require(math.Abs(s.Lat) <= 90 && math.Abs(s.Lon) <= 180, "site %q: lat must be within ±90 and lon within ±180", s.Name)
 		require(s.Nodes >= 0, "site %q: nodes must not be negative", s.Name)
+		require(s.Cores >= 0, "site %q: cores must not be negative", s.Name)
 		require(s.diskBytes() >= minDiskBytes, "site %q: disk must be a size such as 24GiB, and at least 16MiB", s.Name)
 		sites[s.Name] = true
 		nodes += min(max(s.Nodes, 1), maxNodes+1)

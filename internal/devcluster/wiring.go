@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -145,6 +146,10 @@ func addrPort(address unix.Sockaddr) netip.AddrPort {
 }
 
 func (s *supervisor) wireNodes(catalog string) error {
+	cpus, err := usableCPUs()
+	if err != nil {
+		return err
+	}
 	for _, m := range s.nodes {
 		peer, advertised, peerErr := s.relayedAddress(m)
 		gateway, gatewayErr := reserveAddress()
@@ -157,12 +162,27 @@ func (s *supervisor) wireNodes(catalog string) error {
 		}
 		m.listen, m.admin, m.peer, m.extra = gateway, admin, peer, s.plan.Extra
 		site := s.plan.Topology.site(m.site)
+		// Nodes take their cores in turn, and share some only if there are too few.
+		own := min(site.Cores, len(cpus))
+		m.cpus, cpus = cpus[:own], slices.Concat(cpus[own:], cpus[:own])
 		m.args = []string{
 			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,
 			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost", fmt.Sprintf("--location=%g,%g", site.Lat, site.Lon),
 		}
 	}
 	return nil
+}
+
+// usableCPUs lists those on which this process may run.
+func usableCPUs() (cpus []int, err error) {
+	var set unix.CPUSet
+	err = unix.SchedGetaffinity(0, &set)
+	for cpu := 0; len(cpus) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, err
 }
 
 // relayedAddress returns an address for m to listen on, and the one that leads there through the network.

@@ -155,6 +155,24 @@ func (g Group) Weigh(threads int) error {
 	return write(dir, file, strconv.Itoa(weight))
 }
 
+// Confine lets g's processes, and those of groups made beneath it later, run only on those CPUs.
+func (g Group) Confine(cpus []int) error {
+	dir := g.Dir("cpuset")
+	if cgroups.IsCgroup2UnifiedMode() {
+		// Each ancestor has to pass the controller down. If one cannot, the last write fails.
+		for i := len(fs2.UnifiedMountpoint); i < len(dir); i++ {
+			if dir[i] == '/' {
+				_ = write(dir[:i], "cgroup.subtree_control", "+cpuset")
+			}
+		}
+	}
+	var list []string
+	for _, cpu := range cpus {
+		list = append(list, strconv.Itoa(cpu))
+	}
+	return write(dir, "cpuset.cpus", strings.Join(list, ","))
+}
+
 // freezer returns the directory through which g is frozen. That of v2 is
 // preferred, because a process frozen by v1 cannot even be killed.
 func (g Group) freezer() (dir string, v2 bool) {
