@@ -94,7 +94,7 @@ placesim: setup
 	go run ./test/cmd/placesim $(SIMFLAGS)
 
 ### Benchmarks, which take BENCHFLAGS
-.PHONY: bench bench-short bench-crowds bench-capacity bench-rate bench-reads bench-bytes bench-move bench-releases
+.PHONY: bench bench-short bench-crowds bench-capacity bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
 .PHONY: bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
@@ -116,6 +116,10 @@ bench-crowds: can-run
 ## bench-capacity: the highest write rate, and waits and costs at 6,000 requests/s, each against the bare app (5 minutes)
 bench-capacity: can-run
 	$(BENCH) -timeout 1h -bench 'Capacity$$|Peak$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-overload: four apps at up to 4 times their capacity, then a move, a stall and a failover (25 minutes, 8 cores)
+bench-overload: can-run
+	$(BENCH) -timeout 1h -bench 'Overload$$' -state-mib 256 $(BENCHFLAGS)
 
 ## bench-rate: 20,000 requests/s on three continents, bare and at both levels (about 4 minutes; needs some 40 cores)
 bench-rate: can-run

@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/threads"
 	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -39,7 +40,16 @@ var (
 	stateMiB = flag.Int64("state-mib", 8*GiB/MiB, "the size of the state that a benchmark starts from")
 	length   = flag.Duration("length", 0, "how long a benchmark's main phase lasts (default: its own choice)")
 	seedsDir = flag.String("seeds", "", "where seeded states are kept between runs (default: build/seed)")
+	cores    = flag.Int("cores", 0, "confine each node, with its containers, to that many cores (default: the benchmark's own choice, mostly none)")
+
+	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
 )
+
+// Clients returns config with the kind of client that -impatient asks for.
+func Clients(config load.Config) load.Config {
+	config.Impatient = *impatient
+	return config
+}
 
 // StateBytes is the size that -state-mib asks for.
 func StateBytes() int64 { return *stateMiB * MiB }
@@ -99,6 +109,7 @@ func Up(b testing.TB, topology devcluster.Topology, stateBytes int64) *rig.Clust
 	b.Helper()
 	for i := range topology.Sites {
 		topology.Sites[i].Disk = sizeName(2*stateBytes + 16*GiB)
+		topology.Sites[i].Cores = cmp.Or(*cores, topology.Sites[i].Cores)
 	}
 	return rig.Up(b, topology)
 }

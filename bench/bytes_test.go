@@ -52,7 +52,7 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 	writers := startWriters(service, float64(requestsPerSecond-len(backups)*readsPerBackup))
 	var readers []*rig.Load
 	for _, site := range backups {
-		readers = append(readers, service.Load(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: readersMix}))
+		readers = append(readers, service.Load(Clients(load.Config{Gateways: gatewayAt(c, site), Rate: readsPerBackup, Mix: readersMix})))
 	}
 	began, stopSampling := time.Now(), c.SampleEvery(time.Second)
 	Hold(b, length/60)
@@ -174,7 +174,7 @@ func gatewayAt(c *rig.Cluster, site string) []load.Gateway {
 func startWriters(service *rig.Service, rate float64) *rig.Load {
 	mix := load.DefaultMix
 	mix.Writes = bookingsPerSecond / (1 - mix.Invalid) / rate
-	return service.Load(load.Config{Gateways: gatewayAt(service.Cluster, homeSite), Rate: rate, Mix: mix, MaxInFlight: maxInFlightWriters})
+	return service.Load(Clients(load.Config{Gateways: gatewayAt(service.Cluster, homeSite), Rate: rate, Mix: mix, MaxInFlight: maxInFlightWriters}))
 }
 
 const (

@@ -97,7 +97,7 @@ func runBare(b *testing.B, config load.Config, synchronous string) (s stretch) {
 	config.Bare, config.Path = true, filepath.Join(b.TempDir(), "bare.record")
 	config.Gateways = []load.Gateway{{Site: homeSite, URL: "http://" + app.at}}
 	warmUp := chill(b)
-	run, err := load.Start(b.Context(), config)
+	run, err := load.Start(b.Context(), Clients(config))
 	must(b, err)
 	Hold(b, warmUp)
 	s.from, s.appCPU = run.Elapsed(), -rig.CPUOf(app.process.Process.Pid)
@@ -120,7 +120,7 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	}
 	config.Gateways = gatewayAt(c, homeSite)
 	warmUp := chill(b)
-	run := service.Load(config)
+	run := service.Load(Clients(config))
 	Hold(b, warmUp)
 
 	cuts, before := c.Metrics(homeNode).Sum("driftwell_cuts_total"), c.Sample()

@@ -87,7 +87,7 @@ func newDay(b *testing.B, level string) *day {
 
 func (d *day) begin(curve demandCurve) {
 	restore := CollectRarely()
-	d.clients = d.Load(load.Config{Gateways: d.stage.gateways(), Demand: curve.scaled(), Mix: dayMix()})
+	d.clients = d.Load(Clients(load.Config{Gateways: d.stage.gateways(), Demand: curve.scaled(), Mix: dayMix()}))
 	d.began = time.Now().Add(-d.clients.Elapsed())
 	Progressf("the load began at %s", d.began.Format(time.RFC3339Nano))
 	done := make(chan struct{})

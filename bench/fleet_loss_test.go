@@ -158,7 +158,7 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 			gateways = append(gateways, load.Gateway{Site: string(node.Site), URL: "http://" + node.Gateway})
 		}
 		service := &rig.Service{Cluster: f.Cluster, Name: tenant.name, Spec: rig.Quaystall()}
-		checked = append(checked, service.Load(load.Config{Gateways: gateways, Rate: checkedRate}))
+		checked = append(checked, service.Load(Clients(load.Config{Gateways: gateways, Rate: checkedRate})))
 	}
 	Hold(f.b, lossWindow/2)
 

@@ -64,7 +64,7 @@ func runBareDay(b *testing.B) {
 	Progressf("the bare container is at %s, the best single site", home)
 	path := filepath.Join(b.TempDir(), "record")
 	restore := CollectRarely()
-	clients, err := load.Start(b.Context(), load.Config{Gateways: app.placeAt(home), Path: path, Bare: true, Demand: curve.scaled(), Mix: dayMix()})
+	clients, err := load.Start(b.Context(), Clients(load.Config{Gateways: app.placeAt(home), Path: path, Bare: true, Demand: curve.scaled(), Mix: dayMix()}))
 	must(b, err)
 	Hold(b, length-clients.Elapsed())
 	restore()
@@ -201,6 +201,9 @@ func conditions() string {
 	if *settled {
 		text += ", settled"
 	}
+	if *impatient {
+		text += ", impatient clients"
+	}
 	return text
 }
 
@@ -265,16 +268,30 @@ func scoreDays(b *testing.B) {
 		}
 		table.AtMost(level+": longest stop for a move", "%.0f ms", r.median("move stop"), 500)
 		table.AtMost(level+": attempts failed by moves", "%.0f", r.worst("move failures"), 0)
-		judgeWait := table.AtMost
-		if max(r.worst("lateness"), bare.worst("lateness")) > maxLateMillis {
-			judgeWait = func(name, format string, got, limit float64) {
-				table.Target(name, fmt.Sprintf(format, got), fmt.Sprintf("at most "+format+"; void, as the generator was late", limit), false)
-			}
-		}
-		judgeWait(level+": mean wait against bare", "%.3f×", r.median("mean")/bare.median("mean"), meanTargets[level])
-		judgeWait(level+": SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
+		judgeWaits(table, level, r, bare)
 	}
 	draw(b, "day", bare[0].Conditions, append(pictures, bare[len(bare)-1].Picture))
+}
+
+// judgeWaits adds the mean and the score. Neither counts if a promise was broken or
+// the generator was late, and the score counts only if the mean meets its target.
+func judgeWaits(table *Table, level string, r, bare runs) {
+	var void string
+	switch {
+	case r.worst("broken") > 0:
+		void = "; void, as a promise was broken"
+	case max(r.worst("lateness"), bare.worst("lateness")) > maxLateMillis:
+		void = "; void, as the generator was late"
+	}
+	atMost := func(name, format string, got, limit float64) {
+		table.Target(level+": "+name, fmt.Sprintf(format, got), fmt.Sprintf("at most "+format, limit)+void, got <= limit && void == "")
+	}
+	mean := r.median("mean") / bare.median("mean")
+	atMost("mean wait against bare", "%.3f×", mean, meanTargets[level])
+	if mean > meanTargets[level] {
+		void = cmp.Or(void, "; void, as the mean misses its target")
+	}
+	atMost("SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
 }
 
 func describeLeg(b *testing.B, table *Table, leg string, r, bare runs) {

@@ -51,7 +51,7 @@ func BenchmarkLiteFS(b *testing.B) {
 
 	path := filepath.Join(b.TempDir(), "record")
 	defer CollectRarely()()
-	clients, err := load.Start(b.Context(), load.Config{Gateways: gateways, Path: path, Bare: true, Level: "eventual", Demand: curve.scaled(), Mix: dayMix(), MaxInFlight: 3000})
+	clients, err := load.Start(b.Context(), Clients(load.Config{Gateways: gateways, Path: path, Bare: true, Level: "eventual", Demand: curve.scaled(), Mix: dayMix(), MaxInFlight: 3000}))
 	must(b, err)
 	Hold(b, length-clients.Elapsed())
 	written := clients.Writes()

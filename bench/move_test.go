@@ -78,7 +78,7 @@ func BenchmarkMove(b *testing.B) {
 		m.topology = Reference(1)
 	}
 	service := Deploy(c, Quaystall().With(rig.Spec{"consistency": *moveLevel}), seed, "paris")
-	clients := service.Load(load.Config{Gateways: stage.gateways(), Demand: crowdInAsia(stage.gateways())})
+	clients := service.Load(Clients(load.Config{Gateways: stage.gateways(), Demand: crowdInAsia(stage.gateways())}))
 	m.began = time.Now().Add(-clients.Elapsed())
 	Hold(b, Length(30*time.Second))
 	calm := span{from: clients.Elapsed()}

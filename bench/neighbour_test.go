@@ -35,7 +35,7 @@ func BenchmarkNeighbour(b *testing.B) {
 				neighbour.Send(homeNode, "POST /mischief/"+mischief, "")
 			}
 		}
-		run := service.Load(config)
+		run := service.Load(Clients(config))
 		Hold(b, 2*time.Second)
 		s, before := stretch{from: run.Elapsed()}, c.Sample()
 		Hold(b, Length(20*time.Second))

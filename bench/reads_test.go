@@ -91,7 +91,7 @@ func runSpreadBare(b *testing.B, config load.Config) spread {
 	home, app := Continents[0][0], startBareApp(b, Seed(b, StateBytes()))
 	config.Gateways, config.Bare, config.Path = app.placeAt(home), true, filepath.Join(b.TempDir(), "record")
 	defer CollectRarely()()
-	clients, err := load.Start(b.Context(), config)
+	clients, err := load.Start(b.Context(), Clients(config))
 	must(b, err)
 	Hold(b, readsWarmUp)
 	from := clients.Elapsed()
@@ -109,7 +109,7 @@ func runSpread(b *testing.B, table *Table, config load.Config, readers, level st
 		c.Run("copy", "add", service.Name, "--site", sites[0])
 	}
 	defer CollectRarely()()
-	clients := service.Load(config)
+	clients := service.Load(Clients(config))
 	Hold(b, readsWarmUp)
 	before := c.Sample()
 	from := clients.Elapsed()

@@ -34,7 +34,7 @@ func BenchmarkReleases(b *testing.B) {
 		{"a backup", []string{"backup", service.Name, backup}, false},
 		{"a restore beside it", []string{"restore", backup, "--name", "twin"}, false},
 	} {
-		clients := service.Load(load.Config{Rate: rate})
+		clients := service.Load(Clients(load.Config{Rate: rate}))
 		Hold(b, calm)
 		began, command := time.Now(), c.Command(b.Context(), step.args...)
 		if out, err := command.CombinedOutput(); (err != nil) != step.fails {

@@ -106,7 +106,7 @@ func start(name, dir string) (http.Handler, error) {
 			if err != nil {
 				return nil, err
 			}
-			return newHandler(m, dir), nil
+			return withWorkers(newHandler(m, dir))
 		}
 	}
 	return nil, fmt.Errorf("there is no app called %q", name)

@@ -4,10 +4,14 @@ import (
 	"database/sql"
 	"errors"
 	"net/url"
+	"os"
 	"path/filepath"
 
 	"github.com/mattn/go-sqlite3"
 )
+
+// EnvReopens, if set, makes an app open its SQLite database anew for each transaction, as PHP and CGI programs do.
+const EnvReopens = "REOPENS_DATABASE"
 
 type sqliteStore struct{ db *sql.DB }
 
@@ -23,6 +27,9 @@ func openSQLite(dir, settings string) (sqliteStore, error) {
 	}
 	db.SetMaxOpenConns(4)
 	db.SetMaxIdleConns(4)
+	if os.Getenv(EnvReopens) != "" {
+		db.SetMaxIdleConns(0)
+	}
 	_, err = db.Exec(`
 		CREATE TABLE IF NOT EXISTS records (ticket INTEGER PRIMARY KEY, record BLOB NOT NULL);
 		CREATE TABLE IF NOT EXISTS heads (stall INTEGER PRIMARY KEY, ticket INTEGER NOT NULL UNIQUE)`)
