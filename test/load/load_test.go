@@ -137,3 +137,22 @@ func TestClientsPreferHealthyGatewaysAtHome(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImpatientClientAbandonsAnAttemptAndKeepsItsKey(t *testing.T) {
+	keys := make(chan string, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if keys <- r.Header.Get(keyHeader); len(keys) == 1 {
+			<-r.Context().Done()
+		}
+	}))
+	defer server.Close()
+	r := &Run{ctx: t.Context(), started: time.Now(), recorder: &recorder{}}
+	r.config = Config{AttemptTimeout: time.Hour, Patience: time.Hour, Bare: true, Impatient: true}
+	r.addGateway(newGateway(t.Context(), 0, Gateway{URL: server.URL}))
+	q := r.newRequest(plan{home: r.sites[0], stalls: []int64{1}, write: true, keyed: true})
+
+	if o := r.pursue(r.newClient(), q, false); o.Fate != Answered || <-keys != q.key || <-keys != q.key {
+		t.Errorf("the attempts were %+v", r.recorder.part.Attempts)
+	}
+}
