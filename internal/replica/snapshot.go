@@ -108,12 +108,12 @@ func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) 
 // begins from, so that a retry of a write in that snapshot does not run again.
 func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
 	// A ledger is a little over its budget when it is full.
-	err := archive.ImportSystem(ctx, head, io.LimitReader(tar, 2*budgetBytes+streamBufferBytes))
+	err := archive.ImportSystem(ctx, head, tar, 2*budgetBytes+streamBufferBytes)
 	if err == nil {
 		err = ledger.Rebase(head)
 	}
 	if err != nil {
-		return fmt.Errorf("restore the request IDs: %w", err)
+		return fmt.Errorf("restore the request IDs, which must fit limits.ledger: %w", err)
 	}
 	return nil
 }

@@ -101,7 +101,12 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 	usual := spec.Default().Limits
 	size("limits.body", &s.Limits.BodyBytes, max(usual.BodyBytes, t.Resources.DiskBytes/8))
 	size("limits.log", &s.Limits.LogBytes, max(usual.LogBytes, t.Resources.DiskBytes))
-	size("limits.ledger", &s.Limits.LedgerBytes, max(usual.LedgerBytes, t.Resources.DiskBytes))
+	// A tenant chooses what its ledger holds, through its app's answers or a
+	// restore, so the ledger gets no more room than the state.
+	if s.Limits.LedgerBytes == usual.LedgerBytes {
+		s.Limits.LedgerBytes = min(usual.LedgerBytes, s.Resources.DiskBytes, t.Resources.DiskBytes)
+	}
+	size("limits.ledger", &s.Limits.LedgerBytes, t.Resources.DiskBytes)
 	size("limits.saved_answer", &s.Limits.SavedAnswerBytes, maxSavedAnswerBytes)
 	if excess != nil {
 		return s, fmt.Errorf("%s asks for more than its tenant may: %s", s.Name, strings.Join(excess, ", "))

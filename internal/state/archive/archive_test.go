@@ -241,3 +241,12 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+func TestSystemFilesMustFitTheirBudget(t *testing.T) {
+	sparse := func(name string) tar.Header { return withRecord(file(name), sizeRecord, "600") }
+	check(ImportSystem(t.Context(), newView(volume.Options{}), bytes.NewReader(stream(sparse("a"))), 1000))
+	err := ImportSystem(t.Context(), newView(volume.Options{}), bytes.NewReader(stream(sparse("a"), sparse("b"))), 1000)
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("files of 1,200 bytes in all gave %v", err)
+	}
+}

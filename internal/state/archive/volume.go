@@ -31,16 +31,18 @@ func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) erro
 // maxSystemFiles is far more than Driftwell keeps. No quota covers that tree.
 const maxSystemFiles = 4096
 
-// ImportSystem is [Import] for a stream from [ExportSystem].
-func ImportSystem(ctx context.Context, view *volume.View, r io.Reader) error {
-	t := &systemTree{volumeTree: volumeTree{view: view, dirs: map[string]volume.Inode{rootPath: volume.SystemInode}}}
+// ImportSystem is [Import] for a stream from [ExportSystem]. The sizes of its files,
+// holes included, may add up to maxBytes.
+func ImportSystem(ctx context.Context, view *volume.View, r io.Reader, maxBytes int64) error {
+	t := &systemTree{volumeTree: volumeTree{view: view, dirs: map[string]volume.Inode{rootPath: volume.SystemInode}}, freeBytes: maxBytes}
 	return unpack(ctx, r, t, nil)
 }
 
-// systemTree takes a bounded number of plain files.
+// systemTree takes a bounded number of plain files, of a bounded size.
 type systemTree struct {
 	volumeTree
-	files int
+	files     int
+	freeBytes int64
 }
 
 var errNotSystem = errors.New("it is not one of Driftwell's own files")
@@ -49,6 +51,10 @@ func (t *systemTree) create(e entry) error {
 	if t.files++; t.files > maxSystemFiles || !e.is(syscall.S_IFREG) {
 		return errNotSystem
 	}
+	if e.size > t.freeBytes {
+		return syscall.ENOSPC
+	}
+	t.freeBytes -= e.size
 	return t.volumeTree.create(e)
 }
 
