@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -28,6 +30,8 @@ var (
 	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
+
+	errCutShort = errors.New("the body of the app's answer was cut short")
 )
 
 const (
@@ -53,6 +57,10 @@ type client struct {
 	idle     []*conn // the most recently used last
 	sweeping bool
 	closed   bool
+
+	// misreadsBodies is set once the app seems to have taken a body that it left
+	// unread for the start of the next request.
+	misreadsBodies atomic.Bool
 }
 
 type conn struct {
@@ -62,6 +70,7 @@ type conn struct {
 	r         *bufio.Reader
 	w         *bufio.Writer
 	idleSince time.Time
+	hadBody   bool // whether the last request on it had one
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
@@ -70,49 +79,51 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	// An app may answer without reading the body, so a failed send proves nothing.
-	sent := make(chan error, 1)
+	sent, last := make(chan error, 1), c.mustBeLast(req)
 	if req.Body.Len() <= maxInlineBytes {
-		sent <- cn.send(req)
+		sent <- cn.send(req, last)
 	} else {
-		go func() { sent <- cn.send(req) }()
+		go func() { sent <- cn.send(req, last) }()
 	}
 	answer, reusable, err := c.receive(cn, req)
+	if err == nil && cn.hadBody && !reusable && failedToParse(answer) {
+		c.misreadsBodies.Store(true)
+	}
+	var sendErr error
 	select {
-	case sendErr := <-sent:
-		if reusable && sendErr == nil && leavesInStep(req, answer) {
+	case sendErr = <-sent:
+		if reusable && sendErr == nil && !last && leavesInStep(req, answer) {
+			cn.hadBody = req.Body.Len() > 0
 			c.put(cn)
 		} else {
 			_ = cn.Close()
 		}
 	default:
 		_ = cn.Close()
-		<-sent //nolint:errcheck // the answer, or the lack of one, is what counts
+		sendErr = <-sent
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = ErrTimeout
+	case errors.Is(err, errCutShort) && req.Body.Len() > 0 && wasReset(errors.Join(err, sendErr)) && !c.died():
+		// The app answered and closed the connection with the body unread. The kernel
+		// then resets it, and drops what it had yet to send of the answer.
+		err = fmt.Errorf("%w: %w", ErrAnswerDropped, err)
 	}
 	return answer, err
 }
 
-// leavesInStep reports whether an exchange can be trusted to leave its connection
-// fit for the next request, which is another client's.
-func leavesInStep(req *exchange.Request, answer *exchange.Answer) bool {
-	switch answer.Status {
-	case http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestURITooLong,
-		http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented, http.StatusHTTPVersionNotSupported:
-		return false // some servers keep the connection, with a parser that fails ever after
-	}
-	// An app that ignored a body may be about to hang up, or to take it for a request.
-	if answer.Status >= http.StatusBadRequest {
-		return req.Body.Len() == 0
-	}
-	return req.Body.Len() <= maxInlineBytes
+func wasReset(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
-func (cn *conn) send(req *exchange.Request) error {
+func (cn *conn) send(req *exchange.Request, last bool) error {
 	_, _ = cn.w.WriteString(req.Method + " " + req.URI + " HTTP/1.1\r\nHost: " + req.Host + "\r\n")
 	if n := req.Body.Len(); n > 0 || req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch {
 		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
+	}
+	if last {
+		_, _ = cn.w.WriteString("Connection: close\r\n")
 	}
 	_ = req.Header.WriteSubset(cn.w, framingHeaders)
 	_, _ = cn.w.WriteString("\r\n")
@@ -167,7 +178,7 @@ func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Respons
 	case stream && (errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, exchange.ErrTooLarge)):
 		return nil, ErrEndless
 	case source.err != nil:
-		return nil, fmt.Errorf("read the app's answer: %w", source.err)
+		return nil, fmt.Errorf("%w: %w", errCutShort, source.err)
 	}
 	return nil, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
 }

@@ -21,7 +21,8 @@ import (
 const testBodyLimit = 16
 
 // serve returns a client of a server that answers each request with the bytes
-// that reply gives, and hangs up afterwards if reply says so.
+// that reply gives, and hangs up afterwards if reply or the request says so. Like
+// Python's http.server, it leaves a body where it is unless reply reads it.
 func serve(t *testing.T, reply func(*http.Request) (answer string, hangUp bool)) *client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -34,10 +35,11 @@ func serve(t *testing.T, reply func(*http.Request) (answer string, hangUp bool))
 				for r := bufio.NewReader(conn); ; {
 					req, err := http.ReadRequest(r)
 					if err != nil {
+						_, _ = io.WriteString(conn, "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
 						return
 					}
 					answer, hangUp := reply(req)
-					if _, err := io.WriteString(conn, answer); err != nil || hangUp {
+					if _, err := io.WriteString(conn, answer); err != nil || hangUp || req.Close {
 						return
 					}
 				}
