@@ -6,13 +6,22 @@ import (
 )
 
 // Answers form one endless stream, each behind its length, and an answer's
-// address is its offset in that stream. A segment holds a stretch of it.
-const maxSegmentBytes = 64 << 20
+// address is its offset in that stream. A segment holds a stretch of it. The
+// overflow series is a second such stream, whose addresses begin far above.
+const (
+	maxSegmentBytes      = 64 << 20
+	firstOverflowAddress = 1 << (8*outcomeBytes - 1)
+)
 
-func (l *Ledger) appendAnswer(answer []byte) (address int64, err error) {
-	segment := l.header.answers.writable()
+func (l *Ledger) appendAnswer(from account, answer []byte) (address int64, err error) {
+	segments, end := &l.header.answers, &l.header.answersEnd
+	if l.overflows(from, int64(len(answer))) {
+		segments, end = &l.header.overflow, &l.header.overflowEnd
+		*end = max(*end, firstOverflowAddress)
+	}
+	segment := segments.writable()
 	if segment == nil || segment.size >= min(maxSegmentBytes, l.options.BudgetBytes/8) {
-		if segment, err = l.extend(&l.header.answers, 0, l.header.answersEnd); err != nil {
+		if segment, err = l.extend(segments, 0, *end); err != nil {
 			return 0, err
 		}
 	}
@@ -22,8 +31,17 @@ func (l *Ledger) appendAnswer(answer []byte) (address int64, err error) {
 	}
 	address = segment.start + segment.size
 	segment.size += int64(len(framed))
-	l.header.answersEnd = segment.start + segment.size
+	segment.charge(from, int64(len(framed)))
+	*end = segment.start + segment.size
 	return address, nil
+}
+
+// segmentsAt returns the series in which an address lies.
+func (h *header) segmentsAt(address int64) series {
+	if address >= firstOverflowAddress {
+		return h.overflow
+	}
+	return h.answers
 }
 
 // readAnswer returns the answer at address, unless its segment has expired or it is too large.

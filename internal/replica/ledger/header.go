@@ -30,8 +30,10 @@ type header struct {
 	// answersEnd is the address of the next answer. It outlives the segments, so
 	// that an old key can never point at a new answer.
 	answersEnd int64
+	// overflowEnd is the same for the overflow series, or zero if that was never used.
+	overflowEnd int64
 
-	keys, ownKeys, answers series
+	keys, ownKeys, answers, overflow series
 }
 
 // series is a list of files, oldest first. Only the last can be open.
@@ -50,6 +52,9 @@ type file struct {
 	// These come from the volume and are not saved.
 	inode volume.Inode
 	size  int64
+
+	// charged holds the bytes that each account has added since the ledger was opened.
+	charged map[account]int64
 }
 
 func (f *file) name() string { return fmt.Sprintf("%s.%d", headerName, f.number) }
@@ -61,13 +66,18 @@ func (s series) writable() *file {
 	return s[len(s)-1]
 }
 
-func (h *header) series() [3]*series { return [3]*series{&h.keys, &h.ownKeys, &h.answers} }
+func (h *header) series() [4]*series { return [4]*series{&h.keys, &h.ownKeys, &h.answers, &h.overflow} }
 
-// Rebase fits the ledger in view to an incarnation whose versions begin again.
+// Rebase fits a restored ledger to an incarnation whose versions begin again. The
+// system root must hold nothing else, since no budget would count it.
 func Rebase(view *volume.View) error {
 	var h header
 	dir := directory{view}
-	if found, err := h.load(dir); !found {
+	found, err := h.load(dir)
+	if err != nil {
+		return err
+	}
+	if err := h.checkNoOtherFiles(dir); err != nil || !found {
 		return err
 	}
 	h.ownHorizon = 0
@@ -75,6 +85,25 @@ func Rebase(view *volume.View) error {
 		f.closedIn = 0
 	}
 	return h.store(dir)
+}
+
+func (h *header) checkNoOtherFiles(dir directory) error {
+	listed := map[string]bool{headerName: true}
+	for _, files := range h.series() {
+		for _, f := range *files {
+			if listed[f.name()] {
+				return fmt.Errorf("%w: %s is listed twice", ErrCorrupt, f.name())
+			}
+			listed[f.name()] = true
+		}
+	}
+	entries, err := dir.view.ReadDir(volume.SystemInode, "", 0)
+	for _, entry := range entries {
+		if !listed[entry.Name] {
+			return fmt.Errorf("%w: %q is not one of its files", ErrCorrupt, entry.Name)
+		}
+	}
+	return err
 }
 
 func (h *header) store(dir directory) error { return dir.replace(headerName, h.encode()) }
@@ -95,9 +124,12 @@ func (h *header) load(dir directory) (found bool, err error) {
 			if f.inode, f.size, err = dir.stat(f.name()); err != nil {
 				return false, fmt.Errorf("%s: %w", f.name(), err)
 			}
-			if files == &h.answers {
+			switch {
+			case files == &h.answers:
 				h.answersEnd = max(h.answersEnd, f.start+f.size)
-			} else if f.size < volume.BlockSize {
+			case files == &h.overflow:
+				h.overflowEnd = max(h.overflowEnd, f.start+f.size)
+			case f.size < volume.BlockSize:
 				return false, ErrCorrupt
 			}
 		}
@@ -115,6 +147,12 @@ func (h *header) encode() []byte {
 	w.Uint(h.lastNumber)
 	w.Uint(uint64(h.ownHorizon))
 	for _, files := range h.series() {
+		if files == &h.overflow {
+			if h.overflowEnd == 0 {
+				break // the header may end here
+			}
+			w.Fixed64(uint64(h.overflowEnd))
+		}
 		w.Uint(uint64(len(*files)))
 		for _, f := range *files {
 			w.Uint(f.number)
@@ -138,6 +176,12 @@ func (h *header) decode(data []byte) error {
 	h.age, h.answersEnd = time.Duration(r.Fixed64()), int64(r.Fixed64())
 	h.lastNumber, h.ownHorizon = r.Uint(), id.Version(r.Uint())
 	for _, files := range h.series() {
+		if files == &h.overflow {
+			if r.Len() == 0 {
+				break
+			}
+			h.overflowEnd = int64(r.Fixed64())
+		}
 		for range r.Count() {
 			*files = append(*files, &file{
 				number: r.Uint(), openedAt: time.Duration(r.Int()),

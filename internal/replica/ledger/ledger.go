@@ -13,6 +13,11 @@
 // removal of the oldest. Age is time that primaries have seen pass, so a failover
 // or a stepped wall clock can make the ledger remember longer but never less.
 //
+// When the budget runs out, answers are dropped early and keys never are. Writes
+// are refused only when the keys alone fill it. No one client can take it all:
+// see [Ledger.Admits] for keys. For answers, those of a client that already has a
+// quarter of the budget go into a fourth series, the overflow, which is dropped first.
+//
 // A restored backup brings files that a tenant may have forged. They can mislead
 // that tenant's own service, and never make a node panic or allocate without bound.
 //
@@ -46,7 +51,7 @@ type Options struct {
 	// KeepAnswers is how long an answer can be replayed. A gateway's own keys
 	// last as long, but at least [exchange.KeepOwnKeys].
 	KeepAnswers time.Duration
-	// BudgetBytes is the size at which the ledger reports itself full.
+	// BudgetBytes is the room for keys and answers together.
 	BudgetBytes int64
 	// AnswerBytes is the largest answer that is put. One that is far larger reads as gone.
 	AnswerBytes int64
@@ -60,6 +65,8 @@ type Key struct {
 	// Own marks a key that a gateway made, at version Born.
 	Own  bool
 	Born id.Version
+	// Client is who is charged for the record. It is no part of the ID.
+	Client string
 }
 
 // Fingerprint tells a retry from another request with the same key.
@@ -144,7 +151,8 @@ func (l *Ledger) record(s slot) (Record, error) {
 		record.State = Running
 	case outcomeNotKept:
 	default:
-		answer, found, err := readAnswer(l.dir, l.header.answers, int64(s.outcome-firstAnswer), l.options.AnswerBytes+answerSlackBytes)
+		address := int64(s.outcome - firstAnswer)
+		answer, found, err := readAnswer(l.dir, l.header.segmentsAt(address), address, l.options.AnswerBytes+answerSlackBytes)
 		if err != nil {
 			return Record{}, fmt.Errorf("read saved answer: %w", err)
 		}
@@ -161,13 +169,14 @@ func (l *Ledger) Put(key Key, record Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := slot{hash: hashKey(l.header.salt, key.Text), fingerprint: record.Fingerprint}
+	from := l.accountOf(key.Client)
 	switch record.State {
 	case Running:
 		s.outcome = outcomeRunning
 	case AnswerGone:
 		s.outcome = outcomeNotKept
 	case Answered:
-		address, err := l.appendAnswer(record.Answer)
+		address, err := l.appendAnswer(from, record.Answer)
 		if err != nil {
 			return fmt.Errorf("save answer: %w", err)
 		}
@@ -175,31 +184,16 @@ func (l *Ledger) Put(key Key, record Record) error {
 	default:
 		return fmt.Errorf("record key: state %d cannot be stored", record.State)
 	}
-	if err := l.insert(l.tablesFor(key), s); err != nil {
+	if err := l.insert(l.tablesFor(key), from, s); err != nil {
 		return fmt.Errorf("record key: %w", err)
 	}
 	return nil
 }
 
-// Full reports whether new writes must be refused until older records expire.
-func (l *Ledger) Full() bool { return l.Bytes() >= l.options.BudgetBytes }
-
-// Bytes returns the most space that the ledger's present files can take.
-func (l *Ledger) Bytes() int64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	var total int64
-	for _, s := range l.header.series() {
-		for _, f := range *s {
-			total += f.size
-		}
-	}
-	return total
-}
-
 // Tick tells the ledger how long it has been open, by a monotonic clock, and
-// the version of the cut being made. It forgets what has expired. Call it before
-// the Puts of each cut that has any, and now and then while the ledger is full.
+// the version of the cut being made. It forgets what has expired, and the answers
+// for which there is no room. Call it before the Puts of each cut that has any,
+// and now and then while the ledger is full.
 func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -210,6 +204,7 @@ func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	}{
 		{&l.header.keys, l.options.KeepKeys},
 		{&l.header.ownKeys, max(l.options.KeepAnswers, exchange.KeepOwnKeys)},
+		{&l.header.overflow, l.options.KeepAnswers},
 		{&l.header.answers, l.options.KeepAnswers},
 	} {
 		if err := l.expire(kind.files, kind.keep); err != nil {
@@ -234,7 +229,7 @@ func (l *Ledger) expire(files *series, keep time.Duration) error {
 		l.close(f)
 		changed = true
 	}
-	for len(*files) > 0 && (*files)[0].closed && l.header.age-(*files)[0].closedAt >= keep {
+	for len(*files) > 0 && (*files)[0].closed && (l.header.age-(*files)[0].closedAt >= keep || l.mustShrink(files)) {
 		oldest := (*files)[0]
 		if err := l.dir.remove(oldest.name()); err != nil {
 			return err

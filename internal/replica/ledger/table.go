@@ -102,7 +102,7 @@ func findSlot(dir directory, table *file, hash keyHash) (slot, bool, error) {
 }
 
 // insert writes s into the newest of tables, starting another if need be.
-func (l *Ledger) insert(tables *series, s slot) error {
+func (l *Ledger) insert(tables *series, from account, s slot) error {
 	b := buckets.Get().(*bucket)
 	defer buckets.Put(b)
 	table, at := tables.writable(), -1
@@ -115,6 +115,7 @@ func (l *Ledger) insert(tables *series, s slot) error {
 		}
 		if at >= 0 {
 			table.records++
+			table.charge(from, int64(slotBytes))
 			copy(b.data[at:], s.encode())
 			return l.dir.write(table.inode, b.data[:], b.offset)
 		}

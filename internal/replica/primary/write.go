@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	errLedgerFull = errors.New("the ledger of request IDs is full until older ones expire")
+	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs until older ones expire")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
 	errStaleKey   = errors.New("the request's ID is older than the ledger remembers")
@@ -75,6 +75,7 @@ func (c *claims) release(key string) {
 func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	arrived := time.Now()
 	w := &write{key: p.ledgerKey(req.Key)}
+	w.key.Client = req.Client()
 	var err error
 	if w.fingerprint, err = fingerprint(req, p.cfg.Spec.Idempotency.Caller); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
@@ -121,7 +122,7 @@ func (p *Primary) lookUp(key ledger.Key) (ledger.Record, error) {
 }
 
 func (p *Primary) room(req *exchange.Request) error {
-	if p.ledger.Full() {
+	if !p.ledger.Admits(req.Client()) {
 		p.batches.join(nil) // the ledger ages only in cuts
 		return errLedgerFull
 	}

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestOneClientsLargeAnswersDisplaceOnlyItsOwn(t *testing.T) {
+	const budget = 32 << 20
+	r, large := newRig(t, budget), Record{State: Answered, Answer: testkit.Noise(1 << 20)}
+	key := func(client string, i int) Key { return Key{Text: fmt.Sprint(client, i), Client: client} }
+	const writes = 100
+	for i := range writes {
+		r.pass(time.Second)
+		r.must(errors.Join(r.Put(key("neighbour", i), answered("small")), r.Put(key("attacker", i), large)))
+		if !r.Admits("neighbour") || r.Bytes() > budget+2<<20 {
+			t.Fatalf("after %d large answers the ledger has %d bytes, and admits the neighbour: %v", i+1, r.Bytes(), r.Admits("neighbour"))
+		}
+	}
+	r.commit()
+	r.failOver()
+	for i := range writes {
+		r.expect(key("neighbour", i), Answered)
+	}
+	r.expect(key("attacker", writes/2), AnswerGone)
+	r.expect(key("attacker", writes-1), Answered)
+}
+
+func TestAnswersGiveWayBeforeKeys(t *testing.T) {
+	r, large := newRig(t, 1<<20), Record{State: Answered, Answer: testkit.Noise(64 << 10)}
+	for i := range 100 {
+		r.pass(time.Second)
+		r.must(r.Put(Key{Text: fmt.Sprint(i), Client: fmt.Sprint(i)}, large))
+	}
+	r.expect(Key{Text: "0"}, AnswerGone)
+	r.expect(Key{Text: "99"}, Answered)
+	if r.Full() {
+		t.Error("answers have filled the ledger")
+	}
+}
+
+func TestOneClientCannotFillTheLedgerWithKeys(t *testing.T) {
+	r := newRig(t, 4<<20)
+	for i := 0; r.Admits("attacker"); i++ {
+		r.must(r.Put(Key{Text: fmt.Sprint(i), Client: "attacker"}, Record{State: AnswerGone}))
+	}
+	for i := range 1000 {
+		if !r.Admits("neighbour") {
+			t.Fatalf("the neighbour's write %d is refused", i)
+		}
+		r.must(r.Put(Key{Text: fmt.Sprint("n", i), Client: "neighbour"}, answered("small")))
+	}
+}
+
+func TestARestoredLedgerHoldsNoOtherFiles(t *testing.T) {
+	for _, used := range []bool{false, true} {
+		r := newRig(t, 1<<20)
+		if used {
+			r.must(r.Put(Key{Text: "key"}, answered("answer")))
+		}
+		r.must(Rebase(r.head))
+		r.must(r.dir.replace("ledger.99", []byte("never counted, and never removed")))
+		if err := Rebase(r.head); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("a file that the header does not list gave %v", err)
+		}
+	}
+}
