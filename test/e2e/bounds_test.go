@@ -224,12 +224,12 @@ func TestBoundsLetASlowBackupFallBehindUntilTheLogIsFull(t *testing.T) {
 
 func TestBoundsRefuseWritesWhileTheLedgerIsFull(t *testing.T) {
 	t.Parallel()
-	b := deployBounded(t, "2GiB", rig.Spec{"limits": rig.Spec{"ledger": "1MiB"}, "idempotency": rig.Spec{"answers": "20s"}})
+	// There is room for two tables of keys, and the second is begun after a quarter of their lifetime.
+	b := deployBounded(t, "2GiB", rig.Spec{"limits": rig.Spec{"ledger": "32KiB"}, "idempotency": rig.Spec{"keys": "30s"}})
 	first := b.write(writerNode, "POST /blobs/first?bytes=1000")
 	b.succeed(first)
-	padding := strings.Repeat("x", 32<<10) // which the app repeats in its answer
-	b.Cluster.Eventually("the ledger to fill", func() error {
-		if answer := b.write(writerNode, "POST /echo?%s", padding).attempt(t); answer.Outcome() != "503 full" {
+	b.Cluster.Eventually("keys to fill the ledger", func() error {
+		if answer := b.write(writerNode, "POST /echo").attempt(t); answer.Outcome() != "503 full" {
 			return fmt.Errorf("a write got %s", answer.Outcome())
 		}
 		return nil
