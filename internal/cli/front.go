@@ -31,6 +31,8 @@ func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 	flags.StringVar(&f.acme.Email, "acme-email", "", "the `address` to which the ACME authority may write")
 	flags.StringVar(&f.acme.Directory, "acme-directory", certs.LetsEncrypt, "the ACME authority's `URL`")
 	flags.StringVar(&f.acmeRoots, "acme-roots", "", "for a private ACME authority, a PEM `file` that verifies its server")
+	flags.Func("trusted-proxies", "the `networks` of your load balancers, such as 10.0.0.0/24, whose X-Forwarded-* headers are believed",
+		appendEach(&config.TrustedProxies, netip.ParsePrefix))
 	flags.StringVar(&config.DNS.Listen, "dns", "", "an `address` on which to be a name server for --domain, such as 192.0.2.5:53")
 	flags.DurationVar(&config.DNS.TTL, "dns-ttl", 10*time.Second, "how long resolvers keep an answer, and so keep using a lost site")
 	flags.StringVar(&f.networksPath, "dns-networks", "", "a `file` with a network and its sites on each line")

@@ -94,6 +94,7 @@ type Config struct {
 	// node goes down. See [exchange.Forward].
 	Forward func(context.Context, id.Node, *exchange.Request) (*exchange.Answer, error)
 	Spool   *exchange.Spool
+	Proxies Proxies
 
 	// Deadline is for how long a request is tried again. If it is shorter than a
 	// failover and the app's start, clients see errors; the longer it is, the
@@ -239,6 +240,7 @@ func (v *visit) serve() *problem {
 	route := v.svc.Router.Route(v.r)
 	v.seen.Write = route.Write
 	v.session = readSession(v.svc, v.r)
+	v.session.secure = v.cfg.Proxies.isSecure(v.r)
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
@@ -273,7 +275,7 @@ func (v *visit) serve() *problem {
 
 // newRequest returns all of the request but its body.
 func (v *visit) newRequest(route spec.Route) (*exchange.Request, *problem) {
-	req, p := newRequest(v.svc.ID, v.r, route.Write)
+	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
 	if p == nil {
 		policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
 		req.Release, req.Need = v.svc.Release, policy.Need(route.Write, v.session.token.Version)

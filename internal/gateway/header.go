@@ -31,7 +31,7 @@ func removeHopByHop(h http.Header) {
 	}
 }
 
-// isReserved reports whether only Driftwell may set a field of an answer.
+// isReserved reports whether only Driftwell may set a field.
 func isReserved(canonicalName string) bool {
 	return canonicalName == headerReplayed || strings.HasPrefix(canonicalName, "Driftwell-")
 }

@@ -68,7 +68,7 @@ hello
 	expect(t, resp, 200, "")
 	want := http.Header{
 		"X-Many": {"1", "2"}, "Idempotency-Key": {"order-17"}, "Cookie": {`a="1"; b=2`},
-		"X-Forwarded-For": {"203.0.113.9, 127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
+		"X-Forwarded-For": {"127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
 	}
 	w.locked(func() {
 		if got.URI != "//a/../b%2Fc?x=%7e&y" || got.Host != "Shop:8080" || !got.Write || got.Key != "order-17" ||
@@ -129,6 +129,10 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 		{"GET / HTTP/1.1\nHost: blog", "", 404, codeUnknownService},
 		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket", "", 501, codeUnsupported},
 		{"GET /realtime HTTP/1.1\nHost: shop\nAccept: text/event-stream", "", 501, codeUnsupported},
+		{"GET x:http://other/bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
+		{"GET http:bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
+		{"GET * HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
+		{"GET /bump#x HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"CONNECT shop:443 HTTP/1.1\nHost: shop:443", "", 501, codeUnsupported},
 		{"CONNECT elsewhere:443 HTTP/1.1\nHost: elsewhere:443", "", 501, codeUnsupported},
 		{"POST / HTTP/1.1\nHost: shop\nContent-Length: 5\nExpect: 100-continue", "", 413, codeBodyTooLarge},

@@ -5,17 +5,11 @@ import (
 	"net/url"
 )
 
-// isSecure reports whether the client used HTTPS. A load balancer in front may
-// have ended it, and only that can say so. A client that lies misleads only itself.
-func isSecure(r *http.Request) bool {
-	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https"
-}
-
 // RedirectToHTTPS sends plain requests, but for the health check, to the same
 // host's standard port. The status keeps a write's method and body.
-func RedirectToHTTPS(next http.Handler) http.Handler {
+func RedirectToHTTPS(next http.Handler, proxies Proxies) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isSecure(r) || isHealthCheck(r) {
+		if proxies.isSecure(r) || isHealthCheck(r) {
 			next.ServeHTTP(w, r)
 			return
 		}

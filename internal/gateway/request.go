@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -46,8 +45,11 @@ func endless() *problem {
 }
 
 // newRequest returns all of the request but its Need and its body.
-func newRequest(svc id.Service, r *http.Request, write bool) (*exchange.Request, *problem) {
+func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*exchange.Request, *problem) {
 	req := &exchange.Request{Service: svc, Method: r.Method, URI: r.RequestURI, Host: r.Host, Write: write}
+	if p := malformed(r); p != nil {
+		return nil, p
+	}
 	if !strings.HasPrefix(req.URI, "/") {
 		req.URI = r.URL.RequestURI()
 	}
@@ -62,20 +64,18 @@ func newRequest(svc id.Service, r *http.Request, write bool) (*exchange.Request,
 	removeHopByHop(req.Header)
 	removeSessionCookies(req.Header)
 	delete(req.Header, "Expect") // the body is already on its way
-	addForwarded(req.Header, r)
+	proxies.setForwarded(req.Header, r)
 	return req, nil
 }
 
-func addForwarded(h http.Header, r *http.Request) {
-	if client, _, err := net.SplitHostPort(r.RemoteAddr); err == nil {
-		h.Set("X-Forwarded-For", strings.Join(append(h["X-Forwarded-For"], client), ", "))
+// malformed returns a problem for a request whose target is neither a path nor an
+// HTTP URL. An app might find a path in it that the spec's routes did not see.
+func malformed(r *http.Request) *problem {
+	isURL := (r.URL.Scheme == "http" || r.URL.Scheme == "https") && r.URL.Host != ""
+	if (isURL || strings.HasPrefix(r.RequestURI, "/")) && !strings.Contains(r.RequestURI, "#") {
+		return nil
 	}
-	h.Set("X-Forwarded-Host", r.Host)
-	if isSecure(r) {
-		h.Set("X-Forwarded-Proto", "https")
-	} else {
-		h.Set("X-Forwarded-Proto", "http")
-	}
+	return newProblem(http.StatusBadRequest, codeBadRequest, "The request's target must be a path that begins with a slash, with no fragment.")
 }
 
 // readBody buffers the whole body, so that a slow client never holds up the app

@@ -37,7 +37,7 @@ type session struct {
 }
 
 func readSession(svc Service, r *http.Request) session {
-	s := session{service: svc.ID, key: svc.TokenKey, token: consistency.Token{Service: svc.ID}, secure: isSecure(r)}
+	s := session{service: svc.ID, key: svc.TokenKey, token: consistency.Token{Service: svc.ID}}
 	for _, list := range r.Header[headerSession] {
 		for text := range strings.SplitSeq(list, ",") {
 			s.add(strings.TrimSpace(text))

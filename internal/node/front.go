@@ -130,7 +130,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 	f.servers.Add(plain)
 	if f.secure != nil {
 		if n.HTTPS.Only {
-			plain.Handler = gateway.RedirectToHTTPS(plain.Handler)
+			plain.Handler = gateway.RedirectToHTTPS(plain.Handler, n.TrustedProxies)
 		}
 		plain.Handler = f.certificates.Challenges(plain.Handler)
 		secure := n.gateway.Server()

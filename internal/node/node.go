@@ -67,6 +67,8 @@ type Config struct {
 	DNS                  DNS
 	// PublicIPs are where clients reach the gateway, if not at its own address.
 	PublicIPs []netip.Addr
+	// TrustedProxies are the networks of the load balancers in front of the gateway.
+	TrustedProxies []netip.Prefix
 	// Advertise is where other nodes reach Peer.
 	Advertise string
 	// SourceIP is the address to dial peers and the catalog from, or empty for any.
@@ -221,7 +223,7 @@ func (n *node) openFrontDoors() {
 	n.demand = &telemetry.Demand{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
 	meter := new(traffic.Meter)
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool,
+		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},

@@ -60,7 +60,7 @@ func (s Spec) Router() (*Router, error) {
 //
 // Apps disagree on what "/a/../b", "//b" and "/a%2Fb" name. A write taken for a
 // read could be lost, so such a request is a read only if it is one both as it
-// was sent and when decoded and cleaned.
+// was sent and when decoded and cleaned. Some also take the "a" in "//a/b" for a host.
 func (r *Router) Route(req *http.Request) Route {
 	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
 	route := r.match(req.Method, host, sent)
@@ -70,6 +70,11 @@ func (r *Router) Route(req *http.Request) Route {
 	cleaned := url.URL{Path: cleanPath(req.URL.Path)}
 	if other := cleaned.EscapedPath(); other != sent && r.match(req.Method, host, other).Write {
 		return r.fallback
+	}
+	if rest, ok := strings.CutPrefix(sent, "//"); ok {
+		if _, below, _ := strings.Cut(rest, "/"); r.match(req.Method, host, cleanPath("/"+below)).Write {
+			return r.fallback
+		}
 	}
 	return route
 }

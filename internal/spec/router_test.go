@@ -40,6 +40,7 @@ writes: [GET /oauth/callback, GET /jobs/]
 		"GET /jobs/1":                   "write",
 		"GET //stalls/../7":             "session",
 		"GET /stalls/../oauth/callback": "write",
+		"GET //other/oauth/callback":    "write",
 		"GET /oauth%2Fcallback":         "write",
 		"GET /jobs/../stalls":           "write",
 	} {

@@ -77,7 +77,7 @@ func TestCertificatesAreOrderedOnceAndServedEverywhere(t *testing.T) {
 	})
 	flags := map[string][]string{}
 	for node, address := range https {
-		flags[node] = []string{"--https", address, "--https-only", "--acme", "--acme-directory", authority.Directory, "--acme-roots", authority.ServerRootsPath}
+		flags[node] = []string{"--https", address, "--https-only", "--trusted-proxies", "127.0.0.0/8", "--acme", "--acme-directory", authority.Directory, "--acme-roots", authority.ServerRootsPath}
 	}
 	restartWith(c, flags)
 	service := c.Deploy(rig.Quaystall().With(rig.Spec{"hosts": []string{byHTTP, byTLS}}))

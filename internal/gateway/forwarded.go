@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// Proxies are the networks of the operator's load balancers. Only they are
+// believed about who the client is and whether it used HTTPS.
+type Proxies []netip.Prefix
+
+func (p Proxies) include(address netip.Addr) bool {
+	return slices.ContainsFunc(p, func(network netip.Prefix) bool { return network.Contains(address) })
+}
+
+func senderOf(r *http.Request) netip.Addr {
+	sender, _ := netip.ParseAddrPort(r.RemoteAddr) // no network contains the zero address
+	return sender.Addr().Unmap().WithZone("")
+}
+
+// isSecure reports whether the client used HTTPS, which a proxy may have ended.
+func (p Proxies) isSecure(r *http.Request) bool {
+	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" && p.include(senderOf(r))
+}
+
+// setForwarded makes h, a copy of r's header, say where r came from, and removes
+// all that a client could have put there to pose as Driftwell or as a proxy.
+func (p Proxies) setForwarded(h http.Header, r *http.Request) {
+	sender := senderOf(r)
+	trusted := p.include(sender)
+	for name := range h {
+		// CGI and its heirs make no difference between a hyphen and an underscore.
+		alias := strings.Contains(name, "_")
+		plain := name
+		if alias {
+			plain = http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+		}
+		if isReserved(plain) || isFromProxy(plain) && (alias || !trusted) || alias && isInterpreted(plain) {
+			delete(h, name)
+		}
+	}
+	if sender.IsValid() {
+		h["X-Forwarded-For"] = []string{p.chain(h["X-Forwarded-For"], sender)}
+	}
+	h["X-Forwarded-Host"] = []string{r.Host}
+	if p.isSecure(r) {
+		h["X-Forwarded-Proto"] = []string{"https"}
+	} else {
+		h["X-Forwarded-Proto"] = []string{"http"}
+	}
+}
+
+// chain returns the addresses from the client's to the sender's. It believes each
+// one that a proxy added, and drops whatever the client claimed to come before it.
+func (p Proxies) chain(claimed []string, sender netip.Addr) string {
+	if len(claimed) == 0 {
+		return sender.String()
+	}
+	hops := []string{sender.String()}
+	for _, text := range slices.Backward(strings.Split(strings.Join(claimed, ","), ",")) {
+		earlier, ok := parseHop(strings.TrimSpace(text))
+		if !ok || !p.include(sender) {
+			break
+		}
+		hops, sender = append(hops, earlier.String()), earlier
+	}
+	slices.Reverse(hops)
+	return strings.Join(hops, ", ")
+}
+
+// parseHop reads an address, to which some load balancers add the port.
+func parseHop(text string) (netip.Addr, bool) {
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		withPort, _ := netip.ParseAddrPort(text)
+		address = withPort.Addr()
+	}
+	return address.Unmap().WithZone(""), address.IsValid()
+}
+
+// isFromProxy reports whether apps take a field for the word of a proxy in front of them.
+func isFromProxy(canonicalName string) bool {
+	switch canonicalName {
+	case "Forwarded", "X-Real-Ip", "X-Original-Url", "X-Rewrite-Url":
+		return true
+	}
+	return strings.HasPrefix(canonicalName, "X-Forwarded-")
+}
+
+// isInterpreted reports whether the app must see a field only as the gateway did.
+func isInterpreted(canonicalName string) bool {
+	return canonicalName == headerKey || canonicalName == "Content-Length" || canonicalName == "Transfer-Encoding"
+}
