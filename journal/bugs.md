@@ -473,3 +473,9 @@ All three runs passed: the failed read itself was seen only once.
   rest of that cut then won the next term, the rest arrived without its beginning. The copy saw that and stopped, so it cost a rebuild.
 - **Found by** the simulation, at seed 98347.
 - **Test:** `TestALeaderThatNeverCommittedFinishesTheCutThatItSetAside`.
+
+## primary: a key that was reused at another host got the first host's answer
+
+The fingerprint left out `Host`, so the second write never ran. A service with `hosts` now has it in the fingerprint, without the port.
+A record that was made without a host, by an earlier program or before the service had `hosts`, still matches a retry at any of them
+until it expires: the alternative is to tell an honest retry to use a new key. Regression test: `TestAKeyIsNotReplayedToAnotherHost`.

@@ -115,3 +115,18 @@ func TestAWriteThatTakesTheAppDownIsInDoubtAndRunsOnce(t *testing.T) {
 	}
 	s.Verify()
 }
+
+func TestAKeyIsNotReplayedToAnotherHost(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(rig.Hostile("journal").With(rig.Spec{"hosts": []string{"one.example", "two.example"}}))
+	send := func(outcome, node, host string) rig.Answer {
+		return (&rig.Service{Cluster: c, Name: host}).Expect(outcome, node, "POST /echo", "same", "Idempotency-Key", "order-17")
+	}
+	first := send("200", "london-1", "one.example:81")
+	send("422 key-reused", "london-1", "two.example:81")
+	send("422 key-reused", "london-1", s.Name)
+	if again := send("200", "rome-1", "one.example:82"); again.Body != first.Body {
+		t.Errorf("a retry at another site and port got %s, and not %s", again.Body, first.Body)
+	}
+}

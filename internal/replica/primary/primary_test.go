@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -155,6 +156,39 @@ func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 		}
 		r.expect(r.get(), "1")
 	})
+}
+
+func TestAKeyBelongsToOneHost(t *testing.T) {
+	withRig(t, func(r *rig) {
+		post := func(key, host string) *attempt {
+			return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Host: host})
+		}
+		r.expect(post("unbound", "shop"), "1")
+		r.hosts = []string{"shop.example", "other.example"}
+		r.failOver()
+		r.expect(post("unbound", "shop"), "replayed 1")
+
+		r.expect(post("a", "shop.example:7001"), "2")
+		r.expect(post("a", "SHOP.example.:7002"), "replayed 2")
+		r.expect(post("a", "other.example"), "key-reused")
+		r.expect(post("a", "shop"), "key-reused")
+
+		r.expect(post("b", "shop"), "3")
+		r.expect(post("b", "shop.localhost:7001"), "replayed 3")
+		r.expect(post("b", "shop.example"), "key-reused")
+		r.hosts = nil
+		r.failOver()
+		r.expect(post("b", "shop"), "replayed 3")
+	})
+}
+
+// Ledgers outlive the program that wrote them, so this sum must never change.
+func TestTheFingerprintWithoutAHostIsStable(t *testing.T) {
+	req := &exchange.Request{Method: http.MethodPost, URI: "/", Key: "k", Host: "shop"}
+	want := sha256.Sum256([]byte("\x01k\x04POST\x01/\x00"))
+	if got, err := (binding{}).fingerprint(req, nil); err != nil || got != ledger.Fingerprint(want[:]) {
+		t.Errorf("got %x, %v", got, err)
+	}
 }
 
 // The first write's fingerprint has its cookie, and the next release's would not.

@@ -37,6 +37,7 @@ type rig struct {
 	primary *Primary
 	// callers has each release's idempotency.caller, oldest first.
 	callers [][]string
+	hosts   []string
 
 	full       atomic.Bool
 	deposed    atomic.Bool
@@ -71,6 +72,7 @@ func (r *rig) failOver() {
 		r.t.Fatal(err)
 	}
 	s := spec.Default()
+	s.Name, s.Hosts = "shop", r.hosts
 	s.Idempotency.Caller = r.callers[len(r.callers)-1]
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{

@@ -15,14 +15,57 @@ import (
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// fingerprint sums up what a retry must repeat: method, URL, caller and body.
-func fingerprint(req *exchange.Request, caller []string) (ledger.Fingerprint, error) {
+// binding says which parts of a request, besides its method, URL and body, a retry must repeat.
+type binding struct {
+	// caller is the spec's idempotency.caller.
+	caller []string
+	// host is set for a service that has several, each of which the app may treat differently.
+	host bool
+}
+
+// fingerprint sums up a request in the way that this release binds keys.
+func (p *Primary) fingerprint(req *exchange.Request) (ledger.Fingerprint, error) {
+	return p.binding().fingerprint(req, &p.cfg.Spec)
+}
+
+func (p *Primary) binding() binding {
+	return binding{caller: p.cfg.Spec.Idempotency.Caller, host: len(p.cfg.Spec.Hosts) > 0}
+}
+
+// matchesEarlierBinding recognises a retry of a write that ran while keys were bound in
+// another way. If it were told that its key belongs to another request, the client would run it again.
+func (p *Primary) matchesEarlierBinding(req *exchange.Request, recorded ledger.Fingerprint) bool {
+	for _, caller := range p.cfg.Callers {
+		for _, host := range []bool{false, true} {
+			if sum, err := (binding{caller, host}).fingerprint(req, &p.cfg.Spec); err == nil && sum == recorded {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hostOf returns the request's host in a form that is the same at every site and port.
+// The service's name is one host, with the cluster's domain or without.
+func hostOf(req *exchange.Request, s *spec.Spec) string {
+	host := spec.CanonicalHost(req.Host)
+	if strings.HasPrefix(host, s.Name+".") && !slices.Contains(s.Hosts, host) {
+		return s.Name
+	}
+	return host
+}
+
+func (b binding) fingerprint(req *exchange.Request, s *spec.Spec) (ledger.Fingerprint, error) {
 	var w wire.Writer
+	if b.host {
+		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
+		w.Text(hostOf(req, s))
+	}
 	w.Text(req.Key)
 	w.Text(req.Method)
 	w.Text(req.URI)
 	writeValues(&w, req.Header.Values("Authorization"))
-	for _, name := range caller {
+	for _, name := range b.caller {
 		writeValues(&w, credentials(req.Header, name))
 	}
 	hash := sha256.New()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -77,7 +76,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.A
 	w := &write{key: p.ledgerKey(req.Key)}
 	w.key.Client = req.Client()
 	var err error
-	if w.fingerprint, err = fingerprint(req, p.cfg.Spec.Idempotency.Caller); err != nil {
+	if w.fingerprint, err = p.fingerprint(req); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
 	if err := p.claims.acquire(ctx, req.Key); err != nil {
@@ -153,7 +152,7 @@ func (p *Primary) refuseStale(ctx context.Context) error {
 func (p *Primary) replay(w *write, req *exchange.Request, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
 	version := p.batches.committedVersion()
 	switch {
-	case record.Fingerprint != w.fingerprint && !p.ranUnderEarlierRelease(req, record):
+	case record.Fingerprint != w.fingerprint && !p.matchesEarlierBinding(req, record.Fingerprint):
 		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
 	case record.State == ledger.Running:
 		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
@@ -166,18 +165,6 @@ func (p *Primary) replay(w *write, req *exchange.Request, record ledger.Record, 
 	}
 	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, time.Since(arrived)
 	return answer, nil
-}
-
-// ranUnderEarlierRelease recognises a retry of a write from before a deploy changed who
-// its caller is. Told that its key belongs to another request, the client would run it again.
-func (p *Primary) ranUnderEarlierRelease(req *exchange.Request, record ledger.Record) bool {
-	return slices.ContainsFunc(p.cfg.Callers, func(caller []string) bool {
-		if slices.Equal(caller, p.cfg.Spec.Idempotency.Caller) {
-			return false
-		}
-		earlier, err := fingerprint(req, caller)
-		return err == nil && earlier == record.Fingerprint
-	})
 }
 
 // runWrite takes a new write through the gate and the app, and holds its answer.
