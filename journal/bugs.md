@@ -479,3 +479,11 @@ All three runs passed: the failed read itself was seen only once.
 The fingerprint left out `Host`, so the second write never ran. A service with `hosts` now has it in the fingerprint, without the port.
 A record that was made without a host, by an earlier program or before the service had `hosts`, still matches a retry at any of them
 until it expires: the alternative is to tell an honest retry to use a new key. Regression test: `TestAKeyIsNotReplayedToAnotherHost`.
+
+## primary: one dropped connection every two seconds took a service down
+
+Any write without a whole answer got the container killed, and restarts backed off to 10 s. But I3 needs no death: the write's ID is in
+the ledger whatever the app does later. The death only kept effects from appearing after the 409, and an app that has closed the
+connection, or has begun its answer, has promised that as much as one that answers and may go on in the background. Now the app is killed
+only if no answer has begun by the deadline, or if it no longer answers at all, and a missed deadline does not back off.
+Regression test: `TestWritesThatTheAppNeverAnswersCostOtherClientsNothing`.

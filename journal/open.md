@@ -4,6 +4,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Promises and availability
 
+- **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
+  has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
+
 ## Security
 
 ## Overload

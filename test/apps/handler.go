@@ -177,6 +177,8 @@ func (h *handler) inject(fault string) (known bool) {
 	case "crash":
 		slog.Error("crashing, as asked")
 		os.Exit(1)
+	case "panic": // net/http recovers, closes the one connection, and serves on
+		panic(http.ErrAbortHandler)
 	case "hang":
 		hang()
 	case "dawdle":

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -128,5 +129,26 @@ func TestAKeyIsNotReplayedToAnotherHost(t *testing.T) {
 	send("422 key-reused", "london-1", s.Name)
 	if again := send("200", "rome-1", "one.example:82"); again.Body != first.Body {
 		t.Errorf("a retry at another site and port got %s, and not %s", again.Body, first.Body)
+	}
+}
+
+func TestWritesThatTheAppNeverAnswersCostOtherClientsNothing(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(rig.Hostile("journal").With(rig.Spec{"writes": []any{"GET /events"}, "limits": rig.Spec{"request_timeout": "3s"}}))
+	clients := s.Load(load.Config{Rate: 300})
+	for i := range 45 {
+		request := "POST /faults/panic"
+		if i%20 == 0 {
+			request = "GET /events" // a stream without end
+		}
+		for _, node := range []string{"rome-1", "paris-1"} {
+			s.Expect("409 in-doubt", node, request, "", "Idempotency-Key", fmt.Sprint("unanswered-", i))
+		}
+		clients.Writes(5)
+	}
+	checkUndisturbed(c, clients)
+	if why := lastEvent(s, "app-failed"); why != "" {
+		t.Errorf("the app was restarted: %s", why)
 	}
 }

@@ -44,7 +44,7 @@ func TestEndlessStreamsAreRefusedAndHarmNobody(t *testing.T) {
 		}
 	}
 
-	// Only the app's death proves that a write has ended.
+	// A write's stream is read until its deadline.
 	c.Deploy(spec.With(rig.Spec{"limits": rig.Spec{"request_timeout": "2s"}}))
 	for range 2 {
 		s.Expect("409 in-doubt", "rome-1", "POST /events", "", "Idempotency-Key", "endless")

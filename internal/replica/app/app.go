@@ -140,7 +140,7 @@ func (a *App) Responsive() bool {
 		method, uri = http.MethodOptions, "*"
 	}
 	_, err := a.ask(method, uri)
-	return !errors.Is(err, ErrTimeout)
+	return !errors.Is(err, ErrTimeout) && !errors.Is(err, ErrNotSent)
 }
 
 func (a *App) ask(method, uri string) (status int, err error) {

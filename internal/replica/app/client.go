@@ -26,7 +26,8 @@ var (
 	ErrNotSent = errors.New("the request did not reach the app")
 	// ErrAnswerDropped means that the app finished its answer, and there was no room to keep it.
 	ErrAnswerDropped = errors.New("the app's answer could not be kept")
-	// ErrEndless means that the app answered a read with a stream of events that did not end at once.
+	// ErrEndless means that the app answered a read with a stream of events that did not end at once,
+	// or a write with a body that was still coming at the deadline.
 	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
@@ -176,6 +177,8 @@ func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Respons
 	case err == nil:
 		return body, nil
 	case stream && (errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, exchange.ErrTooLarge)):
+		return nil, ErrEndless
+	case req.Write && errors.Is(source.err, os.ErrDeadlineExceeded):
 		return nil, ErrEndless
 	case source.err != nil:
 		return nil, fmt.Errorf("%w: %w", errCutShort, source.err)

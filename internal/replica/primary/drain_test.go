@@ -111,7 +111,7 @@ func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 
 func TestAfterAMissedDeadlineABacklogIsLetInGently(t *testing.T) {
 	withRig(t, func(r *rig) {
-		<-r.post("fatal", "/broken").done
+		<-r.post("fatal", "/overdue").done
 		var backlog []*attempt
 		for i := range maxPromptWrites {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))

@@ -11,8 +11,8 @@
 //   - The gate is shut from before a cut lists the running writes until it is
 //     sealed, and the list goes into the ledger, which is part of the cut. So no
 //     effect commits without its ID (I3).
-//   - A write that reached the app is running until it has a complete answer or
-//     the container is dead.
+//   - A write that reached the app is running until it has a complete answer, the app
+//     has given up on it, or the container is dead.
 //
 // A Primary lasts for at most one term, and any failure ends it. It owns four
 // goroutines: one keeps the app running, one takes cuts, one encodes and proposes

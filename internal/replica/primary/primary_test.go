@@ -222,15 +222,19 @@ func TestAWriteThatIsSlowToLeaveTheGateKeepsItsAnswer(t *testing.T) {
 	})
 }
 
-func TestAWriteWithoutAnAnswerEndsItsContainer(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.expect(r.post("a", "/broken"), "in-doubt")
-		r.expect(r.post("a", "/broken"), "in-doubt")
-		r.expect(r.post("b", "/"), "2")
-		if n := r.launches.Load(); n != 2 {
-			t.Errorf("the app was started %d times, want 2", n)
-		}
-	})
+func TestOnlyAWriteThatTheAppMayStillBeWorkingOnEndsItsContainer(t *testing.T) {
+	for uri, launches := range map[string]int32{"/overdue": 11, "/broken": 1, "/endless": 1} {
+		withRig(t, func(r *rig) {
+			for i := range 10 {
+				r.expect(r.post(fmt.Sprint(i), uri), "in-doubt")
+				r.expect(r.post(fmt.Sprint(i), uri), "in-doubt")
+			}
+			r.expect(r.post("b", "/"), "11")
+			if n := r.launches.Load(); n != launches {
+				t.Errorf("after writes to %s the app had been started %d times, want %d", uri, n, launches)
+			}
+		})
+	}
 }
 
 func TestALargeAnswerIsGivenOnce(t *testing.T) {

@@ -46,7 +46,7 @@ type history struct {
 func (h *history) step() {
 	switch n := h.rng.IntN(100); {
 	case n < 25 || len(h.uris) == 0:
-		h.uris = append(h.uris, []string{"/broken", "/slow", "/slow", "/"}[min(h.rng.IntN(20), 3)])
+		h.uris = append(h.uris, []string{"/broken", "/overdue", "/slow", "/slow", "/"}[min(h.rng.IntN(20), 4)])
 		h.write(len(h.uris) - 1)
 	case n < 50:
 		h.write(max(0, len(h.uris)-1-h.rng.IntN(12)))

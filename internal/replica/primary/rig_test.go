@@ -176,6 +176,10 @@ func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
 		case <-time.After(spec.Default().Limits.RequestTimeout):
 			return nil, app.ErrTimeout
 		}
+	case "/overdue":
+		return nil, app.ErrTimeout
+	case "/endless":
+		return nil, app.ErrEndless
 	case "/broken":
 		return nil, io.ErrUnexpectedEOF
 	case "/large":

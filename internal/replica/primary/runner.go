@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -38,6 +39,21 @@ func (r *run) kill(why error) {
 	default:
 	}
 	<-r.dead
+}
+
+// mayBeWorkingAfter reports whether only the app's death can prove that a write has
+// ended, given how it failed. An app that has begun its answer, or has closed the
+// connection and lives on, has finished with the request as surely as one that answers.
+func (r *run) mayBeWorkingAfter(err error) bool {
+	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrEndless) {
+		return timedOut
+	}
+	select {
+	case <-r.Done():
+		return true
+	case <-time.After(exitNotice):
+		return !r.Responsive()
+	}
 }
 
 // runner keeps the app running.
@@ -73,6 +89,9 @@ func (r *runner) run(ctx context.Context, g *gate) {
 		r.mu.Lock()
 		if r.lastErr == nil && time.Since(began) >= steadyAfter {
 			backoff, r.failures = 0, 0
+		}
+		if r.lastErr == nil && errors.Is(err, app.ErrTimeout) { // Any client can bring this about, so the others must not wait.
+			backoff = 0
 		}
 		r.failures++
 		r.firstErr, r.lastErr = cmp.Or(r.firstErr, err), err

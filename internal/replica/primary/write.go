@@ -198,9 +198,10 @@ func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request,
 			record.State, record.Answer = ledger.Answered, saved
 		}
 	case !errors.Is(err, app.ErrAnswerDropped):
-		// The app may still be working on it, and only its death proves otherwise.
-		p.gate.abandon(w)
-		current.kill(fmt.Errorf("the app did not finish a write: %w", err))
+		if current.mayBeWorkingAfter(err) {
+			p.gate.abandon(w)
+			current.kill(fmt.Errorf("the app did not finish a write: %w", err))
+		}
 		record.State, fate = ledger.Running, exchange.InDoubt
 	}
 	b := p.batches.join(&result{w.key, record})
