@@ -2,7 +2,10 @@
 // after a pause, or at a precise time.
 package notify
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Signal wakes everyone who waits for it. To miss no change, call Wait before
 // looking at the state that it guards. The zero value is ready to use.
@@ -29,4 +32,28 @@ func (s *Signal) Broadcast() {
 		close(s.c)
 		s.c = nil
 	}
+}
+
+// Until returns nil once done is true, which it asks at once and after each
+// Broadcast. If ctx ends first, it returns the cause.
+func (s *Signal) Until(ctx context.Context, done func() bool) error {
+	for {
+		changed := s.Wait()
+		if done() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Either returns a context that ends with ctx or with other, and has the cause of
+// the first to end. The caller must call stop.
+func Either(ctx, other context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unlink := context.AfterFunc(other, func() { cancel(context.Cause(other)) })
+	return ctx, func() { unlink(); cancel(nil) }
 }
