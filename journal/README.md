@@ -44,6 +44,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |
 | [Real apps](real-apps.md) | What did other people's apps trip over? |
+| [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
 | [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |
 

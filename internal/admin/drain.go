@@ -33,8 +33,8 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	canLeave := func(service catalog.Service) bool {
 		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
 	}
-	held, copying := s.heldBy(ctx, node, s.Catalog.Services())
-	for slices.ContainsFunc(held, canLeave) {
+	held, copying, err := s.heldBy(ctx, node, s.Catalog.Services())
+	for err == nil && slices.ContainsFunc(held, canLeave) {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
 		progress(copying)
 		select {
@@ -42,12 +42,12 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 			return done, ctx.Err()
 		case <-time.After(drainPoll):
 		}
-		held, copying = s.heldBy(ctx, node, held)
+		held, copying, err = s.heldBy(ctx, node, held)
 	}
-	if len(held) > 0 {
+	if err == nil && len(held) > 0 {
 		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
 	}
-	return done, nil
+	return done, err
 }
 
 func (s *Server) undrain(r *http.Request) (struct{}, error) {
@@ -68,8 +68,8 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 }
 
 // heldBy returns those of the services that have a member at node, and how
-// far their new copies have come.
-func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress) {
+// far their new copies have come. The error names one whose primary will not leave by itself.
+func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress, err error) {
 	var asking sync.WaitGroup
 	slots := make(chan struct{}, maxStatusCalls)
 	holds, statuses := make([]bool, len(services)), make([]status.Service, len(services))
@@ -84,12 +84,16 @@ func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Se
 	for i, service := range services {
 		if holds[i] {
 			held = append(held, service)
+			if status := statuses[i]; status.Primary.Node == node && len(status.UnreplicatedFiles) > 0 && !status.Plan.Forced {
+				err = errorf(Conflict, "%s is draining, but %s stays, because a move would erase the data that it keeps outside `state`; "+
+					"see `driftwell status %[2]s`, and correct its spec or use `driftwell move --force`", node, status.Name)
+			}
 			for _, m := range statuses[i].Members {
 				copying.Done, copying.Total = copying.Done+m.CopiedBytes, copying.Total+m.TotalBytes
 			}
 		}
 	}
-	return held, copying
+	return held, copying, err
 }
 
 // holds goes by the primary's word, or by the catalog's hint if there is none.

@@ -26,6 +26,8 @@ type Rollout struct {
 	ID string `json:"id,omitempty"`
 	// Unrehearsed skips the start on a private copy of the state.
 	Unrehearsed bool `json:"unrehearsed,omitempty"`
+	// Force lets the release serve even if its app seems to ignore the existing state.
+	Force bool `json:"force,omitempty"`
 	// Secrets are set, beside those that the service has.
 	Secrets map[string]string `json:"secrets,omitempty"`
 }
@@ -156,6 +158,11 @@ func (s *Server) checkSuccessor(service catalog.Service, request Deployment, dec
 	if err := service.Spec.CheckSuccessor(declared); err != nil {
 		return errorf(Conflict, "%v", err)
 	}
+	if request.Primary != "" {
+		if err := checkSite(declared, s.Catalog.Nodes(), request.Primary); err != nil {
+			return err
+		}
+	}
 	if slices.Equal(service.Spec.Sites, declared.Sites) {
 		return nil
 	}
@@ -167,7 +174,7 @@ func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ 
 	if rollout.ID == "" || len(rollout.ID) > maxRequestIDBytes {
 		return request, errorf(Invalid, "the request needs an id of up to %d bytes", maxRequestIDBytes)
 	}
-	request.ID, request.Unrehearsed = rollout.ID, rollout.Unrehearsed
+	request.ID, request.Unrehearsed, request.Forced = rollout.ID, rollout.Unrehearsed, rollout.Force
 	if request.Set, err = s.Vault.Seal(name, rollout.Secrets); err != nil {
 		return request, errorf(Invalid, "%v", err)
 	}

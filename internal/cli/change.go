@@ -37,12 +37,16 @@ func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.C
 		Long:  short + ", and wait until that is done.\nThe change goes on if this command is interrupted.",
 		Args:  exactArgs("NAME"),
 	}
-	site := cmd.Flags().String(flag, "", "the name of the `site`")
+	request := mover.Request{Verb: verb}
+	cmd.Flags().StringVar((*string)(&request.Site), flag, "", "the name of the `site`")
+	if verb == mover.MovePrimary {
+		cmd.Flags().BoolVar(&request.Force, "force", false, "move even if that erases data that the app keeps outside its state")
+	}
 	requireFlags(cmd, flag)
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		progress := newDisplay(cmd)
-		status, err := client.Change(cmd.Context(), args[0], mover.Request{Verb: verb, Site: id.Site(*site)}, progress.show)
+		status, err := client.Change(cmd.Context(), args[0], request, progress.show)
 		progress.close()
 		if err != nil {
 			return err

@@ -96,7 +96,7 @@ func newDeployCommand() *cobra.Command {
 	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
 	owner := addTenantFlag(cmd)
-	secrets, unrehearsed, asJSON := addSecretsFlag(cmd), addRehearsalFlag(cmd), addJSONFlag(cmd)
+	secrets, rollout, asJSON := addSecretsFlag(cmd), addRolloutFlags(cmd), addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readSpec(args[0])
 		if err != nil {
@@ -110,7 +110,7 @@ func newDeployCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: *owner, Rollout: admin.Rollout{Unrehearsed: *unrehearsed}}
+		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: *owner, Rollout: *rollout}
 		if request.Secrets, err = secrets(); err != nil {
 			return err
 		}
@@ -122,6 +122,9 @@ func newDeployCommand() *cobra.Command {
 		}
 		if err := printDeployed(cmd, deployed, *asJSON); err != nil {
 			return err
+		}
+		if request.Primary != "" && request.Primary != deployed.Primary.Site {
+			note(cmd, "--primary places only the first primary; `driftwell move %s --primary %s` moves this one.", file.Name, request.Primary)
 		}
 		if advice := file.advice(deployed); advice != "" {
 			note(cmd, "%s", advice)

@@ -80,6 +80,9 @@ func printStatus(cmd *cobra.Command, status status.Service, asJSON bool) error {
 	if status.Problem != "" {
 		summary = append(summary, []string{"Problem:", status.Problem})
 	}
+	for _, warning := range status.Warnings {
+		summary = append(summary, []string{"Warning:", warning})
+	}
 	if err := printTable(cmd, nil, append(summary, nil)); err != nil {
 		return err
 	}

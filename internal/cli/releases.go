@@ -37,8 +37,11 @@ func newReleasesCommand() *cobra.Command {
 	return cmd
 }
 
-func addRehearsalFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("skip-rehearsal", false, "do not first start the release on a private copy of the state")
+func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {
+	var rollout admin.Rollout
+	cmd.Flags().BoolVar(&rollout.Unrehearsed, "skip-rehearsal", false, "do not first start the release on a private copy of the state")
+	cmd.Flags().BoolVar(&rollout.Force, "force", false, "let the release serve even if its app seems to ignore the existing state")
+	return &rollout
 }
 
 // roller asks for a release of the service that the first argument names.
@@ -46,10 +49,10 @@ type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollou
 
 // rolling gives cmd the flags and the output of a command that makes a release.
 func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
-	unrehearsed, asJSON := addRehearsalFlag(cmd), addJSONFlag(cmd)
+	rollout, asJSON := addRolloutFlags(cmd), addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		progress := newDisplay(cmd)
-		deployed, err := roll(cmd, client, args, admin.Rollout{Unrehearsed: *unrehearsed}, progress.show)
+		deployed, err := roll(cmd, client, args, *rollout, progress.show)
 		progress.close()
 		if err != nil {
 			return err

@@ -62,7 +62,7 @@ func TestAMachineWithoutUserNamespacesStillRunsApps(t *testing.T) {
 	c, err := rt.Start(config)
 	check(t, err)
 	<-c.Done()
-	if written, err := c.Written(); err != nil || written["/tmp/file"].IsZero() || ownerOf(t, filepath.Join(config.StateSource, "file")) != "0:0" {
+	if written, err := c.Written(func(string) bool { return false }); err != nil || written["/tmp/file"].Size == 0 || ownerOf(t, filepath.Join(config.StateSource, "file")) != "0:0" {
 		t.Errorf("it wrote %v, %v, and ended with %v", written, err, c.Err())
 	}
 }

@@ -3,28 +3,77 @@ package container
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
+	"hash/crc32"
+	"io"
+	"os"
+	"path"
 	"strings"
-	"time"
+
+	"golang.org/x/sys/unix"
 )
 
+// These bound the work of one listing, whatever the app has written.
+const (
+	maxListedEntries  = 10_000
+	maxListedDepth    = 32
+	maxSummedBytes    = 32 << 20
+	maxSummedFileHead = 4 << 20
+)
+
+// Stamp differs between two listings if a file has changed in between.
+type Stamp struct {
+	Size, ModifiedNanos int64
+	// Checksum covers the start of the file, because stores through mmap change neither its size nor its time.
+	Checksum uint32
+}
+
 // Written returns the files that the app has made or changed in its throw-away
-// root, with the time of each one's last change. Its state is not among them.
-func (c *Container) Written() (map[string]time.Time, error) {
-	upper, files := fmt.Sprintf("/proc/self/fd/%d/", c.upper.Fd()), map[string]time.Time{}
-	err := filepath.WalkDir(upper, func(path string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil {
-			info, err = entry.Info()
+// root, by path. Its state is not among them, nor are empty files, nor the files
+// and directories that skip names. A very large tree is listed only in part.
+func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, error) {
+	raw, err := c.upper.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// The app may swap any name for a link meanwhile, so every path is resolved within the root.
+	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, bytesLeft: maxSummedBytes}
+	held := raw.Control(func(fd uintptr) { l.root, err = os.OpenRoot(fmt.Sprintf("/proc/self/fd/%d", fd)) })
+	if err = errors.Join(held, err); err != nil {
+		return nil, fmt.Errorf("list the container's files: %w", err)
+	}
+	l.visit("/")
+	return l.files, l.root.Close()
+}
+
+type listing struct {
+	root        *os.Root
+	skip        func(path string) bool
+	files       map[string]Stamp
+	entriesLeft int
+	bytesLeft   int64
+}
+
+// visit passes over whatever it cannot read, since the app is still changing its files.
+func (l *listing) visit(name string) {
+	file, err := l.root.OpenFile("."+name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	switch info, err := file.Stat(); {
+	case err != nil:
+	case info.Mode().IsRegular() && info.Size() > 0:
+		sum := crc32.NewIEEE()
+		n, _ := io.CopyN(sum, file, min(info.Size(), maxSummedFileHead, l.bytesLeft))
+		l.bytesLeft -= n
+		l.files[name] = Stamp{info.Size(), info.ModTime().UnixNano(), sum.Sum32()}
+	case info.IsDir() && l.entriesLeft > 0 && strings.Count(name, "/") < maxListedDepth:
+		entries, _ := file.ReadDir(l.entriesLeft)
+		l.entriesLeft -= len(entries)
+		for _, entry := range entries {
+			if child := path.Join(name, entry.Name()); (entry.IsDir() || entry.Type().IsRegular()) && !l.skip(child) {
+				l.visit(child)
+			}
 		}
-		if errors.Is(err, fs.ErrNotExist) { // the app is still running
-			return nil
-		}
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			files["/"+strings.TrimPrefix(path, upper)] = info.ModTime()
-		}
-		return err
-	})
-	return files, err
+	}
 }

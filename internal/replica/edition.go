@@ -71,7 +71,9 @@ func (s *store) followBook() error {
 		}
 	}
 	s.edition.Store(e)
-	s.member.edition.Store(e)
+	if before := s.member.edition.Swap(e); before == nil && e.current.ReadersWithdrawn {
+		s.member.record("readers-withdrawn", release.ReadersNotice)
+	}
 	s.released.Broadcast()
 	s.member.changed.Broadcast()
 	return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
@@ -31,6 +32,8 @@ func (m *member) bareLauncher(r release.Release, source string) app.Launcher {
 // launcher returns the means to start a release, and fetches its image if need be.
 func (m *member) launcher(ctx context.Context, r release.Release, source string) (l app.Launcher, err error) {
 	l = m.bareLauncher(r, source)
+	record, _ := m.host.Catalog.Service(m.id.Name)
+	l.Untried = source != sourceReader && (r.State == release.Pending || record.State == catalog.Creating)
 	if l.Secrets, err = m.host.Vault.Open(m.id.Name, r.Secrets); err == nil {
 		l.Image, err = m.image(ctx, r.ImageDigest)
 	}

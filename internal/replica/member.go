@@ -62,6 +62,8 @@ type member struct {
 	damaged atomic.Bool
 	// gaveUpAt is when it last handed over because the app kept failing.
 	gaveUpAt atomic.Pointer[time.Time]
+	// opensStateAtStart says whether the last app to serve here opened its state before it was healthy.
+	opensStateAtStart atomic.Bool
 	// roster is the members that the last stay knew of.
 	roster atomic.Pointer[[]id.Node]
 	// changed is broadcast when the stay, the leader or the primary changes.

@@ -182,6 +182,8 @@ func holding(n mover.Node) placement.Holding {
 func obstacle(g mover.Group) string {
 	begun := slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Name == g.Plan.Add && n.Full })
 	switch {
+	case g.DataAtRisk != "":
+		return g.DataAtRisk
 	case !g.Redundant():
 		return "the group's repair comes first"
 	case slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Member && n.Draining && n.Down == 0 }):

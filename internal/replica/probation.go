@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -40,6 +41,9 @@ func (r *releaser) rehearse(ctx context.Context, pending release.Release) (err e
 	started, unhealthy := launcher.Start(mount.Dir())
 	if unhealthy == nil {
 		if unhealthy = started.WaitHealthy(ctx); unhealthy == nil {
+			unhealthy = r.tenure.succession(pending).Judge(pending.Spec, mount.Stats())
+		}
+		if unhealthy == nil {
 			// Only a flush shows whether what it has written would fit.
 			unhealthy = mount.Cut(ctx, started, func() error { return nil })
 		}
@@ -63,8 +67,9 @@ func (r *releaser) allowDiskOf(next spec.Spec) (undo func()) {
 
 // probation asks a tenure to replace its primary with one of a pending release.
 type probation struct {
-	release release.Release
-	output  app.Output
+	release    release.Release
+	succession statecheck.Succession
+	output     app.Output
 	// ended receives why that primary ended.
 	ended chan error
 }
@@ -76,7 +81,7 @@ func (p *probation) promote(head *volume.View) error {
 
 // switchTo returns nil once a release's first cut has committed.
 func (r *releaser) switchTo(ctx context.Context, pending release.Release) error {
-	trial := &probation{release: pending, ended: make(chan error, 1)}
+	trial := &probation{release: pending, succession: r.tenure.succession(pending), ended: make(chan error, 1)}
 	if err := r.stopPrimary(ctx, trial); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -76,6 +77,12 @@ func (s *stay) describeLead(r *status.Report) {
 		}
 	}
 	r.Redundant = voters > 2*f && copies > f
+	if e := s.member.edition.Load(); e != nil && e.current.ReadersWithdrawn {
+		r.Warnings = append(r.Warnings, release.ReadersNotice)
+	}
+	if outside := s.machine.tenure.Load().outsideState(); outside.Found() {
+		r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
+	}
 	p := s.machine.tenure.Load().current()
 	if r.Asleep = r.Asleep && p == nil; r.Asleep {
 		r.Serving, r.Problem = true, ""

@@ -57,7 +57,7 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 	spec := s.tenure.member.spec()
 	g := mover.Group{
 		F: spec.F, MaxCopies: spec.Copies, Primary: s.host.Self,
-		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable,
+		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable, DataAtRisk: s.tenure.outsideState().String(),
 	}
 	stats := s.tenure.store.volume.Stats()
 	neededBytes := diskspace.ForCopy(stats.StateBytes + stats.SystemBytes)

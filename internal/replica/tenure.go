@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -47,6 +48,7 @@ type tenure struct {
 	// serving is held from a primary's start until all that it proposed is applied.
 	serving sync.Mutex
 	primary atomic.Pointer[primary.Primary]
+	watcher atomic.Pointer[statecheck.Watcher]
 	// barrier is broadcast when one is applied.
 	barrier  notify.Signal
 	steward  *steward
@@ -278,6 +280,9 @@ func (t *tenure) putToSleep(ctx context.Context, p *primary.Primary) bool {
 	defer cancel()
 	resume, err := p.Drain(ctx)
 	defer resume()
+	if t.outsideState().Found() {
+		t.member.use(1) // stopping the app would erase that data
+	}
 	for err == nil && !t.member.wakefulness.Awake() {
 		if t.appliedAll() {
 			p.Stop()
@@ -315,10 +320,7 @@ func (t *tenure) startPrimary(launcher app.Launcher, trial *probation) (*primary
 	p, err := primary.Start(primary.Config{
 		Service: t.member.id, Release: launcher.Release, Spec: launcher.Spec, Callers: t.releaser.book().Callers(), Group: t, Proven: proven,
 		Head: head, Mount: mount, Encoder: t.store.encoder, Unquiet: !t.store.follower.Moment().Quiet,
-		Launch: func() (primary.App, error) {
-			defer t.member.host.turns.starts.Enter(t.ctx, t.member.wakefulness.Busyness)()
-			return launcher.Start(mount.Dir())
-		},
+		Launch:       t.watchedLaunch(launcher, mount, trial),
 		RoomForWrite: t.stay.roomForWrite, RoomForEntry: t.stay.room.ForProposal, Report: t.report,
 	})
 	if err != nil {

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -26,8 +27,8 @@ const (
 	needSamples = "No sample read showed what a sample write had changed. List some that do in the requests file."
 )
 
-// disposable matches the files that every app may lose.
-var disposable = regexp.MustCompile(`^/(var/)?(tmp|run)/|^/var/(log|cache)/|/(__pycache__|\.cache)/|\.(log|pid)$`)
+// harmless reports whether every app may lose a file.
+func harmless(path string) bool { return statecheck.Disposable(path) || statecheck.NamedLikeLog(path) }
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {
@@ -43,7 +44,7 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	if _, err := t.readLive(ctx); err != nil {
 		return err
 	}
-	outside, err := t.primary.Written()
+	outside, err := t.primary.Written(harmless)
 	if err != nil {
 		return err
 	}
@@ -160,7 +161,7 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 		}
 	}
 	where := "only in memory or under `scratch`"
-	if files, err := t.primary.Written(); err != nil {
+	if files, err := t.primary.Written(func(string) bool { return false }); err != nil {
 		return err
 	} else if len(files) > 0 {
 		where += ", or in " + listPaths(slices.Collect(maps.Keys(files)))
@@ -172,8 +173,8 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 }
 
 // concludeWrites also looks for data that no sample read shows.
-func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]time.Time) error {
-	outside, err := t.primary.Written()
+func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]container.Stamp) error {
+	outside, err := t.primary.Written(harmless)
 	if err != nil {
 		return err
 	}
@@ -181,9 +182,8 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]tim
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(outside, func(path string, _ time.Time) bool { return disposable.MatchString(path) })
 	all := slices.Collect(maps.Keys(outside))
-	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path].Equal(outsideAtStart[path]) })
+	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path] == outsideAtStart[path] })
 	switch dir := t.cfg.Spec.State; {
 	case len(changed) > 0:
 		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. A failover keeps only what is under %s.", listPaths(changed), dir))

@@ -90,6 +90,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.wedged.Load() {
 		hang()
 	}
+	if err := litter(); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
 	h.mux.ServeHTTP(w, r)
 }
 

@@ -80,7 +80,8 @@ type Publication struct {
 
 // Shows reports whether publishing other would change nothing.
 func (p Publication) Shows(other Publication) bool {
-	return p.Release == other.Release && slices.Equal(p.KeptImages, other.KeptImages) && slices.Equal(p.ReservedHosts, other.ReservedHosts)
+	return p.Release == other.Release && p.Spec.Readers == other.Spec.Readers &&
+		slices.Equal(p.KeptImages, other.KeptImages) && slices.Equal(p.ReservedHosts, other.ReservedHosts)
 }
 
 // newerThan reports whether s supersedes other, a record of the same name.

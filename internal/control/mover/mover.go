@@ -50,6 +50,8 @@ type Plan struct {
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
 	Primary id.Node `json:"primary,omitempty"`
+	// Forced moves the primary in spite of [Group.DataAtRisk].
+	Forced bool `json:"forced,omitempty"`
 	// Reason is the planner's. It is empty if an operator asked.
 	Reason string `json:"reason,omitempty"`
 }
@@ -86,6 +88,8 @@ type Group struct {
 	TransfereeCold bool
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool
+	// DataAtRisk, unless it is empty, says why a handover would erase data that only the primary has.
+	DataAtRisk string
 }
 
 // Action is a kind of step.
@@ -158,8 +162,10 @@ func (g Group) Transferee() (Node, bool) {
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
 		transferee, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
 	}
-	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable
+	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable && !g.heldOff()
 }
+
+func (g Group) heldOff() bool { return g.DataAtRisk != "" && !g.Plan.Forced }
 
 // arranging returns the transferee, if the voters are to be the ones that it wants.
 func (g Group) arranging() (Node, bool) {
@@ -227,6 +233,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = fmt.Sprintf("the disk of %s has no room for a copy", name)
 		case g.Undrainable && name == g.Plan.Primary:
 			step.Reason = "the app's running writes never finished in time for a handover"
+		case g.heldOff() && name == g.Plan.Primary:
+			step.Reason = g.DataAtRisk
 		case !n.Full && !g.roomForCopy():
 			step.Reason = fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)
 		case !n.Full && name != g.Plan.Add:

@@ -125,7 +125,7 @@ func (w *world) expect(shape string) {
 func (w *world) ask(verb Verb, site id.Site) {
 	w.t.Helper()
 	var err error
-	if w.Plan, err = w.Resolve(Request{verb, site}); err != nil {
+	if w.Plan, err = w.Resolve(Request{Verb: verb, Site: site}); err != nil {
 		w.t.Fatalf("%s at %s: %v", verb, site, err)
 	}
 }
@@ -255,12 +255,12 @@ func TestRequestsThatCannotBeGranted(t *testing.T) {
 	w.settle()
 	w.MaxCopies, w.at("d1").NoRoom, w.at("e1").Down = 2, true, time.Second
 	for request, reason := range map[Request]string{
-		{MovePrimary, "z"}: "no node at site",
-		{MovePrimary, "e"}: "unreachable",
-		{AddCopyAt, "d"}:   "free disk",
-		{MovePrimary, "c"}: "copies: 2",
-		{DropCopyAt, "a"}:  "move it first",
-		{DropCopyAt, "b"}:  "add one first",
+		{Verb: MovePrimary, Site: "z"}: "no node at site",
+		{Verb: MovePrimary, Site: "e"}: "unreachable",
+		{Verb: AddCopyAt, Site: "d"}:   "free disk",
+		{Verb: MovePrimary, Site: "c"}: "copies: 2",
+		{Verb: DropCopyAt, Site: "a"}:  "move it first",
+		{Verb: DropCopyAt, Site: "b"}:  "add one first",
 	} {
 		if _, err := w.Resolve(request); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%v: got %v, want a refusal that says %q", request, err, reason)
@@ -291,7 +291,7 @@ func TestAnyHistoryEndsAtRest(t *testing.T) {
 			},
 			"request": func(t *rapid.T) {
 				verb := rapid.SampledFrom([]Verb{MovePrimary, AddCopyAt, DropCopyAt}).Draw(t, "verb")
-				if plan, err := w.Resolve(Request{verb, pick(t).Site}); err == nil {
+				if plan, err := w.Resolve(Request{Verb: verb, Site: pick(t).Site}); err == nil {
 					w.Plan = plan
 				}
 			},
@@ -303,4 +303,23 @@ func TestAnyHistoryEndsAtRest(t *testing.T) {
 			t.Fatalf("stuck as %q with plan %+v, nodes %+v, after:\n%s", w.shape(), w.Plan, w.Nodes, strings.Join(w.steps, "\n"))
 		}
 	})
+}
+
+func TestAPrimaryWithDataAtRiskMovesOnlyByForce(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
+	w.expect("a1:P b1:V c1:W")
+	w.ask(MovePrimary, "b")
+	w.DataAtRisk = "it keeps data outside its state"
+	w.expect("a1:P b1:V c1:W")
+	if _, err := w.Resolve(Request{Verb: MovePrimary, Site: "b"}); err == nil {
+		t.Error("a move was granted")
+	}
+	w.at("a1").Draining = true
+	if w.settle(); w.Primary != "a1" {
+		t.Errorf("a drain left the group as %q", w.shape())
+	}
+	w.Plan = testkit.Must(w.Resolve(Request{Verb: MovePrimary, Site: "b", Force: true}))
+	if w.settle(); w.Primary != "b1" {
+		t.Errorf("a forced move left the group as %q", w.shape())
+	}
 }

@@ -22,6 +22,8 @@ const (
 type Request struct {
 	Verb Verb    `json:"verb"`
 	Site id.Site `json:"site"`
+	// Force moves the primary in spite of [Group.DataAtRisk].
+	Force bool `json:"force,omitempty"`
 }
 
 // Resolve returns the plan that grants a request, or the reason why none can.
@@ -39,6 +41,8 @@ func (g Group) Resolve(r Request) (Plan, error) {
 		return plan, fmt.Errorf("unknown request %q", r.Verb)
 	case holder.Name == g.Primary:
 		return plan, nil
+	case r.Verb == MovePrimary && g.DataAtRisk != "" && !r.Force:
+		return plan, fmt.Errorf("%s, so a move would erase those files; correct `state`, or use --force to accept the loss", g.DataAtRisk)
 	case !held:
 		var err error
 		if holder, err = g.placeCopy(r.Site); err != nil {
@@ -49,7 +53,7 @@ func (g Group) Resolve(r Request) (Plan, error) {
 		plan.Add = holder.Name
 	}
 	if r.Verb == MovePrimary {
-		plan.Primary = holder.Name
+		plan.Primary, plan.Forced = holder.Name, r.Force
 	}
 	return plan, nil
 }

@@ -12,7 +12,7 @@ func TestTwoCopiesAtOneSiteDoNotStandInForTwoSites(t *testing.T) {
 			w := newWorld(t, 1, "a1", "a2", "b1", "c1", "d1")
 			w.expect("a1:P b1:V c1:W")
 			*w.at("a2") = Node{Name: "a2", Site: "a", Member: true, Full: true, HasCopy: true, CaughtUp: true}
-			if _, err := w.Resolve(Request{DropCopyAt, "b"}); err == nil {
+			if _, err := w.Resolve(Request{Verb: DropCopyAt, Site: "b"}); err == nil {
 				t.Error("an operator may drop the only copy away from the primary's site")
 			}
 

@@ -38,6 +38,7 @@ func Load(view *volume.View) (history History, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the release history: %w", err)
 	}
+	history.withdrawUnaskedReaders()
 	return history, nil
 }
 

@@ -64,6 +64,9 @@ type Release struct {
 	// Secrets holds sealed values, by the names of their variables.
 	Secrets     map[string][]byte `json:"secrets,omitempty"`
 	Unrehearsed bool              `json:"unrehearsed,omitempty"`
+	Forced      bool              `json:"forced,omitempty"`
+	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
+	ReadersWithdrawn bool `json:"readers_withdrawn,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
@@ -86,6 +89,8 @@ type Request struct {
 	Unset []string
 	// Unrehearsed skips the start on a private copy of the state.
 	Unrehearsed bool
+	// Forced lets the release serve even if its app seems to ignore the existing state.
+	Forced bool
 }
 
 // Refusal is why a request cannot be granted as things stand.
@@ -194,7 +199,7 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	case busy:
 		return b, next, Refusef("release %d (%s) is still being deployed; try again when `driftwell releases %s` shows that it has ended",
 			pending.Number, pending.Reason, current.Spec.Name)
-	case current.runsAs(next):
+	case current.runsAs(next) && !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
 		return b, current, nil
 	}
 	next.Number, next.Time = b[len(b)-1].Number+1, now
@@ -209,7 +214,7 @@ func (r Release) runsAs(other Release) bool {
 func (r Request) after(current Release) (Release, error) {
 	next := Release{
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
-		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed,
+		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
 	}
 	maps.Copy(next.Secrets, current.Secrets)
 	maps.Copy(next.Secrets, r.Set)

@@ -140,3 +140,31 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestReadersThatWereNeverAskedForAreWithdrawn(t *testing.T) {
+	const weak = "name: shop\nimage: shop.tar\nport: 80\nstate: /data\nreads: [GET /]\nconsistency: session\n"
+	for _, tc := range []struct {
+		source string
+		want   spec.Readers
+		told   bool
+	}{
+		{weak, spec.ReadersNone, true},
+		{weak + "readers: snapshot", spec.ReadersSnapshot, false},
+		{strings.Replace(weak, "session", "linearizable", 1), spec.ReadersNone, false},
+	} {
+		code := release.Code{Source: tc.source, Spec: testkit.Must(spec.Parse("spec", []byte(tc.source)))}
+		earlier := code
+		earlier.Spec.Readers = spec.ReadersSnapshot // as the earlier default filled it in
+		head := testkit.Must(testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{})).Head())
+		if err := release.Found(release.Request{ID: "1", Code: &earlier}, now).Store(head); err != nil {
+			t.Fatal(err)
+		}
+		b := testkit.Must(release.Load(head))
+		if got := b.Current(); got.Spec.Readers != tc.want || got.ReadersWithdrawn != tc.told {
+			t.Errorf("%q is loaded as %+v", tc.source, got)
+		}
+		if b, number := begin(t, b, release.Request{ID: "2", Code: &code}); b.Promote(number).Current().ReadersWithdrawn {
+			t.Errorf("deploying %q again does not end the notice", tc.source)
+		}
+	}
+}

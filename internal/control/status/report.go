@@ -52,13 +52,14 @@ type MemberStats struct {
 // Report is what one node knows of a service.
 type Report struct {
 	MemberStats
-	Running                 bool
-	Group                   driver.Status
-	Plan                    mover.Plan
-	Release                 id.Release
-	Problem                 string
-	Serving                 bool
-	CopiedBytes, TotalBytes int64
+	Running                     bool
+	Group                       driver.Status
+	Plan                        mover.Plan
+	Release                     id.Release
+	Problem                     string
+	Warnings, UnreplicatedFiles []string
+	Serving                     bool
+	CopiedBytes, TotalBytes     int64
 	// Indexing is set while a copy is on its way, or its delta index is being built.
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.

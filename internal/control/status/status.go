@@ -55,6 +55,11 @@ type Service struct {
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
 	Problem string `json:"problem,omitempty"`
+	// Warnings are what the tenant should act on, each with the next step.
+	Warnings []string `json:"warnings,omitempty"`
+	// UnreplicatedFiles names some files outside `state` that writes have changed, while they
+	// changed nothing in it. The service is then not redundant, and its primary stays where it is.
+	UnreplicatedFiles []string `json:"unreplicated_files,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
@@ -98,6 +103,7 @@ func (c *Reports) Status() Service {
 	status := Service{
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
+		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles,
 	}
 	for _, r := range c.Reports {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)
@@ -124,6 +130,9 @@ func (c *Reports) Status() Service {
 		status.Problem = c.WhyNoPrimary()
 	} else if status.Problem == "" && !status.Redundant {
 		status.Problem = fmt.Sprintf("redundancy is reduced: %d of %d voters and %d of %d full copies are working", voters, 2*f+1, copies, f+1)
+	}
+	if len(status.UnreplicatedFiles) > 0 {
+		status.Redundant, status.Problem = false, cmp.Or(status.Problem, "the app keeps data outside `state`, where it is not replicated")
 	}
 	return status
 }

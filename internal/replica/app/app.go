@@ -46,6 +46,8 @@ type Launcher struct {
 	Output io.Writer
 	// Primary gives the app the outbound network, if its spec asks for that.
 	Primary bool
+	// Untried says that the release has never served, so that its `port` may be wrong.
+	Untried bool
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
 	// A request's deadline does not count that time.
 	HeldFor func() time.Duration
@@ -54,9 +56,10 @@ type Launcher struct {
 // App is a container of a service. It is safe for concurrent use.
 type App struct {
 	*container.Container
-	client *client
-	spec   spec.Spec
-	output *lineWriter
+	client  *client
+	spec    spec.Spec
+	output  *lineWriter
+	untried bool
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
@@ -79,7 +82,7 @@ func (l Launcher) Start(stateDir string) (*App, error) {
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, output: output, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
+	return &App{Container: c, spec: l.Spec, output: output, untried: l.Untried, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,
@@ -95,12 +98,19 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 	deadline := time.Now().Add(a.spec.Limits.StartTimeout)
 	// Close would interrupt a probe, but the caller is still waiting here.
 	defer context.AfterFunc(ctx, func() { _ = a.Kill() })()
+	search := portSearch{app: a, lookedAt: time.Now()}
 	for interval := firstProbeInterval; ; interval = min(interval+interval/8, maxProbeInterval) {
 		err := a.probe(ctx)
 		if err == nil {
 			return nil
 		}
+		if err := search.mistake(); err != nil {
+			return err
+		}
 		if time.Now().After(deadline) {
+			if others := a.otherPorts(); len(others) > 0 {
+				err = fmt.Errorf("%w; it listens on the ports %v instead", err, others)
+			}
 			return fmt.Errorf("the app was not healthy within %v: %w", a.spec.Limits.StartTimeout, err)
 		}
 		select {

@@ -142,6 +142,7 @@ func (p *Primary) cut(sealed chan<- sealedCut) error {
 		return fmt.Errorf("cut: %w", err)
 	}
 
+	p.writes.Add(uint64(len(recorded) + len(b.results)))
 	b.results, b.version, b.empty = nil, p.cfg.Head.Version(), s.cut == nil
 	if s.cut != nil {
 		b.writtenBytes = int64(s.cut.Len()) * volume.BlockSize

@@ -125,7 +125,7 @@ type Primary struct {
 	// backlogged says that writes were queueing for the app before the last cut.
 	backlogged atomic.Bool
 
-	bytesWritten, bytesShipped, cuts, unquietCuts atomic.Uint64
+	bytesWritten, bytesShipped, cuts, unquietCuts, writes atomic.Uint64
 }
 
 // Start takes up the role. The group must have applied every entry of earlier
@@ -224,6 +224,8 @@ type Stats struct {
 	BytesWritten, BytesShipped uint64
 	Cuts, UnquietCuts          uint64
 	LedgerBytes                int64
+	// Writes counts the write requests that have ended, and whose effects have been cut.
+	Writes uint64
 }
 
 // Stats returns the Primary's present figures.
@@ -231,7 +233,7 @@ func (p *Primary) Stats() Stats {
 	s := Stats{
 		BytesWritten: p.bytesWritten.Load(), BytesShipped: p.bytesShipped.Load(),
 		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
-		LedgerBytes: p.ledger.Bytes(),
+		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(),
 	}
 	s.Healthy, s.AppFailures, s.AppError = p.runner.health()
 	return s

@@ -53,8 +53,8 @@ type fileSystem struct {
 	prefetch      prefetcher
 	undo          undoList
 
-	bytesWritten atomic.Uint64
-	full         atomic.Bool // there was no room when last looked
+	bytesWritten, lookups, files atomic.Uint64
+	full                         atomic.Bool // there was no room when last looked
 }
 
 func newFileSystem(view *volume.View, opts Options) *fileSystem {

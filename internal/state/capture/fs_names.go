@@ -14,8 +14,12 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(in, name, out)
 	}
+	fs.lookups.Add(1)
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
 	if err == nil {
+		if attr.IsRegular() {
+			fs.files.Add(1)
+		}
 		fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
 		return fs.status(fs.enter(attr, name, out))
 	}
@@ -63,6 +67,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	fs.warming.hot() // so that this file, which is open at once, cannot be among those to fill
 	status := fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
 	if status.Ok() {
+		fs.files.Add(1)
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
 	}
 	return status

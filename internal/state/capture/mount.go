@@ -60,6 +60,9 @@ type Stats struct {
 	Cuts, Passes, Freezes uint64
 	BytesWritten          uint64 // as the kernel delivered them: whole pages, mostly
 	OpenFiles             int    // that a pass must visit
+	// Changes counts changes of any kind. Lookups counts the names that the app has
+	// sought for the first time, and Files the regular files that it has found or made.
+	Changes, Lookups, Files uint64
 }
 
 // Mount is a view mounted at a directory. It is safe for concurrent use.
@@ -182,6 +185,9 @@ func (m *Mount) Stats() Stats {
 		Freezes:      m.freezes.Load(),
 		BytesWritten: m.fs.bytesWritten.Load(),
 		OpenFiles:    m.fs.nodes.countTracked(),
+		Changes:      m.fs.changes.Load(),
+		Lookups:      m.fs.lookups.Load(),
+		Files:        m.fs.files.Load(),
 	}
 }
 

@@ -229,6 +229,7 @@ type Stats struct {
 	Newest  id.Version
 
 	StateBytes  int64 // committed, under RootInode
+	DataBytes   int64 // of those, the contents of files
 	SystemBytes int64 // committed, under SystemInode
 
 	DirtyBytes     int64 // committed since the checkpoint
@@ -253,6 +254,7 @@ func (v *Volume) Stats() Stats {
 	s := Stats{
 		Version: committed.version, Newest: newest.version,
 		StateBytes:     committed.usedBytes(RootInode),
+		DataBytes:      committed.blockCount[RootInode.tree()] * BlockSize,
 		SystemBytes:    committed.usedBytes(SystemInode),
 		DirtyBytes:     committed.writtenBytes - durable.writtenBytes,
 		TentativeBytes: newest.writtenBytes - committed.writtenBytes,

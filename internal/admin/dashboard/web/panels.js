@@ -14,13 +14,14 @@ export function drawHeading({ service, overview, status, statusTrouble, trouble 
   render(byID("heading"),
     html("a", { href: "#/" }, "All services"), muted("/"), html("h1", {}, service),
     !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", `${status.asleep ? "Asleep" : "Serving"}, fully redundant`)),
-    facts && muted(facts.filter(Boolean).join(" · ")));
+    facts && muted(facts.filter(Boolean).join(" · ")),
+    (status?.warnings ?? []).map((text) => html("p", { class: "warning", role: "alert" }, text)));
 }
 
 // An unknown kind of event is drawn plainly, so this need not list them all.
 const routine = /^(reader-.*|promoted|demoted|joined|fetching|elected|handover|handover-started|witness-added|removed)$/;
 const tones = [
-  [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered/, "bad"],
+  [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered|outside-state|withdrawn/, "bad"],
   [/^planned|^placement/, "demand"],
   [/^primary|^handover|^copied|^deployed|^released/, "good"],
 ];

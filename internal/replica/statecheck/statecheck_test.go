@@ -1,0 +1,117 @@
+package statecheck
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+)
+
+// fake is a primary's app and mount.
+type fake struct {
+	files           map[string]container.Stamp
+	writes, changes uint64
+	listings        int
+}
+
+func (f *fake) Stats() capture.Stats { return capture.Stats{Changes: f.changes} }
+
+func (f *fake) written() (map[string]container.Stamp, error) {
+	f.listings++
+	return maps.Clone(f.files), nil
+}
+
+// play follows a script. A path changes that file outside `state`, "state" changes something
+// in it, "write" ends a write request, and "tick" lets a second pass.
+func play(script string, hasData bool) (f *fake, found Finding, events []string) {
+	f = &fake{files: map[string]container.Stamp{"/etc/generated.conf": {Size: 1}}}
+	w := New(Config{
+		Mount: f, HasData: func() bool { return hasData }, Writes: func() uint64 { return f.writes },
+		Report: func(kind, _ string) { events = append(events, kind) },
+	})
+	w.begin(f.written)
+	for step := range strings.FieldsSeq(script) {
+		switch step {
+		case "state":
+			f.changes++
+		case "write":
+			f.writes++
+		case "tick":
+			w.tick()
+		default:
+			f.files[step] = container.Stamp{Size: f.files[step].Size + 1}
+		}
+	}
+	found = w.Check()
+	return f, found, events
+}
+
+func TestWhatRaisesTheAlarm(t *testing.T) {
+	for _, tc := range []struct {
+		why, script string
+		hasData     bool
+		events      []string
+	}{
+		{"one write is enough", "/db write", false, []string{EventOutside}},
+		{"it is reported once", "/db write tick /db write tick", false, []string{EventOutside}},
+		{"a change at start-up excuses nothing", "state tick /db write", true, []string{EventOutside}},
+		{"nor does one that is flushed with the first write", "state /db write tick /db write", true, []string{EventOutside}},
+		{"a store may be named like a log", "/000003.log write", false, []string{EventOutside}},
+		{"a write that reaches the state ends it", "/db write tick state write", true, []string{EventOutside, EventInside}},
+		{"files from the start are harmless", "write tick write", true, nil},
+		{"so are files that no write changed", "/db tick tick", true, nil},
+		{"and logs beside data", "/access.log write", true, nil},
+		{"and what a write changed together with the state", "state /thumbnail write tick write", true, nil},
+		{"even if it was slow", "tick state tick /thumbnail write", true, nil},
+		{"and all that follows it", "tick state write tick /thumbnail write", true, nil},
+	} {
+		if _, found, events := play(tc.script, tc.hasData); !slices.Equal(events, tc.events) || found.Found() != (len(tc.events) == 1) {
+			t.Errorf("%s: %q gave the events %v, and the finding %q", tc.why, tc.script, events, found)
+		}
+	}
+}
+
+func TestAnIdleOrTrustedAppIsListedOnlyAtItsStart(t *testing.T) {
+	if f, _, _ := play("tick tick state write tick write tick write", true); f.listings != 1 {
+		t.Errorf("its files were listed %d times", f.listings)
+	}
+}
+
+func TestWhichPathsAreDisposable(t *testing.T) {
+	for want, paths := range map[bool]string{
+		true:  "/tmp /var/tmp/a /run/a /var/run/a /var/lock/a /var/log/a /app/logs/a /root/.cache/a /app/__pycache__/a /app/Cache/a /a.pid /a.lock",
+		false: "/data/a.db /app/templates/a /blog/a /app/catalog /app/run/a /var/lib/a /000003.log /cached.db",
+	} {
+		for path := range strings.FieldsSeq(paths) {
+			if Disposable(path) != want {
+				t.Errorf("is %s disposable? want %t", path, want)
+			}
+		}
+	}
+}
+
+func TestWhichStartsIgnoreTheState(t *testing.T) {
+	eager, lazy := Succession{State: "/data", OpensAtStart: true}, Succession{State: "/data"}
+	same, moved := spec.Spec{State: "/data"}, spec.Spec{State: "/dta", Scratch: []string{"var/log", "var/cache"}}
+	for i, tc := range []struct {
+		before  Succession
+		next    spec.Spec
+		mount   capture.Stats
+		refused bool
+	}{
+		{eager, same, capture.Stats{}, true},
+		{eager, same, capture.Stats{Lookups: 1}, false},
+		{lazy, same, capture.Stats{}, false},
+		{lazy, moved, capture.Stats{Lookups: 3}, true},
+		{lazy, moved, capture.Stats{Lookups: 4}, false},
+		{Succession{}, moved, capture.Stats{}, false},
+	} {
+		if err := tc.before.Judge(tc.next, tc.mount); (err != nil) != tc.refused {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
