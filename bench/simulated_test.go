@@ -161,7 +161,8 @@ func simulateCatalog(b *testing.B) {
 	publishing.SetLimit(64)
 	for i := range changes {
 		publishing.Go(func() error {
-			return mirror.PublishMembers(b.Context(), services[i%len(services)], simNode(1), []id.Node{simNode(1), simNode(2), simNode(3)})
+			members := []id.Node{simNode(1), simNode(2), simNode(3)}
+			return mirror.PublishMembers(b.Context(), services[i%len(services)], simNode(1), members, catalog.Voting{Voters: members})
 		})
 	}
 	must(b, publishing.Wait())

@@ -235,6 +235,14 @@ func (m *Mesh) Await(ctx context.Context, node id.Node) error {
 	}
 }
 
+// Callers lists the nodes that have a connection to this one, even those that are not its peers.
+func (m *Mesh) Callers() []id.Node {
+	in := m.server.inbound
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Compact(slices.Sorted(maps.Values(in.conns)))
+}
+
 // Stats describes this node's dealings with one peer.
 type Stats struct {
 	Node  id.Node

@@ -42,19 +42,18 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/inquiry"
 )
 
-// Catalog is the node's mirror of the catalog. Its reads never block.
+// Catalog is the node's mirror of the catalog. Its reads never block, except Fetch.
 type Catalog interface {
-	Service(name string) (catalog.Service, bool)
-	Nodes() []catalog.Node
-	Revoked(id.Node) bool
+	inquiry.Catalog
 	// Changed returns a channel that is closed at the next change, and NodesChanged
 	// one for the next change of a node.
 	Changed() <-chan struct{}
 	NodesChanged() <-chan struct{}
 	ChangedSince(seen uint64) (names []string, now uint64)
-	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error
+	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error
 	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
 	Connected() bool
@@ -81,11 +80,12 @@ type Config struct {
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	Config
-	logs     logKeeper
-	spares   diskspace.RetainedCopies
-	atlas    *telemetry.Surveyor
-	turns    turns
-	activity fair.Activity
+	logs      logKeeper
+	spares    diskspace.RetainedCopies
+	atlas     *telemetry.Surveyor
+	inquiries *inquiry.Service
+	turns     turns
+	activity  fair.Activity
 
 	mu      sync.RWMutex
 	members map[id.Service]*member
@@ -107,6 +107,7 @@ func NewHost(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.atlas = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: h.Site, Peers: h.Peers, Nodes: h.Catalog.Nodes, FreeDiskBytes: h.freeBytes})
+	h.inquiries = inquiry.New(h.Peers, h.Catalog, h.logs.get)
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(h.livenessChanged)
 	h.handlePeers()
@@ -132,6 +133,7 @@ func (h *Host) Run(ctx context.Context) error {
 		<-m.done
 	}
 	chores.Wait()
+	h.inquiries.Stop()
 	return h.logs.close()
 }
 

@@ -30,6 +30,7 @@ func newLoneMachine(t *testing.T, hasCopy bool) *machine {
 	s := &stay{member: &member{}, logs: logs, started: make(chan struct{})}
 	s.machine = newMachine(t.Context(), s)
 	config := driver.Config{Self: "a", WAL: logs, Network: noNetwork{}, Machine: s.machine, Contacts: func() []id.Node { return nil }}
+	config.Inquire = func(func(driver.Findings)) {}
 	if hasCopy {
 		config.Mark = driver.FoundingMark()
 	}

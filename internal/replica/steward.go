@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
@@ -194,7 +195,7 @@ func (s *steward) commitPlan(ctx context.Context, plan mover.Plan) error {
 	return s.tenure.await(ctx, func() bool { return s.tenure.machine.plan() == plan })
 }
 
-// publish keeps the catalog's hints up to date. Nothing waits for it.
+// publish keeps the catalog's record up to date. Only the removal of a voter may wait for it.
 func (s *steward) publish(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, released := s.member.changed.Wait(), s.tenure.store.released.Wait()
@@ -211,28 +212,38 @@ func (s *steward) publish(ctx context.Context) {
 	}
 }
 
-// hints returns the members, and whether the catalog has them or the primary wrong.
-func (s *steward) hints() (members []id.Node, stale bool) {
-	members = s.tenure.stay.group().Status().Nodes()
-	slices.Sort(members)
+// hints returns the members and the voters, and whether the catalog has them or the primary wrong.
+func (s *steward) hints() (members []id.Node, voting catalog.Voting, stale bool) {
+	status := s.tenure.stay.group().Status()
+	members = slices.Sorted(slices.Values(status.Nodes()))
+	voting = catalog.Voting{Voters: status.Roster.VoterNodes(), Index: status.Roster.At.Index, Term: status.Roster.At.Term}
 	record, _ := s.host.Catalog.Service(s.member.id.Name)
-	return members, record.Primary != s.host.Self || !slices.Equal(record.Members, members) || record.Revision <= 1
+	return members, voting, record.Primary != s.host.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
+}
+
+// passOnRecord tells the group which voters the catalog lists.
+func (s *steward) passOnRecord() {
+	if record, _ := s.host.Catalog.Service(s.member.id.Name); record.ID == s.member.id {
+		s.tenure.stay.group().Recorded(record.Voting.Voters)
+	}
 }
 
 func (s *steward) publishOnce(ctx context.Context) error {
-	if _, stale := s.hints(); !stale {
+	s.passOnRecord()
+	if _, _, stale := s.hints(); !stale {
 		return nil
 	}
 	s.published.Store(false)
 	if !s.member.wakefulness.Awake() {
 		notify.Sleep(ctx, rand.N(time.Duration(len(s.host.Catalog.Nodes())+1)*hintDelayPerNode))
 	}
-	members, _ := s.hints()
+	defer s.passOnRecord()
+	members, voting, _ := s.hints()
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	// A deposed primary that has yet to hear of it must not argue with its successor.
 	if err := s.tenure.Confirm(ctx); err != nil {
 		return err
 	}
-	return s.host.Catalog.PublishMembers(ctx, s.member.id, s.host.Self, members)
+	return s.host.Catalog.PublishMembers(ctx, s.member.id, s.host.Self, members, voting)
 }

@@ -152,6 +152,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 		Service: service, Self: n.name, Site: id.Site(n.name), F: f, WAL: w, Network: n,
 		Machine: &n.machine, Mark: n.machine.reopen(), RetainBytes: n.c.retain,
 		Contacts: func() []id.Node { return []id.Node{"n0", "n1"}[:min(2, len(n.c.nodes))] },
+		Inquire:  func(done func(Findings)) { go done(Findings{CatalogRead: true}) },
 		OnChange: n.changed.Broadcast,
 		OnEvent: func(kind, _ string) {
 			n.c.mu.Lock()
@@ -160,6 +161,11 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 		},
 	})
 	must(n.c.t, err)
+	var everyone []id.Node // test/sim has a catalog that lags
+	for _, node := range n.c.nodes {
+		everyone = append(everyone, node.name)
+	}
+	d.Recorded(everyone)
 	n.change(func() { n.wal, n.driver = w, d })
 }
 

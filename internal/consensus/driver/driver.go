@@ -31,6 +31,7 @@ type (
 	Kind         = group.Kind
 	Status       = group.Status
 	MemberStatus = group.MemberStatus
+	Findings     = group.Findings
 	// Swap is a change of voters that goes with a handover.
 	Swap = group.Swap
 )
@@ -93,6 +94,9 @@ type Config struct {
 	Mark []byte
 	// Contacts returns nodes that may know the group. It must not block.
 	Contacts func() []id.Node
+	// Inquire asks the catalog and the cluster's nodes whether the group has moved
+	// on. It must not block, and must call done later, once.
+	Inquire func(done func(Findings))
 	// RetainBytes of log are kept for absent members, beyond what I7 needs.
 	RetainBytes int64
 	// OnEvent, if set, is told of elections, rejoins and the like. It must not
@@ -210,6 +214,11 @@ func (d *Driver) flush() {
 	}
 	if g.HasTask() {
 		d.tasks.Raise()
+	}
+	if g.NextInquiry() {
+		d.config.Inquire(func(findings Findings) {
+			d.with(func(now time.Duration) { g.Inquired(now, findings) })
+		})
 	}
 	d.foreseeIfDue()
 	if d.cancelFetch != nil && !g.Fetching() {

@@ -100,6 +100,12 @@ func (d *Driver) Checkpointed(mark []byte) {
 	d.with(func(now time.Duration) { d.group.Checkpointed(now, mark) })
 }
 
+// Recorded says which voters the catalog lists. Demote and Remove wait rather than
+// leave fewer than f+1 of them.
+func (d *Driver) Recorded(voters []id.Node) {
+	d.with(func(now time.Duration) { d.group.Recorded(now, voters) })
+}
+
 // Add makes a node a member that does not vote, or changes the kind of one that
 // is a member already.
 //

@@ -118,8 +118,13 @@ func (g *Group) demote(next *Roster, m *Member) error {
 	if m.Voter && g.live(m) && next.voters() <= 2*next.F+1 {
 		return refuse("%s is one of only %d voters; add another first", m.Node, next.voters())
 	}
+	voted := m.Voter || m.Returning
 	m.Voter, m.Returning = false, false
-	return g.checkVoters(next)
+	err := g.checkVoters(next)
+	if err == nil && voted && !g.keepsRecordedVoters(next) {
+		return errNotYet
+	}
+	return err
 }
 
 // checkVoters refuses voters that would weaken the group.

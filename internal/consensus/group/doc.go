@@ -4,7 +4,7 @@
 // A [Group] is a state machine. It reads no clock, draws no random number,
 // starts no goroutine and never waits. Its caller passes in the time, messages
 // and finished work, and after each call collects [Group.Outbox],
-// [Group.Unsynced], [Group.NextTask] and [Group.Deadline]. It is not safe for
+// [Group.Unsynced], [Group.NextTask], [Group.NextInquiry] and [Group.Deadline]. It is not safe for
 // concurrent use. Messages may be lost, but those that pass between two nodes
 // must keep their order.
 //
@@ -22,7 +22,8 @@
 //     durable checkpoints of copies at f+1 sites.
 //   - I8: a Group starts as a stranger, with no member ID, whatever its disk says.
 //     It gets one from a leader, by proof of a clean stop, or by a survey of all
-//     voters. See rejoin.go and proof.go.
+//     voters. See rejoin.go and proof.go. Former members never become the group
+//     again: see inquiry.go.
 //   - I9: no other member is elected while a [Lease] holds.
 //   - I10: a member is promoted only once it has caught up.
 //   - I11: one change of the roster is in flight at a time.

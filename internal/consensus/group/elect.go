@@ -316,5 +316,10 @@ func (g *Group) acquaintances() []contact {
 	for _, node := range g.config.Contacts() {
 		add(contact{node: node})
 	}
+	if findings := g.inquiry.findings; findings != nil && g.surveying() {
+		for _, node := range findings.Contacts {
+			add(contact{node: node})
+		}
+	}
 	return all
 }

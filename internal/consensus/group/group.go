@@ -88,6 +88,8 @@ type Group struct {
 	promise     promise
 	election    election
 	survey      survey
+	inquiry     inquiry
+	recorded    []id.Node  // the voters that the catalog lists
 	leaving     *departure // nil until Leave
 	copy        localCopy
 	catchUp     catchUp
@@ -266,6 +268,7 @@ func (g *Group) LivenessChanged(now time.Duration, node id.Node) {
 		g.doubt(node)
 		g.election.resend.reset()
 		g.survey.resend.reset()
+		g.inquiry.again.reset()
 	})
 }
 

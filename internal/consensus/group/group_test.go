@@ -104,7 +104,7 @@ func TestAClaimIsOffTheDiskBeforeItIsUsed(t *testing.T) {
 	}
 	g, err := Start(config, 0)
 	if err == nil {
-		err = g.Receive(0, "a", fromA(2, &report{answers: hello{boot: 9, round: 1, claim: 2}, vouches: true}))
+		err = g.Receive(0, "a", fromA(2, &report{answers: hello{boot: 9, round: 1, claim: 2}, vouches: true, votes: true}))
 	}
 	if err != nil || g.Standing().Self != 0 {
 		t.Fatalf("it resumed before a sync, or failed: %v", err)
@@ -193,6 +193,9 @@ func TestABarComesDownWhenTheLogThatSetItIsGone(t *testing.T) {
 			asked := hello{boot: 9, round: g.survey.round}
 			deliver(t, g, now, 1, 2, &report{answers: asked, boot: Boot(longest.Index), term: 2, last: longest, roster: threeVoters})
 			deliver(t, g, now, 3, 2, &report{answers: asked, boot: 3, term: 2, last: Origin, roster: threeVoters})
+			if g.NextInquiry() {
+				g.Inquired(now, Findings{CatalogRead: true})
+			}
 			g.Tick(now + maxRetryInterval)
 		}
 		if g.self != 2 || g.barred() != (longest != Origin) {

@@ -164,18 +164,20 @@ func (g *Group) tendClaim() {
 		return
 	}
 	m := g.roster.On(g.config.Self)
-	hopeless := m == nil || m.ID != s.claim.member || g.due(s.began+claimTimeout)
-	for _, holder := range s.claim.holders {
-		if r := s.reports[holder]; r != nil && !r.vouches {
-			hopeless = true
-		}
+	anyHolder := func(matches func(*report) bool) bool {
+		return slices.ContainsFunc(s.claim.holders, func(holder id.Node) bool { return matches(s.reports[holder]) })
 	}
-	waiting := g.synced < s.spentAt ||
-		slices.ContainsFunc(s.claim.holders, func(holder id.Node) bool { return s.reports[holder] == nil })
-	if hopeless {
+	silent := anyHolder(func(r *report) bool { return r == nil })
+	denied := anyHolder(func(r *report) bool { return r != nil && !r.vouches })
+	// With a leader about, a new ID is quicker than a slow inquiry.
+	overdue := g.due(s.began+claimTimeout) && (silent || s.leaderSeen > s.began)
+	switch {
+	case m == nil || m.ID != s.claim.member || denied || overdue:
 		s.claim = claim{}
 		s.resend.reset()
-	} else if !waiting {
+	case silent || g.synced < s.spentAt:
+	// A holder that has restarted too may be a former member on an old disk.
+	case !anyHolder(func(r *report) bool { return !r.votes }) || g.confirmCurrent():
 		g.assume(m.ID)
 		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.config.Self, m.ID)
 	}

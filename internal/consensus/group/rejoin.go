@@ -50,6 +50,7 @@ type survey struct {
 
 func (g *Group) beginSurvey() {
 	g.survey = survey{began: g.now, leaderSeen: g.now, round: g.survey.round + 1, reports: map[id.Node]*report{}}
+	g.inquiry.findings = nil
 	g.spendClaim()
 }
 
@@ -172,12 +173,14 @@ func (g *Group) tendSurvey() {
 	s.reports[g.config.Self] = g.report()
 	complete := g.judge()
 	if complete && s.claim.boot == 0 && g.recoveryNeeded() {
-		if g.roundsAgree() {
-			g.recover()
-		} else {
+		if current := g.confirmCurrent(); !g.roundsAgree() {
 			s.resend.reset()
 			g.deadline = g.now // a lone voter's second round waits for nobody
+		} else if current {
+			g.recover()
 		}
+	} else {
+		g.lookForGroup()
 	}
 	if !g.surveying() || !g.retryDue(&s.resend, g.farthest()) {
 		return

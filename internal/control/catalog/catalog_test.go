@@ -90,8 +90,9 @@ func TestLifeOfAName(t *testing.T) {
 	check(t, err)
 	_, err = a.Reincarnate(ctx, first.ID, "a")
 	wantConflict(t, "reincarnating twice", err)
-	wantConflict(t, "publishing for an old incarnation", a.PublishMembers(ctx, first.ID, "a", nil))
-	check(t, a.PublishMembers(ctx, second.ID, "c", []id.Node{"b", "c"}))
+	wantConflict(t, "publishing for an old incarnation", a.PublishMembers(ctx, first.ID, "a", nil, catalog.Voting{}))
+	check(t, a.PublishMembers(ctx, second.ID, "c", []id.Node{"b", "c"}, catalog.Voting{Index: 9}))
+	wantConflict(t, "publishing earlier members", a.PublishMembers(ctx, second.ID, "a", []id.Node{"a"}, catalog.Voting{Index: 8}))
 	await(t, "b has the hints", func() bool { s, _ := b.Service("shop"); return s.Primary == "c" })
 
 	_, err = a.Delete(ctx, second.ID)

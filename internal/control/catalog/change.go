@@ -97,13 +97,17 @@ func (c *Catalog) bury(ctx context.Context, service id.Service, from State) (Ser
 	})
 }
 
-// PublishMembers updates a service's hints, and always advances its revision.
-func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node) error {
+// PublishMembers updates a service's hints and voters, and always advances its
+// revision. It refuses a primary that knows less than the record does.
+func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting) error {
 	_, err := c.update(ctx, service.Name, func(s *Service) error {
 		if err := s.expect(service); err != nil {
 			return err
 		}
-		s.Primary, s.Members = primary, slices.Clone(members)
+		if voting.Index < s.Voting.Index {
+			return conflictf("%s has had later members than these", service.Name)
+		}
+		s.Primary, s.Members, s.Voting = primary, slices.Clone(members), voting
 		return nil
 	})
 	return err
@@ -152,7 +156,7 @@ func (s Service) CheckOwner(owner id.Tenant) error {
 func (s *Service) refound(founder id.Node) {
 	s.ID.Incarnation++
 	s.Revision = 0
-	s.Founder, s.Primary, s.Members = founder, founder, []id.Node{founder}
+	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 
 func (s *Service) expect(service id.Service) error {

@@ -52,7 +52,7 @@ type packed struct {
 // dictionary is what most records have in common. It never leaves the process.
 var dictionary = sync.OnceValue(func() *s2.Dict {
 	usual, _ := json.Marshal(Service{ // plain data
-		State: Ready, Tenant: "?", Founder: "?", Primary: "?", Members: []id.Node{"?"},
+		State: Ready, Tenant: "?", Founder: "?", Primary: "?", Members: []id.Node{"?"}, Voting: Voting{Voters: []id.Node{"?"}},
 		Publication: Publication{Release: 1, Spec: spec.Default(), ImageDigest: "sha256:"},
 	})
 	return s2.MakeDict(usual, nil)

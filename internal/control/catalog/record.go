@@ -60,8 +60,18 @@ type Service struct {
 	// Members and Primary are hints of whom to contact. The group's log decides.
 	Members []id.Node `json:"members,omitempty"`
 	Primary id.Node   `json:"primary,omitempty"`
+	// Voting is more than a hint. Members that have all restarted go by it to find out whether they are still the group.
+	Voting Voting `json:"voting,omitzero"`
 	// Router is compiled from Spec by the mirror. It is nil in a tombstone.
 	Router *spec.Router `json:"-"`
+}
+
+// Voting is a group's voters, as of one committed entry of its log. Within an
+// incarnation it never goes back to an earlier entry.
+type Voting struct {
+	Voters []id.Node `json:"voters"`
+	Index  id.Index  `json:"index"`
+	Term   id.Term   `json:"term"`
 }
 
 // Publication is what a service's primary has last said of its releases. The

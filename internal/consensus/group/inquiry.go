@@ -1,0 +1,170 @@
+package group
+
+// Members that have all restarted cannot tell among themselves whether they are
+// still the group. It may have moved to other nodes, and the disks that knew so
+// may be old or empty now. The limit of f lost disks does not help, because it
+// counts present members only. So before they go on, they need the word of
+// somebody who did not restart with them. Asking for it is called an inquiry.
+//
+// An inquiry asks the catalog, and every node of the cluster, for the latest
+// roster that they know of. A later one than this member knows forbids it to go
+// on. That none was named is proof enough in either of two cases:
+//
+//   - At most f nodes were silent. The present group has 2f+1 voters, so one that
+//     has a sound disk has answered.
+//   - The catalog answered, and so did the voters that it lists. A leader always
+//     keeps f+1 of those as voters (see keepsRecordedVoters), so again one that
+//     has a sound disk has answered.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// findingsLifetime is how long after its end an inquiry may be acted on.
+	findingsLifetime = 10 * time.Second
+	// strandedInquiryInterval paces the inquiries of a member that could not go on
+	// anyway. They only serve to find a group that has left it behind.
+	strandedInquiryInterval = 30 * time.Second
+)
+
+// Findings are the result of an inquiry.
+type Findings struct {
+	// Latest is where the latest committed roster that anyone named stands in the
+	// log, and Contacts are nodes that may have that roster.
+	Latest   Position
+	Contacts []id.Node
+	// Ended says that somebody knows the service to be deleted, or recovered as a new incarnation.
+	Ended bool
+	// Silent lists the cluster's nodes, and the recorded voters, that did not answer.
+	Silent []id.Node
+	// CatalogRead says that the catalog itself answered, and not a node's mirror of
+	// it. RecordedVoters are those that it lists.
+	CatalogRead    bool
+	RecordedVoters []id.Node
+}
+
+type inquiry struct {
+	wanted, running bool
+	findings        *Findings // of the last that ended
+	endedAt         time.Duration
+	again           retry
+}
+
+// NextInquiry reports whether the caller is to begin an inquiry now. Each must be
+// ended by [Group.Inquired].
+func (g *Group) NextInquiry() bool {
+	begin := g.err == nil && g.inquiry.wanted
+	if begin {
+		g.inquiry.wanted, g.inquiry.running = false, true
+	}
+	return begin
+}
+
+// Inquired ends an inquiry.
+func (g *Group) Inquired(now time.Duration, findings Findings) {
+	g.run(now, func() {
+		q := &g.inquiry
+		q.running, q.findings, q.endedAt = false, &findings, now
+		if g.roster != nil && findings.Latest.Index > g.roster.At.Index {
+			g.survey.resend.reset() // to greet the new contacts
+		}
+	})
+}
+
+// confirmCurrent reports whether a recent inquiry shows that the group has not
+// moved on from the rosters that this member knows. If not, it asks for another.
+func (g *Group) confirmCurrent() bool {
+	q := &g.inquiry
+	if q.findings != nil && g.now-q.endedAt < findingsLifetime {
+		if g.survey.problem = g.objection(q.findings); g.survey.problem == "" {
+			return true
+		}
+	}
+	if !q.running && g.retryDue(&q.again, 0) {
+		q.wanted = true
+	}
+	return false
+}
+
+// objection says why findings do not let this member go on, or is empty if they do.
+func (g *Group) objection(f *Findings) string {
+	known := f.Latest.Index <= g.roster.At.Index || slices.ContainsFunc(g.knownRosters(), func(r *Roster) bool { return r.At == f.Latest })
+	recordedVoterSilent := slices.ContainsFunc(f.RecordedVoters, func(node id.Node) bool { return slices.Contains(f.Silent, node) })
+	switch {
+	case f.Ended:
+		return "the service has been deleted or recovered"
+	case !known:
+		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
+	case len(f.Silent) <= g.roster.F, f.CatalogRead && !recordedVoterSilent:
+		return ""
+	case f.CatalogRead:
+		return "after a restart it must make sure that the group has not moved, and has not heard from " + listNodes(f.Silent)
+	}
+	return "after a restart it must make sure that the group has not moved, and has heard neither from the catalog nor from " + listNodes(f.Silent)
+}
+
+// lookForGroup keeps a former member from waiting for ever for others that have left too.
+func (g *Group) lookForGroup() {
+	q := &g.inquiry
+	at := g.survey.leaderSeen + electionPatience
+	if q.findings != nil {
+		at = max(at, q.endedAt+strandedInquiryInterval)
+	}
+	if !q.running && g.due(at) {
+		q.wanted = true
+	}
+}
+
+func listNodes(nodes []id.Node) string {
+	const most = 8
+	var names []string
+	for _, node := range nodes[:min(len(nodes), most)] {
+		names = append(names, string(node))
+	}
+	if len(nodes) > most {
+		names = append(names, fmt.Sprintf("and %d more", len(nodes)-most))
+	}
+	return strings.Join(names, ", ")
+}
+
+// Recorded tells the Group which voters the catalog lists.
+func (g *Group) Recorded(now time.Duration, voters []id.Node) {
+	g.run(now, func() { g.recorded = voters })
+}
+
+// keepsRecordedVoters reports whether f+1 of the voters that the catalog lists
+// would remain. So a group never gets so far ahead of its record that former
+// members could take the record for proof that they are still the group.
+func (g *Group) keepsRecordedVoters(next *Roster) bool {
+	kept := slices.DeleteFunc(next.VoterNodes(), func(node id.Node) bool { return !slices.Contains(g.recorded, node) })
+	return len(kept) > next.F
+}
+
+// VoterNodes returns the sorted nodes of the voters, and of the members that are
+// about to get their votes back after a crash. It is what the catalog records.
+func (r *Roster) VoterNodes() []id.Node {
+	var nodes []id.Node
+	for _, m := range r.Members {
+		if m.Voter || m.Returning {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// SavedRoster returns the committed roster in the state that a Group keeps beside
+// its log, or nil. It is how a node answers an inquiry, even if it runs no Group.
+func SavedRoster(state []byte) *Roster {
+	var saved durable
+	if decode(state, &saved) != nil {
+		return nil
+	}
+	return saved.roster
+}

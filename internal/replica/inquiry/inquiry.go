@@ -1,0 +1,243 @@
+// Package inquiry asks the catalog and all the cluster's nodes whether a group has
+// moved on, for a member that has restarted and finds no leader. It only gathers
+// the answers. The group decides what they prove: see [group.Findings].
+//
+// The inquiries that are wanted at one time share a round, so a node that restarts
+// with thousands of services makes few calls to each peer. A Service has one worker,
+// which has no goroutine between rounds.
+package inquiry
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	method = "replica.inquiry"
+	// timeout is how long the catalog, or a node that is alive, may take to answer. A
+	// node that has just started also gives its peers that long to connect.
+	timeout = 2 * time.Second
+	// maxRoundServices keeps a call and its reply small.
+	maxRoundServices = 1000
+	maxCatalogReads  = 64
+)
+
+// Catalog is the node's mirror, and its way to read the catalog itself.
+type Catalog interface {
+	Fetch(ctx context.Context, name string) (catalog.Service, error)
+	Service(name string) (catalog.Service, bool)
+	Nodes() []catalog.Node
+	Revoked(id.Node) bool
+}
+
+// Service makes one node's inquiries, and answers those of others. It is safe for concurrent use.
+type Service struct {
+	peers   *peer.Mesh
+	catalog Catalog
+	logs    func() (*wal.WAL, error)
+
+	connectedBy time.Time
+	worker      *notify.Worker
+	ctx         context.Context
+	cancel      context.CancelFunc
+
+	mu      sync.Mutex
+	waiting []request
+}
+
+type request struct {
+	service id.Service
+	done    func(group.Findings)
+}
+
+type question struct {
+	Services []id.Service
+	// WantNodes is set if the asker could not read the catalog, so that its list of nodes may be old.
+	WantNodes bool
+}
+
+type answer struct {
+	// Latest has an element for each service that the node knows anything of, by its place in the question.
+	Latest map[int]sighting
+	Nodes  []id.Node
+}
+
+// sighting is a committed roster that somebody knows of, and the nodes that may have it.
+type sighting struct {
+	At    group.Position
+	Nodes []id.Node
+	Ended bool // the incarnation is over, which is later than any roster
+}
+
+func later(a, b sighting) sighting {
+	if b.Ended || !a.Ended && b.At.Index > a.At.Index {
+		return b
+	}
+	return a
+}
+
+// New returns a Service that answers its peers from the node's log and mirror.
+func New(peers *peer.Mesh, mirror Catalog, logs func() (*wal.WAL, error)) *Service {
+	s := &Service{peers: peers, catalog: mirror, logs: logs, connectedBy: time.Now().Add(timeout)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.worker = notify.NewWorker(s.runRound)
+	peer.HandleJSON(peers, method, s.answer)
+	return s
+}
+
+// Stop returns once no round is running. Inquiries that still wait are never ended.
+func (s *Service) Stop() {
+	s.cancel()
+	s.worker.Stop()
+}
+
+// Inquire calls done, on another goroutine, with what is found after this call began.
+func (s *Service) Inquire(service id.Service, done func(group.Findings)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting = append(s.waiting, request{service, done})
+	s.worker.Raise()
+}
+
+// answer fails if the log cannot be read, so that the node counts as silent and not as knowing nothing.
+func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, error) {
+	logs, err := s.logs()
+	if err != nil {
+		return answer{}, err
+	}
+	a, names := answer{Latest: map[int]sighting{}}, logs.Names()
+	for i, service := range q.Services {
+		seen := s.mirrored(service)
+		if _, found := slices.BinarySearch(names, service.String()); found {
+			if roster := group.SavedRoster(logs.Log(service.String()).State()); roster != nil {
+				seen = later(seen, sighting{At: roster.At, Nodes: append(roster.VoterNodes(), s.peers.Self())})
+			}
+		}
+		if seen.At.Index != 0 || seen.Ended {
+			a.Latest[i] = seen
+		}
+	}
+	if q.WantNodes {
+		a.Nodes = s.knownNodes()
+	}
+	return a, nil
+}
+
+func (s *Service) mirrored(service id.Service) sighting {
+	record, _ := s.catalog.Service(service.Name)
+	if record.ID != service {
+		return sighting{Ended: record.ID.Incarnation > service.Incarnation}
+	}
+	at := group.Position{Index: record.Voting.Index, Term: record.Voting.Term}
+	return sighting{At: at, Nodes: record.Members, Ended: record.State == catalog.Deleted}
+}
+
+// knownNodes includes those that have called this node, which a mirror on an old disk may not list.
+func (s *Service) knownNodes() []id.Node {
+	nodes := s.peers.Callers()
+	for _, node := range s.catalog.Nodes() {
+		nodes = append(nodes, node.Name)
+	}
+	return nodes
+}
+
+func (s *Service) runRound() {
+	s.mu.Lock()
+	n := min(len(s.waiting), maxRoundServices)
+	requests := s.waiting[:n]
+	if s.waiting = slices.Clone(s.waiting[n:]); len(s.waiting) > 0 {
+		s.worker.Raise()
+	}
+	s.mu.Unlock()
+	if n == 0 {
+		return
+	}
+
+	var q question
+	var recorded []id.Node
+	findings := s.readCatalog(requests)
+	for i, r := range requests {
+		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead
+		recorded = append(recorded, findings[i].RecordedVoters...)
+	}
+	answers, nodes := s.askNodes(q, recorded)
+	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
+	for i, r := range requests {
+		seen := s.mirrored(r.service)
+		for _, a := range answers {
+			seen = later(seen, a.Latest[i])
+		}
+		f := findings[i]
+		f.Latest, f.Contacts, f.Ended, f.Silent = seen.At, seen.Nodes, seen.Ended, silent
+		r.done(f)
+	}
+}
+
+// readCatalog also brings the mirror's records of the services up to date.
+func (s *Service) readCatalog(requests []request) []group.Findings {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	findings := make([]group.Findings, len(requests))
+	var reads errgroup.Group
+	reads.SetLimit(maxCatalogReads)
+	for i, r := range requests {
+		reads.Go(func() error {
+			if record, err := s.catalog.Fetch(ctx, r.service.Name); err == nil && record.ID == r.service {
+				findings[i] = group.Findings{CatalogRead: true, RecordedVoters: record.Voting.Voters}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // a read that fails leaves its findings empty
+	return findings
+}
+
+// askNodes asks the given nodes and all that this one knows. It returns the answers,
+// and the sorted names of every node that was asked or that an answer named.
+func (s *Service) askNodes(q question, nodes []id.Node) (map[id.Node]answer, []id.Node) {
+	all := map[id.Node]bool{}
+	for _, node := range append(s.knownNodes(), nodes...) {
+		all[node] = true
+	}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answers := map[id.Node]answer{}
+	for _, node := range slices.Collect(maps.Keys(all)) {
+		calls.Go(func() {
+			a, err := s.ask(node, q)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers[node] = a
+			for _, named := range a.Nodes {
+				all[named] = true
+			}
+		})
+	}
+	calls.Wait()
+	maps.DeleteFunc(all, func(node id.Node, _ bool) bool { return s.catalog.Revoked(node) })
+	return answers, slices.Sorted(maps.Keys(all))
+}
+
+func (s *Service) ask(node id.Node, q question) (answer, error) {
+	starting, cancel := context.WithDeadline(s.ctx, s.connectedBy)
+	defer cancel()
+	_ = s.peers.Await(starting, node) // if it is still down, the call says so
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	return peer.CallJSON[answer](ctx, s.peers, node, method, q)
+}
