@@ -18,6 +18,7 @@ const (
 	SkipsSyncs               // I7: entries are acknowledged before they are durable
 	SkipsCheckpoints         // I7: checkpoints are reported and not made
 	DriftsTooFar             // I9: clocks run at half speed, or at double
+	SkipsInquiries           // I8: members that have all restarted ask nobody whether the group has moved
 )
 
 // provoke adds the circumstances in which a bug shows, if they are otherwise so

@@ -197,6 +197,9 @@ func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true 
 
 func (c *checker) event(n *node, kind string) {
 	r := c.record(n)
+	if kind == "recovered" && n.disk.former && c.roster.On(n.name) == nil {
+		c.w.failf("I8: %s is a former member, and has recovered the group that it left", n.name)
+	}
 	if kind == "resumed" {
 		last := r.members[n.group.Standing().Self]
 		if last != n.disk.lastMember || !r.stoppedCleanly[last] {

@@ -17,13 +17,17 @@ func (w *world) scheduleFaults() {
 	var faults []func(*node)
 	for _, fault := range []func(*node){
 		w.crash, w.crash, w.crashAll, w.stopCleanly, w.stopAllCleanly, w.restartGroup, w.failDisk, w.slowDisk,
-		w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages, w.suspect,
+		w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages, w.suspect, w.loseCatalog,
 	} {
 		if !w.oneIn(3) {
 			faults = append(faults, fault)
 		}
 	}
-	faults = append(faults, w.copyDisk)
+	faults = append(faults, w.copyDisk, w.returnFormerMembers)
+	if w.Migrates {
+		w.every(10*time.Second, w.copyAllDisks)
+		w.every(3*time.Second, func() { w.returnFormerMembers(nil) })
+	}
 	if w.service != nil {
 		for _, fault := range []func(*node){w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary} {
 			if !w.oneIn(3) {
@@ -55,7 +59,7 @@ func (w *world) tempt(n *node) {
 
 func (w *world) heal() {
 	w.note("heal", "")
-	w.storm, w.network.lossPercent = false, 0
+	w.storm, w.network.lossPercent, w.catalog.downUntil = false, 0, 0
 	for _, n := range w.nodes {
 		n.failing, n.slowUntil = false, 0
 		n.disk.SetFault(nil)

@@ -28,6 +28,8 @@ type medium struct {
 	lastMember int
 	// rotten is set while its volume may hold damage, and distrusted once some is found.
 	rotten, distrusted bool
+	// former is set if it was put back after its node had left the group.
+	former bool
 }
 
 func (m medium) clone() medium {
@@ -272,6 +274,9 @@ func (n *node) step(input func(*group.Group)) {
 	n.scheduleSync()
 	n.scheduleTask()
 	n.scheduleForesight()
+	if n.group == g && g.NextInquiry() {
+		n.inquire()
+	}
 }
 
 // propose returns the group's refusal, if there is one.

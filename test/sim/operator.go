@@ -40,6 +40,10 @@ func (w *world) operate() {
 		w.steward.step(leader)
 		return
 	}
+	if w.Migrates && w.storm {
+		w.migrate(leader, roster)
+		return
+	}
 	n := w.anyNode()
 	c := group.Change{Node: n.name, Site: n.site, Kind: []group.Kind{group.Full, group.Witness}[w.rng.IntN(2)]}
 	switch {

@@ -38,6 +38,7 @@ func newScene(t *testing.T, f int) *scene {
 	s.primary.found()
 	w.hints = []id.Node{s.primary.name, s.backup.name}
 	w.every(10*time.Millisecond, w.serveClients)
+	w.every(50*time.Millisecond, w.publishVoters)
 	for i, n := range w.nodes[1 : 2*f+1] {
 		kind := group.Full
 		if i >= f {

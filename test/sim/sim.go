@@ -54,6 +54,9 @@ type Config struct {
 	GroupOnly bool
 	// Foresees has a service's backups decode entries ahead of their commit.
 	Foresees bool
+	// Migrates has the group keep moving across twice as many nodes as it needs, and
+	// those that it has left come back on any disk that they ever had.
+	Migrates bool
 	Bug      Bug
 	// Trace, if set, is told each fault and event.
 	Trace io.Writer
@@ -69,7 +72,7 @@ type Result struct {
 
 const (
 	groupStorm, serviceStorm = 40 * time.Second, 25 * time.Second
-	maxNodes                 = 7
+	maxNodes                 = 11
 	// patience bounds how long a group without faults may take to settle.
 	patience = time.Minute
 )
@@ -87,7 +90,9 @@ type world struct {
 	service *service // nil in a run of the group only
 	steward *steward // nil if changes are asked for at random
 	faults  []func(*node)
-	hints   []id.Node // what the catalog would say of the members
+	history []map[*node]medium // all the disks at earlier moments, if the group migrates
+	hints   []id.Node          // what the catalog would say of the members
+	catalog catalog
 
 	now     time.Duration
 	agenda  agenda
@@ -104,7 +109,9 @@ func Run(config Config) (Result, error) {
 	w := newWorld(config, rng, []int{0, 1, 1, 1, 2, 2}[rng.IntN(6)])
 	w.form()
 
-	w.storm = true
+	if w.storm = true; config.Migrates {
+		w.travel()
+	}
 	w.scheduleFaults()
 	w.provoke()
 	if config.GroupOnly {
@@ -128,13 +135,16 @@ func newWorld(config Config, rng *rand.Rand, f int) *world {
 	w.retain = []int64{0, 8 << 10, 1 << 20}[rng.IntN(3)]
 	w.checker = newChecker(w)
 	sites := 2*f + 2
+	if config.Migrates {
+		sites = 4*f + 2
+	}
 	for i := range sites + 1 {
 		n := newNode(w, i, id.Site(fmt.Sprintf("site%d", i%sites)))
 		w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	}
 	w.network = newNetwork(w)
 	if !config.GroupOnly {
-		if w.service = newService(w); w.oneIn(2) {
+		if w.service = newService(w); w.oneIn(2) && !config.Migrates {
 			w.steward = &steward{w: w, maxCopies: f + 1 + rng.IntN(3)}
 		}
 	}
@@ -148,6 +158,7 @@ func (w *world) form() {
 	}
 	w.nodes[0].found()
 	w.every(150*time.Millisecond, w.operate)
+	w.every(50*time.Millisecond, w.publishVoters)
 	w.every(40*time.Millisecond, w.serveClients)
 	if w.service != nil {
 		w.every(200*time.Millisecond, w.service.arrive)

@@ -95,6 +95,11 @@ func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
 	explore(t, Config{Foresees: true}, "foreseen", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
 }
 
+func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{GroupOnly: true, Migrates: true}, "former group", "former quorum", "inquiry", "no catalog", "recovered", "resumed", "removed")
+}
+
 func TestASeedReplays(t *testing.T) {
 	t.Parallel()
 	first := chosenSeed()
@@ -127,6 +132,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"SkipsSyncs":           {SkipsSyncs, "I7: entry"},
 		"SkipsCheckpoints":     {SkipsCheckpoints, "cannot be rebuilt"},
 		"DriftsTooFar":         {DriftsTooFar, "I9"},
+		"SkipsInquiries":       {SkipsInquiries, "is a former member"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -134,7 +140,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			runs.SetLimit(4)
 			for seed := uint64(0); seed < maxSeeds && found.Err() == nil; seed++ {
 				runs.Go(func() error {
-					if _, err := Run(Config{Seed: seed, Bug: c.bug}); err != nil && strings.Contains(err.Error(), c.want) {
+					if _, err := Run(Config{Seed: seed, Bug: c.bug, Migrates: c.bug == SkipsInquiries}); err != nil && strings.Contains(err.Error(), c.want) {
 						return err
 					}
 					return nil
