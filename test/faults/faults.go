@@ -7,8 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/driftwell/driftwell/internal/devcluster"
 )
 
@@ -102,15 +100,8 @@ func blackout(b *Blow) (mend func()) {
 			targets = append(targets, machine.Name)
 		}
 	}
-	all := func(action func(context.Context, string) error) {
-		var group errgroup.Group
-		for _, target := range targets {
-			group.Go(func() error { return action(b.context(), target) })
-		}
-		b.cluster.Must(group.Wait())
-	}
-	all(b.cluster.PowerOff)
-	return func() { all(b.cluster.Start) }
+	Together(b.cluster, b.cluster.PowerOff, targets...)
+	return func() { Together(b.cluster, b.cluster.Start, targets...) }
 }
 
 func (b *Blow) signalApps(signal syscall.Signal) {

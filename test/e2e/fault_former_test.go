@@ -1,0 +1,163 @@
+package e2e_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/faults"
+	"github.com/driftwell/driftwell/test/load"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// comeback says what else is wrong when former members start again.
+type comeback struct {
+	name              string
+	cutOff, noCatalog bool
+	// cleanStop has all their disks saved after a clean stop, so that they hold each other's proofs of it.
+	cleanStop bool
+}
+
+func upWithShortDeadline(t *testing.T, topology devcluster.Topology) *rig.Cluster {
+	return rig.UpWith(t, devcluster.Options{Topology: topology, Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
+}
+
+// play starts the former members together under load, and demands that they never serve, and are cleaned up.
+func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []string) {
+	c, ctx := s.Cluster, s.Cluster.T.Context()
+	clients.Writes(20)
+	if how.noCatalog {
+		c.Must(c.PowerOff(ctx, devcluster.Catalog))
+	}
+	if how.cutOff {
+		for _, from := range former {
+			for _, to := range present {
+				c.Must(c.Cut(ctx, from, to, false))
+			}
+		}
+	}
+	faults.Together(c, c.Start, former...)
+	if how.cutOff {
+		there := &rig.Service{Cluster: c.At(former[0]), Name: s.Name}
+		there.Await("the former members to say why they wait", func(reported status.Service) bool {
+			if reported.Primary.Node != "" {
+				c.T.Fatalf("the former members have a primary: %+v", reported)
+			}
+			return strings.Contains(reported.Problem, "has not moved") || strings.Contains(reported.Problem, "changed its members")
+		})
+		s.Expect("503 unavailable", former[0], "GET /stalls/1", "")
+		c.Must(c.Heal(ctx))
+	}
+	faults.AwaitCleanup(s, former...)
+	clients.Writes(50)
+	clients.Check(check.Options{})
+	for _, member := range s.AwaitRedundant().Members {
+		if !slices.Contains(present, string(member.Node)) {
+			c.T.Errorf("%s is a member again", member.Node)
+		}
+	}
+	s.Verify()
+}
+
+// The service leaves a, b and c for d, e and f, across an ocean. Then the former members start together:
+// one on an old disk, one on an empty one, and one on the disk that it had when it lost power.
+func TestFormerMembersDoNotReviveTheGroup(t *testing.T) {
+	t.Parallel()
+	for _, how := range []comeback{
+		{name: "with nothing else wrong"},
+		{name: "cut off", cutOff: true},
+		{name: "with proofs and no catalog", cleanStop: true, noCatalog: true},
+		{name: "with proofs and no catalog, cut off", cleanStop: true, noCatalog: true, cutOff: true},
+	} {
+		t.Run(how.name, func(t *testing.T) {
+			t.Parallel()
+			topology := rig.Sites(250*time.Millisecond, "a", "b", "c", "d", "e", "f")
+			rtt := topology.RTTMillis
+			rtt["a"]["b"], rtt["a"]["c"], rtt["b"]["c"], rtt["d"]["e"], rtt["d"]["f"], rtt["e"]["f"] = 5, 9, 9, 5, 9, 9
+			c := upWithShortDeadline(t, topology)
+			s := c.Deploy(rig.Quaystall().With(rig.Spec{"placement": "manual"}), "--primary", "a")
+			former, present := []string{"c-1", "b-1", "a-1"}, []string{"d-1", "e-1", "f-1"}
+			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
+			s.Await("members at a, b and c", func(reported status.Service) bool {
+				return len(reported.Members) == 3 && reported.Member("b-1").Voter && reported.Member("c-1").Voter && reported.Redundant
+			})
+
+			saved := []string{"a-1"}
+			if how.cleanStop {
+				saved = former
+				faults.Together(c, c.Stop, former...)
+			}
+			faults.Together(c, c.SaveDisk, saved...)
+			if how.cleanStop {
+				faults.Together(c, c.Start, former...)
+				s.AwaitRedundant()
+			} else {
+				faults.Together(c, c.PowerOff, "c-1")
+			}
+			faults.Abandon(s, former...)
+			for _, node := range former {
+				c.Run("node", "drain", "--undo", node)
+			}
+			faults.Together(c, c.RestoreDisk, saved...)
+			if !how.cleanStop {
+				faults.Together(c, c.Wipe, "b-1")
+			}
+			how.play(s, clients, former, present)
+		})
+	}
+}
+
+// With f = 0, one former member on an old disk would be a whole group.
+func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
+	t.Parallel()
+	for _, how := range []comeback{
+		{name: "with nothing else wrong"},
+		{name: "cut off", cutOff: true},
+		{name: "with no catalog", noCatalog: true},
+		{name: "with no catalog, cut off", noCatalog: true, cutOff: true},
+	} {
+		t.Run(how.name, func(t *testing.T) {
+			t.Parallel()
+			c := upWithShortDeadline(t, rig.Sites(250*time.Millisecond, "a", "b"))
+			s := c.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
+			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
+			faults.Together(c, c.SaveDisk, "a-1")
+			c.Run("move", s.Name, "--primary", "b")
+			c.Run("copy", "remove", s.Name, "--site", "a")
+			faults.Abandon(s)
+			faults.Together(c, c.RestoreDisk, "a-1")
+			how.play(s, clients, []string{"a-1"}, []string{"b-1"})
+		})
+	}
+}
+
+// Making sure that it has not moved must not keep a group from coming back by itself.
+func TestAWholeGroupRestartsWithEitherTheCatalogOrMostNodes(t *testing.T) {
+	t.Parallel()
+	for name, gone := range map[string][]string{
+		"without the catalog and one node": {devcluster.Catalog, "d-1"},
+		"without any other node":           {"d-1", "e-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d", "e"))
+			s := c.Deploy(rig.Quaystall().With(rig.Spec{"sites": []string{"a", "b", "c"}}), "--primary", "a")
+			members := []string{"a-1", "b-1", "c-1"}
+			faults.Together(c, c.PowerOff, gone...)
+			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight, Gateways: c.Gateways()[:3]})
+			for _, halt := range []func(context.Context, string) error{c.Stop, c.PowerOff} {
+				clients.Writes(20)
+				faults.Together(c, halt, members...)
+				faults.Together(c, c.Start, members...)
+			}
+			clients.Writes(50)
+			clients.Check(check.Options{})
+			s.Verify()
+		})
+	}
+}
