@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,7 +20,7 @@ import (
 const defaultSeeds = 60
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed; 0 picks one at random")
+	firstSeed = flag.Uint64("seed", 0, "the first seed, to replay a run; by default a new one is drawn")
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run, in parallel")
 	trace     = flag.Bool("events", false, "print each fault and event; use with -seeds 1")
 )
@@ -30,22 +31,35 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func chosenSeed() uint64 {
-	if *firstSeed == 0 {
-		return rand.Uint64N(1 << 40)
+// chooseSeed returns the first seed for a test, and logs how to run it again.
+func chooseSeed(t *testing.T) uint64 {
+	seed := *firstSeed
+	if seed == 0 {
+		seed = 1 + rand.Uint64N(1<<40)
 	}
-	return *firstSeed
+	t.Logf("to replay: -run '^%s$' -seed %d -seeds %d", t.Name(), seed, *seeds)
+	return seed
 }
 
 // explore runs a range of seeds, and demands that between them they got as far as each goal.
+// Some goals are rare, so it goes on to further seeds until it has seen them all.
 func explore(t *testing.T, config Config, goals ...string) {
-	first := chosenSeed()
-	t.Logf("-seed %d -seeds %d", first, *seeds)
-	var (
-		runs   errgroup.Group
-		mu     sync.Mutex
-		counts = map[string]int{}
-	)
+	const maxRanges = 10
+	first, counts := chooseSeed(t), map[string]int{}
+	for i := uint64(0); i == 0 || len(goals) > 0 && i < maxRanges && !t.Failed(); i++ {
+		runSeeds(t, config, first+i**seeds, counts)
+		goals = slices.DeleteFunc(goals, func(goal string) bool { return counts[goal] > 0 || *seeds < defaultSeeds })
+	}
+	t.Log(counts)
+	if len(goals) > 0 {
+		t.Errorf("no run got as far as %q", goals)
+	}
+}
+
+// runSeeds adds what happened in a range of seeds to counts.
+func runSeeds(t *testing.T, config Config, first uint64, counts map[string]int) {
+	var runs errgroup.Group
+	var mu sync.Mutex
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+*seeds; seed++ {
 		runs.Go(func() error {
@@ -55,7 +69,7 @@ func explore(t *testing.T, config Config, goals ...string) {
 			}
 			result, err := Run(config)
 			if err != nil {
-				t.Error(err)
+				t.Errorf("%v\nto see it: -run '^%s$' -seed %d -seeds 1 -events", err, t.Name(), seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -66,12 +80,6 @@ func explore(t *testing.T, config Config, goals ...string) {
 		})
 	}
 	_ = runs.Wait()
-	t.Log(counts)
-	for _, goal := range goals {
-		if *seeds >= defaultSeeds && counts[goal] == 0 {
-			t.Errorf("no run got as far as %q", goal)
-		}
-	}
 }
 
 func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
@@ -102,7 +110,7 @@ func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 
 func TestASeedReplays(t *testing.T) {
 	t.Parallel()
-	first := chosenSeed()
+	first := chooseSeed(t)
 	for seed := first; seed < first+8; seed++ {
 		var traces [2]strings.Builder
 		config := Config{Seed: seed, GroupOnly: seed%4 == 0, Trace: &traces[0]}
@@ -118,7 +126,7 @@ func TestASeedReplays(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
-	const maxSeeds = 100
+	const maxSeeds = 1000
 	for name, c := range map[string]struct {
 		bug  Bug
 		want string
@@ -138,7 +146,8 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Parallel()
 			runs, found := errgroup.WithContext(t.Context())
 			runs.SetLimit(4)
-			for seed := uint64(0); seed < maxSeeds && found.Err() == nil; seed++ {
+			first := chooseSeed(t)
+			for seed := first; seed < first+maxSeeds && found.Err() == nil; seed++ {
 				runs.Go(func() error {
 					if _, err := Run(Config{Seed: seed, Bug: c.bug, Migrates: c.bug == SkipsInquiries}); err != nil && strings.Contains(err.Error(), c.want) {
 						return err
