@@ -25,6 +25,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The gateway](gateway.md) | How is a new primary found without a storm? |
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
+| [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
 | [The read path](read-path.md) | Where does a read's time go, and how was it cut? |
 
 | Moving | |

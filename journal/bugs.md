@@ -487,3 +487,15 @@ the ledger whatever the app does later. The death only kept effects from appeari
 connection, or has begun its answer, has promised that as much as one that answers and may go on in the background. Now the app is killed
 only if no answer has begun by the deadline, or if it no longer answers at all, and a missed deadline does not back off.
 Regression test: `TestWritesThatTheAppNeverAnswersCostOtherClientsNothing`.
+## capture: a first lookup that raced an advance left a torn file
+
+- **What.** A lookup was answered from the old version, and the kernel made its inode only after the advance had found none to
+  invalidate. The old size was then cached for a day, so the reader saw new bytes cut to the old length. An answer to `setattr` could do the
+  same, and an open could follow its lookup after the file had been replaced.
+- **Fix.** On a reader's mount only answers to `getattr` are cached, because the kernel drops one that a notification has overtaken.
+  That costs a round trip for each file that is looked up and not prefetched. A late open gets `ESTALE`, and the kernel looks again.
+- **Tests:** `TestCallsInFlightAcrossAnAdvance`, `TestAFileFoundBeforeAnAdvanceIsNotOpenedAfterItIsReplaced`.
+
+## reader: answers came from the reader's own stores through mmap
+
+See [tampering.md](tampering.md). **Tests:** `TestEveryChangeByAReaderIsFound`, `TestReadersShowNoCommitOfTheirOwn`.

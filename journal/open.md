@@ -21,4 +21,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
+- **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
+  ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
+
 ## Code and tests

@@ -53,8 +53,8 @@ no locks therefore ends as soon as the primary holds one.
 ## Snapshot readers
 
 After a start the next waits three times as long as that one took, so restarts take at most a quarter of the time.
-Containers that are replaced without having answered anything back off further, up to 30 s. Stores through mmap do
-not count as changes, since SQLite makes them in order to read; so a read that changes state only in that way is not noticed.
+Containers that are replaced without having answered anything back off further, up to 30 s. [tampering.md](tampering.md)
+says what counts as a change to their files.
 
 ## What a read costs
 

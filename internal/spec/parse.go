@@ -88,6 +88,7 @@ func (s *Spec) read(root value) {
 		"f":           scalar(&s.F, between(0, maxF)),
 		"copies":      scalar(&s.Copies, between(1, maxCopies)),
 		"readers":     scalar(&s.Readers, parseReaders),
+		"disposable":  set(&s.Disposable, parseFileName),
 		"staleness":   duration(&s.Staleness),
 		"scratch":     list(&s.Scratch, s.parseScratch),
 		"command":     list(&s.Command, anyText),
@@ -242,6 +243,13 @@ func (s *Spec) parseScratch(text string) (string, error) {
 		}
 	}
 	return dir, nil
+}
+
+func parseFileName(text string) (string, error) {
+	if text != path.Base(text) || !filepath.IsLocal(text) {
+		return "", fmt.Errorf("%q is not a file's name without its directory, such as lock.mdb", text)
+	}
+	return text, nil
 }
 
 func parseLevel(text string) (consistency.Level, error) {

@@ -37,6 +37,8 @@ type Spec struct {
 	// Copies is the most full copies at once, those in transit included.
 	Copies  int     `json:"copies"`
 	Readers Readers `json:"readers"`
+	// Disposable names the files that readers may store into through mmap, in any directory.
+	Disposable []string `json:"disposable,omitempty"`
 	// Staleness is the bound of bounded-staleness reads.
 	Staleness time.Duration `json:"staleness_ns"`
 	// Scratch holds clean paths relative to State, none inside another.

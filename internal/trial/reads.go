@@ -2,10 +2,13 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
 // idleWatch is how long an app is left alone, to see whether it writes unasked.
@@ -19,7 +22,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 	}
 	defer now.Close()
 	return t.withSuccessor(ctx, now, afterAnswer, func(next successor) error {
-		change, err := next.changeDuring(func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
+		change, err := next.changeDuring(ctx, nil, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
 		if change != "" {
 			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do, and has its readers "+
 				"replaced over and over. If the file is a log or a cache, put it under `scratch`.", change))
@@ -28,7 +31,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 			return err
 		}
 		for _, read := range t.reads {
-			if err := t.tryRead(next, read); err != nil {
+			if err := t.tryRead(ctx, next, read); err != nil {
 				return err
 			}
 		}
@@ -40,11 +43,11 @@ func (t *trial) tryReads(ctx context.Context) error {
 	})
 }
 
-func (t *trial) tryRead(next successor, read Sample) error {
+func (t *trial) tryRead(ctx context.Context, next successor, read Sample) error {
 	var changes [2]string
 	for i := range changes {
 		var err error
-		if changes[i], err = next.changeDuring(func() { send(next.App, read, 1) }); err != nil {
+		if changes[i], err = next.changeDuring(ctx, read.build(1), func() { send(next.App, read, 1) }); err != nil {
 			return err
 		}
 	}
@@ -60,22 +63,16 @@ func (t *trial) tryRead(next successor, read Sample) error {
 	return nil
 }
 
-// changeDuring describes a change to the files while f ran, if there was one.
-func (s successor) changeDuring(f func()) (string, error) {
-	s.mount.Settle()
-	before, err := listFiles(s.view)
-	if err != nil {
+// changeDuring describes a change to the files while f ran, if there was one that a reader must not make.
+// A store through mmap is described ever after. The read is the one that f sends, or nil.
+func (s successor) changeDuring(ctx context.Context, read *exchange.Request, f func()) (string, error) {
+	if _, err := s.mount.Settle(); err != nil {
 		return "", err
 	}
 	f()
-	if change := s.mount.Tampering(); change != "" {
-		return change, nil
-	}
-	after, err := listFiles(s.view)
-	for path := range after {
-		if _, existed := before[path]; !existed {
-			return fmt.Sprintf("made %q", path), nil
-		}
+	err := s.watch.Check(ctx, read, time.Hour)
+	if change, found := errors.AsType[tamper.Error](err); found {
+		return change.String(), nil
 	}
 	return "", err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -179,6 +180,7 @@ type successor struct {
 	*app.App
 	mount *capture.Mount
 	view  *volume.View
+	watch *tamper.Watch
 }
 
 // withSuccessor starts one at a view's version, which was cut at the moment that when describes.
@@ -192,6 +194,10 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 		return err
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
+	next.watch = tamper.NewWatch(tamper.Config{
+		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Disposable: new(tamper.Disposable),
+	})
+	defer next.watch.Close()
 	if next.App, err = s.start(ctx, next.mount); errors.As(err, &unhealthyError{}) {
 		return &recoveryError{when, err}
 	} else if err != nil {

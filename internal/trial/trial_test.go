@@ -79,7 +79,7 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"rewrites-and-dies":    {recovers: "failed: the notes are corrupt", live: "any"},
 		"rewrites-and-forgets": {recovers: "failed: as it did before any write", live: "any"},
 		"counts-reads":         {pure: `failed: "hits"`, live: `failed: "hits"`},
-		"makes-sessions":       {pure: `failed: made "session-`},
+		"makes-sessions":       {pure: `failed: made "session-`, live: "failed: could not stay up"},
 		"ticks":                {pure: "warning: no request at all", live: "failed: tick"},
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
 		"ticks-by-renaming": {pure: "warning: no request at all", live: "failed: could not stay up"},

@@ -12,6 +12,7 @@
 //	ANY  /echo          the request's method, URI, host, headers and body size, as JSON; ?log=TEXT prints that
 //	ANY  /events        server-sent events without end, or ?count=N of them; ?type= disguises and ?pad= lengthens them
 //	GET  /release       which release is running, on the state of which; see [EnvSchema]
+//	GET  /tick          what a background writer has saved; see [EnvTicker]
 //	GET  /visit         a read that changes a file
 //	POST /faults/crash  exits without answering
 //	POST /faults/hang   never answers
@@ -106,7 +107,11 @@ func start(name, dir string) (http.Handler, error) {
 			if err != nil {
 				return nil, err
 			}
-			return withWorkers(newHandler(m, dir))
+			t, err := startTicker(dir)
+			if err != nil {
+				return nil, err
+			}
+			return withWorkers(newHandler(m, t, dir))
 		}
 	}
 	return nil, fmt.Errorf("there is no app called %q", name)

@@ -63,7 +63,7 @@ type handler struct {
 	wedged atomic.Bool
 }
 
-func newHandler(m *market, dir string) http.Handler {
+func newHandler(m *market, t *ticker, dir string) http.Handler {
 	h := &handler{market: m, dir: dir, mux: http.NewServeMux()}
 	for pattern, e := range map[string]endpoint{
 		"GET /healthz":                  h.health,
@@ -79,6 +79,9 @@ func newHandler(m *market, dir string) http.Handler {
 		"/echo":                         echo,
 	} {
 		h.mux.Handle(pattern, e)
+	}
+	if t != nil {
+		h.mux.Handle("GET /tick", endpoint(t.answer))
 	}
 	if blobs, ok := m.store.(*blobStore); ok {
 		blobs.route(h.mux, m)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -26,7 +27,7 @@ const (
 )
 
 // instance is one container with its mount. The Reader's lock guards the fields
-// after app, which like mount is set before the instance becomes current.
+// after app, which like mount and watch is set before the instance becomes current.
 type instance struct {
 	launcher app.Launcher
 	live     bool
@@ -37,6 +38,7 @@ type instance struct {
 	origin *volume.View
 	held   []locks.Lock
 	mount  *capture.Mount
+	watch  *tamper.Watch
 	app    *app.App
 
 	at    *point        // whose view is not this instance's to use
@@ -64,16 +66,12 @@ func (in *instance) begin(now time.Time) *read {
 	return rd
 }
 
-// tamperingError says what a reader's app did to a replicated file.
-type tamperingError string
-
-func (e tamperingError) Error() string { return "it " + string(e) }
-
 // start launches a container at the newest point.
 func (r *Reader) start(now time.Time) {
 	if in := r.prepare(now); in != nil {
 		dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
-		r.goroutines.Go(func() { r.host(in, dir) })
+		disposable := r.disposable
+		r.goroutines.Go(func() { r.host(in, dir, disposable) })
 	}
 }
 
@@ -109,7 +107,7 @@ func (r *Reader) restart(now time.Time, in *instance) {
 }
 
 // host keeps a mount for an instance, and then for each of its heirs.
-func (r *Reader) host(in *instance, dir string) {
+func (r *Reader) host(in *instance, dir string, disposable *tamper.Disposable) {
 	view := in.origin
 	defer view.Close()
 	mount, err := capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger})
@@ -117,9 +115,12 @@ func (r *Reader) host(in *instance, dir string) {
 		r.ended(in, err)
 		return
 	}
+	watch := tamper.NewWatch(tamper.Config{
+		Mount: mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Disposable: disposable,
+	})
 	err = mount.HoldLocks(in.held)
 	for {
-		if in.mount = mount; err == nil {
+		if in.mount, in.watch = mount, watch; err == nil {
 			err = r.runApp(in, dir)
 		}
 		heir := r.heirOf(in)
@@ -130,6 +131,7 @@ func (r *Reader) host(in *instance, dir string) {
 		in, err = heir, mount.Advance(heir.origin, locks.Report{Held: heir.held})
 		in.origin.Close()
 	}
+	watch.Close()
 	if err := errors.Join(mount.Close(), os.Remove(dir)); err != nil {
 		r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
 	}
@@ -199,18 +201,18 @@ func (r *Reader) releaseLocksWithPrimary(mount *capture.Mount, held []locks.Lock
 var errLocksShutOut = errors.New("it did not start while the primary's locks were held")
 
 func awaitReady(in *instance) error {
+	began := time.Now()
 	err := in.app.WaitHealthy(in.ctx)
-	if !in.live {
-		in.mount.Settle() // a fresh process may recover, migrate and tidy as it likes
+	switch {
+	case err == nil:
+		return in.watch.Started(in.ctx, time.Since(began))
+	case !in.live:
 		return err
 	}
-	if tampering := in.mount.Tampering(); tampering != "" {
-		return tamperingError(tampering)
+	if changes, _ := in.mount.Tamperings(); len(changes) > 0 { // which says more than the failure does
+		return tamper.Error{Tampering: changes[0]}
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errLocksShutOut, err)
-	}
-	return nil
+	return fmt.Errorf("%w: %w", errLocksShutOut, err)
 }
 
 // install sends new reads to a container that has become ready.
@@ -273,7 +275,7 @@ func (r *Reader) condemn(now time.Time, in *instance, cause error) {
 }
 
 func eventKind(in *instance) string {
-	_, tampered := errors.AsType[tamperingError](in.cause)
+	_, tampered := errors.AsType[tamper.Error](in.cause)
 	switch {
 	case tampered && in.live, errors.Is(in.cause, errLocksShutOut):
 		return EventDemoted
@@ -314,7 +316,7 @@ func explain(kind string, in *instance) string {
 	case kind == EventRestarted && in.live:
 		return fmt.Sprintf("the live reader was restarted: %v", in.cause)
 	case kind == EventRestarted:
-		return fmt.Sprintf("a snapshot reader was replaced because %v after start-up; list requests that change files under `writes`, "+
+		return fmt.Sprintf("a snapshot reader was replaced because %v; list requests that change files under `writes`, "+
 			"put logs and caches under `scratch`, and make `health` a path that opens the app's store", in.cause)
 	}
 	return fmt.Sprintf("a reader failed, and reads go elsewhere: %v", in.cause)

@@ -108,11 +108,11 @@ func TestSQLiteUnderLoad(t *testing.T) {
 // LMDB shares its files between processes, but its writer would not see a live reader's
 // transactions. It keeps a write lock for as long as it is open, which gives it away.
 func TestLMDBIsReadRightlyWhateverTheSpecSays(t *testing.T) {
-	lmdb := images.App{Name: "lmdbapp", Package: "./internal/replica/reader/testdata/lmdbapp"}
 	for _, kind := range []spec.Readers{spec.ReadersLive, spec.ReadersSnapshot} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			g := newRig(t, imageOf(t, lmdb), kind)
+			g := newRig(t, imageOf(t, lmdbApp), kind)
+			g.declareDisposable("lock.mdb")
 			compareUnderLoad(g, "/value", 100, func() { g.post("/value", fmt.Sprint(rand.Uint64())) })
 			if kind == spec.ReadersLive {
 				g.wantEvent(EventDemoted, "keeps a write lock")
@@ -127,7 +127,7 @@ func TestOtherStoresUnderLoad(t *testing.T) {
 		if store.LiveReaders {
 			kinds = append(kinds, spec.ReadersLive)
 		} else if store.Name == "slow" {
-			continue // it writes in the background, so each of its readers is soon replaced
+			continue // it writes in the background, so its readers never answer
 		}
 		for _, kind := range kinds {
 			t.Run(store.Name+"/"+string(kind), func(t *testing.T) {

@@ -6,9 +6,9 @@
 // the answer is dropped and the read refused, so that it goes elsewhere.
 //
 // A running app remembers what it has read, so its files cannot simply change
-// beneath it. A snapshot reader, right for any app, therefore stays at one version
-// and is replaced by a fresh container when reads need a later one. It is also
-// replaced if it changes its files after start-up.
+// beneath it. A snapshot reader therefore stays at one version, and is replaced
+// by a fresh container when reads need a later one. It is also replaced if it
+// changes its files, as package tamper judges before each answer leaves.
 //
 // A live reader is one container whose files are moved on between reads. That
 // is right only for a store that is built to share files between processes,
@@ -23,9 +23,9 @@
 //  5. It is restarted if the primary took a write lock where it holds a lock, if
 //     a file that it has open loses a name, or if it holds a lock between reads
 //     that the primary does not.
-//  6. It is demoted to a snapshot reader if it writes to a replicated file other
-//     than through mmap, even at start-up, because the counters by which a store
-//     notices changes could then collide with the primary's.
+//  6. It is demoted to a snapshot reader if it changes its files, even at start-up.
+//     Undoing that is not enough, because the counters by which a store notices
+//     changes could then collide with the primary's.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine that decides all of this, one for each mount, and a brief
@@ -40,6 +40,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -93,11 +94,12 @@ type Reader struct {
 	goroutines sync.WaitGroup
 	wake       chan struct{}
 
-	mu        sync.Mutex
-	committed id.Version
-	newest    *point        // nil if there is none
-	unshown   locks.History // the write locks taken since newest
-	lockout   lockout
+	mu         sync.Mutex
+	committed  id.Version
+	newest     *point        // nil if there is none
+	unshown    locks.History // the write locks taken since newest
+	lockout    lockout
+	disposable *tamper.Disposable
 
 	current, starting *instance // either may be nil
 	alive             int       // those two, and the ones that are finishing their reads
@@ -115,7 +117,7 @@ func New(cfg Config) *Reader {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), pace: newPace(), told: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), pace: newPace(), disposable: new(tamper.Disposable), told: make(map[string]time.Time)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.run)
 	return r

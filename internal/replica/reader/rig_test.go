@@ -31,6 +31,8 @@ const patience = 60 * time.Second
 
 var sqlApp = images.App{Name: "sqlapp", Package: "./internal/replica/reader/testdata/sqlapp"}
 
+var lmdbApp = images.App{Name: "lmdbapp", Package: "./internal/replica/reader/testdata/lmdbapp"}
+
 func TestMain(m *testing.M) {
 	container.Init()
 	capture.Init()
@@ -231,4 +233,12 @@ func (g *rig) wantEvent(kind, part string) {
 		defer g.eventMu.Unlock()
 		return slices.ContainsFunc(g.events, func(e string) bool { return strings.HasPrefix(e, kind) && strings.Contains(e, part) })
 	})
+}
+
+// declareDisposable does what the spec's key does.
+func (g *rig) declareDisposable(names ...string) {
+	launcher := g.cfg.Launcher
+	launcher.Spec.Disposable = names
+	g.Switch(launcher)
+	g.commit(true)
 }

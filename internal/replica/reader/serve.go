@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
 // maxReads bounds the reads that wait, and those that run in one container.
@@ -58,13 +60,17 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		return nil, r.refusal(atLeast)
 	}
 	answer, err := rd.in.app.Do(req)
-	if err := r.finish(rd, err); err != nil {
+	if err := r.finish(ctx, rd, req, err); err != nil {
 		if answer != nil {
 			answer.Body.Close()
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return nil, &exchange.Refused{Code: r.absence(), Reason: "the reader gave no usable answer: " + err.Error()}
+		code := r.absence()
+		if errors.Is(err, tamper.ErrUndecided) {
+			code = exchange.Starting
+		}
+		return nil, &exchange.Refused{Code: code, Reason: "the reader gave no usable answer: " + err.Error()}
 	}
 	answer.Version = rd.version
 	answer.Timing = exchange.Timing{Queue: rd.began.Sub(arrived), App: time.Since(rd.began)}
@@ -130,26 +136,22 @@ func (r *Reader) admitWaiters(now time.Time) {
 }
 
 // finish ends a turn, and returns why its answer must be dropped, if it must.
-func (r *Reader) finish(rd *read, appErr error) error {
+func (r *Reader) finish(ctx context.Context, rd *read, req *exchange.Request, appErr error) error {
 	in := rd.in
 	// Another read may be the culprit, but this one could have seen its change.
-	tampering, mountErr := in.mount.Tampering(), in.mount.Err()
+	verdict := in.watch.Check(ctx, req, req.MaxWait-time.Since(rd.began))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	delete(in.reads, rd)
 	r.pace.noteRead(now.Sub(rd.began))
-	err := appErr
+	err := cmp.Or(verdict, appErr)
 	switch {
-	case tampering != "":
-		err = tamperingError(tampering)
-		r.condemn(now, in, err)
-	case mountErr != nil:
-		err = mountErr
-		r.condemn(now, in, err)
+	case verdict != nil && !errors.Is(verdict, tamper.ErrUndecided):
+		r.condemn(now, in, verdict)
 	case errors.Is(appErr, app.ErrTimeout): // it may be reading still, so it can never be drained
-		r.condemn(now, in, err)
+		r.condemn(now, in, appErr)
 	}
 	if err == nil {
 		r.stats.Served++

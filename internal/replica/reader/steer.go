@@ -178,8 +178,5 @@ func moveMount(mount *capture.Mount, to *volume.View, report locks.Report) error
 		time.Sleep(unlockPoll)
 		err = mount.Advance(to, report)
 	}
-	if tampering := mount.Tampering(); tampering != "" { // by a background job
-		return tamperingError(tampering)
-	}
 	return err
 }

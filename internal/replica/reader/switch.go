@@ -1,6 +1,9 @@
 package reader
 
-import "github.com/driftwell/driftwell/internal/replica/app"
+import (
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
+)
 
 // Switch retires every container and forgets every version, so that nothing of one
 // release meets the state of another. It must come before [Reader.Committed] for
@@ -19,5 +22,5 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.cfg.Launcher, r.waiters, r.pace = launcher, nil, newPace()
+	r.cfg.Launcher, r.waiters, r.pace, r.disposable = launcher, nil, newPace(), new(tamper.Disposable)
 }

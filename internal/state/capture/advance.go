@@ -80,15 +80,22 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	return cmp.Or(m.checkOpenFiles(changes), m.holdLocks(primary.Held))
 }
 
+// updateTracked brings the list of a following mount's open files up to date. The caller holds flushMu.
+func (m *Mount) updateTracked() {
+	if files, changed := m.fs.nodes.takeTracked(); changed {
+		m.tracked, m.flusherBehind = files, true
+		m.locks.locker.Track(files)
+	}
+}
+
 // fence locks the app out of its files, and checks the locks that it holds.
 func (m *Mount) fence(primary locks.Report) error {
 	if err := m.fs.err(); err != nil {
 		return err
 	}
-	if files, changed := m.fs.nodes.takeTracked(); changed {
-		m.tracked = files
-		m.locks.locker.Track(files)
-		if _, err := m.link.Track(files); err != nil { // now, since the move may take some of them away
+	if m.updateTracked(); m.flusherBehind {
+		m.flusherBehind = false
+		if _, err := m.link.Track(m.tracked); err != nil { // now, since the move may take some of them away
 			m.fs.fail(err)
 			return m.fs.err()
 		}
@@ -154,6 +161,8 @@ func (m *Mount) advanceView(to *volume.View) ([]volume.Change, error) {
 func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 	deadline := time.Now().Add(releaseGrace)
 	check := func(inode volume.Inode) error {
+		m.fs.tampering.noteRenamed(inode)
+		m.fs.nodes.withNode(inode, func(n *node) { n.displaced = true })
 		for {
 			if n, _ := m.fs.nodes.get(inode); n.handles == 0 {
 				return nil
@@ -166,7 +175,6 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 	var err error
 	for _, c := range changes {
 		if c.After.Mode == 0 {
-			m.fs.tampering.disown(c.Inode)
 			err = cmp.Or(err, check(c.Inode))
 		}
 		for _, e := range c.Entries {
@@ -174,6 +182,19 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 		}
 	}
 	return err
+}
+
+// errLookAgain makes the kernel resolve the app's path afresh, and repeat the call.
+const errLookAgain = fuse.Status(syscall.ESTALE)
+
+// keepUnlessDisplaced takes back a new handle if its file has lost a name since it was looked up.
+// The app may have found it by that name just before an advance, too late for checkOpenFiles.
+func (fs *fileSystem) keepUnlessDisplaced(in *fuse.InHeader, handle uint64) fuse.Status {
+	if n, _ := fs.nodes.get(volume.Inode(in.NodeId)); !n.displaced {
+		return fuse.OK
+	}
+	fs.nodes.release(handle)
+	return errLookAgain
 }
 
 // refreshKernel tells the kernel what differs. It holds no gate, because each

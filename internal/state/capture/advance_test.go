@@ -77,9 +77,7 @@ func TestAdvanceRefreshesMappings(t *testing.T) {
 	expect(1<<15, "\x00") // a fault asks for no new size
 	p.must(call{Op: "write", Len: 2 * maxStoreBytes}, call{Op: "write", Text: "big"})
 	expect(0, "big")
-	if got := f.Tampering(); got != "" {
-		t.Errorf("a store through mmap counts as tampering: %s", got)
-	}
+	f.wantTampering(`[stored through mmap into "f"]`) // though the advance undid it
 }
 
 func TestAdvanceRefusesAnUnsafeReader(t *testing.T) {
@@ -163,26 +161,5 @@ func TestOpensNeverHoldUpAnAdvance(t *testing.T) {
 		if errno := f.receive().Errno; errno != 0 {
 			t.Fatal(errno)
 		}
-	}
-}
-
-func TestTampering(t *testing.T) {
-	_, f := startPair(t, call{Op: "put", Path: "f", Text: "given"})
-	f.must(create(0, "f"), call{Op: "chown", Path: "f"}, call{Op: "ftruncate", Len: 5},
-		call{Op: "put", Path: "own", Text: "x"}, call{Op: "rename", Path: "own", To: "mine"})
-	for _, test := range []struct {
-		call
-		want string
-	}{
-		{call{Op: "read", Len: 1}, ""},
-		{call{Op: "write", Text: "x"}, `wrote to "f"`},
-		{call{Op: "ftruncate"}, `truncated "f"`},
-		{call{Op: "unlink", Path: "f"}, `removed or renamed "f"`},
-		{call{Op: "truncate", Path: "mine"}, `truncated "own"`}, // it has been settled since
-	} {
-		if f.must(test.call); f.Tampering() != test.want {
-			t.Errorf("after %s: got %q, want %q", test.Op, f.Tampering(), test.want)
-		}
-		f.Settle()
 	}
 }

@@ -51,9 +51,18 @@
 //
 // # Readers
 //
-// A mount made with [Options.Follow] takes no cuts. It notices an app that
-// changes what it was given, and [Mount.Advance] moves it to a later version
+// A mount made with [Options.Follow] takes no cuts. [Mount.Tamperings] finds
+// every change that its app makes, and [Mount.Advance] moves it to a later version
 // beneath the running app.
+//
+// A request of the app's may be answered before an advance and take effect in the
+// kernel after it. No such answer outlasts the advance:
+//
+//   - A page is locked while it is read, and a directory while a name is looked up,
+//     so the notifications that replace them wait for the answer.
+//   - The kernel drops an answer to getattr that a notification has overtaken.
+//     Attributes in any other answer are not cached.
+//   - An open of a file that has lost its name meanwhile is made to look again.
 //
 // # Goroutines
 //

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -48,7 +49,7 @@ type fileSystem struct {
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	advancing     atomic.Bool  // so an open may have to wait
-	tampering     tampering
+	tampering     *tamperLog
 	warming       *warming
 	prefetch      prefetcher
 	undo          undoList
@@ -64,6 +65,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		opts:          opts,
 		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
+		tampering:     newTamperLog(),
 		warming:       newWarming(opts.Hot),
 		prefetch:      prefetcher{due: make(chan volume.Inode, 1)},
 		unmounted:     make(chan struct{}),
@@ -145,18 +147,29 @@ func (fs *fileSystem) change(op func(now int64) error) fuse.Status {
 }
 
 // enter gives the kernel an inode, which it will later Forget.
-func (fs *fileSystem) enter(attr volume.Attr, name string, out *fuse.EntryOut) error {
+func (fs *fileSystem) enter(attr volume.Attr, dir volume.Inode, name string, out *fuse.EntryOut) error {
 	if err := fs.view.Hold(attr.Inode); err != nil {
 		return err
 	}
-	if first := fs.nodes.remember(attr, name); !first {
+	if first := fs.nodes.remember(attr, dir, name); !first {
 		fs.view.Release(attr.Inode)
 	}
 	out.NodeId = uint64(attr.Inode)
 	out.Attr = fuseAttr(attr)
 	out.SetEntryTimeout(cacheTime)
-	out.SetAttrTimeout(cacheTime)
+	out.SetAttrTimeout(fs.unguardedAttrTime())
 	return nil
+}
+
+// unguardedAttrTime is how long the kernel may keep attributes that come with any answer
+// but getattr's. On a following mount, an advance can pass between making such an answer
+// and the kernel's using it. The kernel may have no inode yet for the advance to invalidate,
+// or may apply the answer regardless. Only for getattr does it notice, and drop the answer.
+func (fs *fileSystem) unguardedAttrTime() time.Duration {
+	if fs.opts.Follow {
+		return 0
+	}
+	return cacheTime
 }
 
 // Forget needs no gate: it can only drop a file that has no name.
@@ -164,7 +177,6 @@ func (fs *fileSystem) Forget(nodeID, lookups uint64) {
 	if n := fs.nodes.forget(volume.Inode(nodeID), lookups); n != nil {
 		fs.view.Release(volume.Inode(nodeID))
 		if n.orphan {
-			fs.tampering.disown(volume.Inode(nodeID))
 			fs.activity.raise()
 		}
 	}
@@ -182,6 +194,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return status
 	}
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
+	if fs.opts.Follow && errors.Is(err, syscall.ENOENT) {
+		return errLookAgain
+	}
 	out.Attr = fuseAttr(attr)
 	out.SetTimeout(timeout)
 	return fs.status(err)
@@ -191,14 +206,12 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	inode := volume.Inode(in.NodeId)
 	return fs.change(func(now int64) error {
 		update := fs.attrUpdate(in, now)
-		if fs.opts.Follow && update.Fields&volume.SetSize != 0 {
-			if before, err := fs.view.GetAttr(inode); err == nil && before.Size != update.Size {
-				fs.noteTampering("truncated", inode)
-			}
+		if fs.opts.Follow {
+			fs.noteUpdate(inode, update)
 		}
 		attr, err := fs.view.SetAttr(inode, update)
 		out.Attr = fuseAttr(attr)
-		out.SetTimeout(cacheTime)
+		out.SetTimeout(fs.unguardedAttrTime())
 		return err
 	})
 }

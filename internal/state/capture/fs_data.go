@@ -22,7 +22,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	defer fs.entryGate.RUnlock()
 	fs.prefetchSmallFile(volume.Inode(in.NodeId))
 	*out = fs.open(volume.Inode(in.NodeId), in.Flags)
-	return fuse.OK
+	return fs.keepUnlessDisplaced(&in.InHeader, out.Fh)
 }
 
 func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
@@ -42,6 +42,9 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	if fs.opts.Follow {
+		fs.tampering.noteRead(volume.Inode(in.NodeId))
+	}
 	n, err := fs.view.ReadAt(volume.Inode(in.NodeId), buf[:in.Size], int64(in.Offset))
 	if err != nil {
 		return nil, fs.status(err)
@@ -56,9 +59,11 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	status := fs.change(func(now int64) (err error) {
 		if !writeback {
 			fs.noteTampering("wrote to", inode)
-		} else if fs.opts.Follow && fs.undo.takes(inode, int64(in.Offset), len(data)) {
-			n = len(data)
-			return nil
+		} else if fs.opts.Follow {
+			if fs.noteStore(inode); fs.undo.takes(inode, int64(in.Offset), len(data)) {
+				n = len(data)
+				return nil
+			}
 		}
 		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
 		if err != nil && writeback {

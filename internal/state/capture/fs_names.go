@@ -2,7 +2,6 @@ package capture
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,13 +14,17 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		return fs.lookUpByHandle(in, name, out)
 	}
 	fs.lookups.Add(1)
+	if fs.opts.Follow { // so that no advance removes the file between finding and holding it
+		fs.gate.RLock()
+		defer fs.gate.RUnlock()
+	}
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
 	if err == nil {
 		if attr.IsRegular() {
 			fs.files.Add(1)
 		}
 		fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
-		return fs.status(fs.enter(attr, name, out))
+		return fs.status(fs.enter(attr, volume.Inode(in.NodeId), name, out))
 	}
 	if status := fs.status(err); status != fuse.ENOENT {
 		return status
@@ -38,7 +41,7 @@ func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.E
 	}
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
 	if err == nil {
-		err = fs.enter(attr, fmt.Sprint("inode ", in.NodeId), out)
+		err = fs.enter(attr, 0, "", out)
 	}
 	return fs.status(err)
 }
@@ -53,10 +56,8 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
-		if fs.opts.Follow {
-			fs.tampering.own(attr.Inode)
-		}
-		return fs.enter(attr, name, out)
+		defer fs.noteCreation(attr.Inode)
+		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
 }
 
@@ -99,7 +100,8 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		if err != nil {
 			return err
 		}
-		return fs.enter(attr, name, out)
+		defer fs.noteTampering("linked", attr.Inode)
+		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
 }
 
@@ -141,6 +143,7 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	fs.noteTampering("removed or renamed", attr.Inode)
 	if after, err := fs.view.GetAttr(attr.Inode); err == nil && after.Nlink == 0 {
 		fs.nodes.orphan(attr.Inode)
+		fs.tampering.noteRemoved(attr.Inode)
 	}
 	return nil
 }
@@ -150,7 +153,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		return errTooManyOpen
 	}
 	out.Fh = fs.nodes.open(volume.Inode(in.NodeId), false)
-	return fuse.OK
+	return fs.keepUnlessDisplaced(&in.InHeader, out.Fh)
 }
 
 func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.nodes.release(in.Fh) }

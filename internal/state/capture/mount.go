@@ -78,9 +78,11 @@ type Mount struct {
 
 	flushMu sync.Mutex     // held for a whole cut, probe or advance
 	tracked []flusher.File // that the flusher has open
-	locks   lockState
+	// flusherBehind is set on a following mount when tracked has changed and the flusher has not been told.
+	flusherBehind bool
+	locks         lockState
 
-	cuts, passes, freezes atomic.Uint64
+	cuts, passes, freezes, watchFlushes atomic.Uint64
 }
 
 // New mounts view at dir, making dir and clearing any dead mount from it. The

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"fmt"
+	"path"
 	"sync"
 	"syscall"
 
@@ -24,13 +26,16 @@ const (
 // node is an inode that the kernel knows of. It is held in the view meanwhile,
 // so that it outlives its last name for as long as anything can refer to it.
 type node struct {
-	name    string // the latest, for messages
 	lookups uint64
 	isFile  bool
 	handles int // the app's, not the flusher's
 	writers int
 	orphan  bool
 	scan    scan
+
+	dir       volume.Inode // in which it was last found,
+	name      string       // and under which name
+	displaced bool         // an advance has taken a name from it since
 
 	everOpened bool      // by the app, so the kernel may have pages that the view lacks
 	cursor     dirCursor // of a directory
@@ -67,16 +72,18 @@ func newNodeTable(trackAll bool) *nodeTable {
 	}
 }
 
-// remember counts one lookup, and reports whether it is the first.
-func (t *nodeTable) remember(attr volume.Attr, name string) (first bool) {
+// remember counts one lookup, and reports whether it is the first. A lookup by handle has no name.
+func (t *nodeTable) remember(attr volume.Attr, dir volume.Inode, name string) (first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n, known := t.nodes[attr.Inode]
 	if !known {
-		n = &node{isFile: attr.IsRegular()}
+		n = &node{isFile: attr.IsRegular(), name: fmt.Sprint("inode ", attr.Inode)}
 		t.nodes[attr.Inode] = n
 	}
-	n.name = name
+	if name != "" {
+		n.dir, n.name, n.displaced = dir, name, false
+	}
 	n.lookups++
 	return !known
 }
@@ -117,6 +124,18 @@ func (t *nodeTable) get(inode volume.Inode) (node, bool) {
 		return *n, true
 	}
 	return node{}, false
+}
+
+// path returns where a file was last found.
+func (t *nodeTable) path(inode volume.Inode) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found := ""
+	// Renames can make a loop of the places where directories were last found.
+	for n := t.nodes[inode]; n != nil && len(found) < syscall.PathMax; n = t.nodes[n.dir] {
+		found = path.Join(n.name, found)
+	}
+	return found
 }
 
 // withNode calls use on a node that the kernel knows.

@@ -116,9 +116,10 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 		if entry == nil {
 			break
 		}
-		if err := fs.enter(attr, name, entry); err != nil {
+		if err := fs.enter(attr, dir, name, entry); err != nil {
 			return fs.status(err)
 		}
+		entry.SetAttrTimeout(cacheTime) // no advance can overtake this answer
 	}
 	return fuse.OK
 }
@@ -126,7 +127,7 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 // prefetchSmallFile puts a small file in the page cache, unless the app has had it open:
 // the cache may then hold what the app wrote. It must come before each answer to an open.
 func (fs *fileSystem) prefetchSmallFile(inode volume.Inode) {
-	if n, _ := fs.nodes.get(inode); n.everOpened {
+	if n, _ := fs.nodes.get(inode); n.everOpened || fs.opts.Follow && fs.tampering.watchesReads() {
 		return
 	}
 	if attr, err := fs.view.GetAttr(inode); err != nil || attr.Size == 0 || attr.Size > maxSmallFileBytes {

@@ -47,6 +47,10 @@ func TestAColdSmallFileCostsOneRoundTrip(t *testing.T) {
 			view := v.View()
 			t.Cleanup(view.Close)
 			m := mountView(t, view, opts)
+			if opts.Follow {
+				_, err := m.Settle()
+				check(t, err)
+			}
 			app := startApp(t, "puppet", m.Dir())
 			requests := requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files}) })
 			t.Log(requests)

@@ -18,7 +18,7 @@ func TestALockEndsWithCloseThoughTheReleaseIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file := fuse.InHeader{NodeId: 7}
 		fs := newFileSystem(nil, Options{Locks: true})
-		fs.nodes.remember(volume.Attr{Inode: 7, Mode: syscall.S_IFREG}, "lock")
+		fs.nodes.remember(volume.Attr{Inode: 7, Mode: syscall.S_IFREG}, volume.RootInode, "lock")
 		var releasing atomic.Bool
 		idle := func() bool { return !releasing.Load() }
 		tryLock := func() (uint64, fuse.Status) {

@@ -43,7 +43,7 @@ func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 	nodes := newNodeTable(false)
 	var last uint64
 	for inode := volume.RootInode + 1; !nodes.crowded(); inode++ {
-		nodes.remember(volume.Attr{Inode: inode, Mode: syscall.S_IFREG}, "f")
+		nodes.remember(volume.Attr{Inode: inode, Mode: syscall.S_IFREG}, volume.RootInode, "f")
 		last = nodes.open(inode, true)
 	}
 	if nodes.release(last); nodes.crowded() || nodes.countTracked() != maxTracked-1 {

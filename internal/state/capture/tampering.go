@@ -2,70 +2,233 @@ package capture
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// tampering watches a reader's app for changes to the files that it was given.
-// Files that it made itself do not count, nor do stores through mmap or changes
-// of owner, mode and times: stores that share files make those in order to read.
-type tampering struct {
-	mu    sync.Mutex
-	owned map[volume.Inode]bool
-	first string
+// maxRemnantBytes is the most that a truncation may leave of a file and still count as
+// discarding it. Some stores leave a few bytes, to tell their own truncation from others.
+const maxRemnantBytes = 3
+
+// storedVerb describes a change through a shared mapping.
+const storedVerb = "stored through mmap into"
+
+// A Tampering is what the app on a following mount has done to one file.
+type Tampering struct {
+	// Path is relative to the mount.
+	Path string
+	// Verb names the first change by a system call, as in "wrote to". It is empty if there was none.
+	Verb string
+	// Mapped means that the app stored to the file through mmap, even if it changed no byte.
+	Mapped bool
+	// Created means that the app made the file. Discarded means that, while starting, it
+	// truncated the file to next to nothing before it had read any of it.
+	Created, Discarded bool
 }
 
-func (t *tampering) own(inode volume.Inode) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.owned == nil {
-		t.owned = make(map[volume.Inode]bool)
+// String describes the change, as in `wrote to "app.db"`.
+func (t Tampering) String() string {
+	if t.Verb == "" {
+		return fmt.Sprintf("%s %q", storedVerb, t.Path)
 	}
-	t.owned[inode] = true
+	return fmt.Sprintf("%s %q", t.Verb, t.Path)
 }
 
-func (t *tampering) disown(inode volume.Inode) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.owned, inode)
+// tamperLog records every change that the app on a following mount makes.
+type tamperLog struct {
+	mu      sync.Mutex
+	started bool                  // Settle has been called
+	read    map[volume.Inode]bool // the files that were read before that
+	files   map[volume.Inode]*Tampering
+	changed []volume.Inode        // the keys of files that have a change to report, oldest first
+	excused map[volume.Inode]bool // the files whose mapped pages are not watched
 }
 
-func (fs *fileSystem) noteTampering(verb string, inode volume.Inode) {
+func newTamperLog() *tamperLog {
+	return &tamperLog{read: map[volume.Inode]bool{}, files: map[volume.Inode]*Tampering{}, excused: map[volume.Inode]bool{}}
+}
+
+// watchesReads reports whether the kernel must get no bytes that it has not asked for.
+func (l *tamperLog) watchesReads() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.started
+}
+
+// watches reports whether stores through mmap into a file matter.
+func (l *tamperLog) watches(node uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.excused[volume.Inode(node)]
+}
+
+func (l *tamperLog) noteRead(inode volume.Inode) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.started {
+		l.read[inode] = true
+	}
+}
+
+// noteRemoved forgets a file that the app made and removed again while it was starting,
+// as many do to see whether they can write. No answer can have come from it.
+func (l *tamperLog) noteRemoved(inode volume.Inode) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t := l.files[inode]; !l.started && t != nil && t.Created {
+		delete(l.files, inode)
+		l.changed = slices.DeleteFunc(l.changed, func(other volume.Inode) bool { return other == inode })
+	}
+}
+
+// noteRenamed ends a file's excuse, which was given for its old name.
+func (l *tamperLog) noteRenamed(inode volume.Inode) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.excused, inode)
+}
+
+// record returns the entry of a file, which the caller is about to mark as changed. The caller holds the log's lock.
+func (fs *fileSystem) record(inode volume.Inode) *Tampering {
+	l := fs.tampering
+	t := l.files[inode]
+	if t == nil {
+		t = new(Tampering)
+		l.files[inode] = t
+	}
+	if t.Verb == "" && !t.Mapped {
+		t.Path = fs.nodes.path(inode)
+		l.changed = append(l.changed, inode)
+	}
+	return t
+}
+
+// noteTampering records a system call that changes a file, before the call returns.
+func (fs *fileSystem) noteTampering(verb string, inode volume.Inode, more ...func(*Tampering)) {
 	if !fs.opts.Follow {
 		return
 	}
-	t := &fs.tampering
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.first == "" && !t.owned[inode] {
-		t.first = fmt.Sprintf("%s %s", verb, fs.describe(inode))
+	fs.tampering.mu.Lock()
+	defer fs.tampering.mu.Unlock()
+	t := fs.record(inode)
+	if t.Verb == "" {
+		t.Verb = verb
+	}
+	for _, add := range more {
+		add(t)
+	}
+}
+
+func (fs *fileSystem) noteCreation(inode volume.Inode) {
+	fs.noteTampering("made", inode, func(t *Tampering) { t.Created = true })
+}
+
+// noteStore records the writeback of a page, which on a following mount only a store through mmap can dirty.
+func (fs *fileSystem) noteStore(inode volume.Inode) {
+	fs.tampering.mu.Lock()
+	defer fs.tampering.mu.Unlock()
+	if !fs.tampering.excused[inode] {
+		fs.record(inode).Mapped = true
+	}
+}
+
+// noteUpdate records a change of attributes. Setting one to what it is already is none.
+func (fs *fileSystem) noteUpdate(inode volume.Inode, u volume.Update) {
+	before, err := fs.view.GetAttr(inode)
+	sets := func(field volume.Field) bool { return err == nil && u.Fields&field != 0 }
+	switch {
+	case sets(volume.SetSize) && u.Size != before.Size:
+		fs.noteTampering("truncated", inode, func(t *Tampering) {
+			unread := !fs.tampering.started && !fs.tampering.read[inode]
+			t.Discarded = t.Discarded || unread && u.Size < before.Size && u.Size <= maxRemnantBytes
+		})
+	case sets(volume.SetMode) && u.Mode != before.Mode&0o7777,
+		sets(volume.SetUID) && u.UID != before.UID,
+		sets(volume.SetGID) && u.GID != before.GID,
+		sets(volume.SetAtime|volume.SetMtime) && !sets(volume.SetSize):
+		fs.noteTampering("changed the mode, owner or times of", inode)
 	}
 }
 
 func (fs *fileSystem) describe(inode volume.Inode) string {
-	if n, known := fs.nodes.get(inode); known {
-		return fmt.Sprintf("%q", n.name)
+	return fmt.Sprintf("%q", fs.nodes.path(inode))
+}
+
+// Tamperings lists the files that the app on a following mount has changed, by any means,
+// before the call. It leaves out what [Mount.Settle] and [Mount.Excuse] have accepted.
+//
+// A store through mmap only dirties a page, so this flushes each file that is open for
+// writing, which a file with a writable mapping is even after close. A page stays dirty
+// if its bytes are put back. The flush also waits for a write that has reached the cache
+// and not yet the server. It costs a system call for each such file that is clean.
+func (m *Mount) Tamperings() ([]Tampering, error) {
+	if err := m.flushWatched(); err != nil {
+		return nil, err
 	}
-	return fmt.Sprintf("inode %d", inode)
+	l := m.fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.list(), nil
 }
 
-// Tampering describes the first time that the app on a following mount wrote to,
-// resized, renamed or removed a file that it did not make, as in `wrote to
-// "app.db"`. It is empty if there was none. The change is noted before the app's
-// call returns.
-func (m *Mount) Tampering() string {
-	t := &m.fs.tampering
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.first
+func (l *tamperLog) list() (changes []Tampering) {
+	for _, inode := range l.changed {
+		changes = append(changes, *l.files[inode])
+	}
+	return changes
 }
 
-// Settle accepts the files as the app has left them, say after it has recovered
-// at start-up: [Mount.Tampering] starts afresh, and covers those that it made too.
-func (m *Mount) Settle() {
-	t := &m.fs.tampering
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.first, t.owned = "", nil
+// flushWatched lets callers share a flush, if it began after they did.
+func (m *Mount) flushWatched() error {
+	before := m.watchFlushes.Load()
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	if err := m.fs.err(); err != nil || m.watchFlushes.Load() != before {
+		return err
+	}
+	m.watchFlushes.Add(1)
+	m.updateTracked()
+	if err := m.locks.locker.Flush(m.fs.tampering.watches); err != nil {
+		m.fs.fail(fmt.Errorf("flush the reader's files: %w", err))
+	}
+	return m.fs.err()
+}
+
+// Settle ends the app's start-up, and returns what [Mount.Tamperings] would. The changes
+// that were made by system calls are accepted, and those through mmap are not.
+func (m *Mount) Settle() ([]Tampering, error) {
+	if err := m.flushWatched(); err != nil {
+		return nil, err
+	}
+	l := m.fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	changes := l.list()
+	l.started, l.read = true, nil
+	l.accept(func(_ volume.Inode, t *Tampering) { t.Verb = "" })
+	return changes, nil
+}
+
+// Excuse accepts all stores through mmap, past and future, into a file that has been
+// reported. It lasts until the file loses its name.
+func (m *Mount) Excuse(path string) {
+	l := m.fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accept(func(inode volume.Inode, t *Tampering) {
+		if t.Path == path {
+			t.Mapped, l.excused[inode] = false, true
+		}
+	})
+}
+
+// accept lets change clear what is to be reported of each file.
+func (l *tamperLog) accept(change func(volume.Inode, *Tampering)) {
+	l.changed = slices.DeleteFunc(l.changed, func(inode volume.Inode) bool {
+		t := l.files[inode]
+		change(inode, t)
+		return t.Verb == "" && !t.Mapped
+	})
 }

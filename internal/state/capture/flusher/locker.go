@@ -22,7 +22,7 @@ type Locker struct {
 // NewLocker returns a Locker with no files. It must be closed.
 func NewLocker(link *Link) *Locker { return &Locker{link: link, files: fileSet{}} }
 
-// Track replaces the set of files that Fence covers.
+// Track replaces the set of files that Fence and Flush cover.
 func (l *Locker) Track(files []File) { l.files.track(files) }
 
 // Fence lists the locks that others hold, and write-locks all the rest of each file
@@ -69,6 +69,22 @@ func (l *Locker) Hold(wanted []locks.Lock) error {
 		}
 	}
 	l.files.closeUnused()
+	return nil
+}
+
+// Flush does what a pass does, for those of the writable files that wanted chooses. For a
+// clean file it waits for nobody. If the node dies while it waits, the flusher aborts the mount.
+func (l *Locker) Flush(wanted func(node uint64) bool) error {
+	if err := l.files.openAll(l.link.borrow); err != nil {
+		return err
+	}
+	for node, f := range l.files.opened {
+		if f.writable && wanted(node) {
+			if err := unix.Fsync(f.fd); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

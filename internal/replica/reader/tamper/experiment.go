@@ -1,0 +1,94 @@
+package tamper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// experimentOn starts an experiment unless one has been started for that path,
+// and returns a channel that is closed when it has ended. One that fails proves nothing disposable.
+func (w *Watch) experimentOn(path string, lastRead *exchange.Request) <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if done, started := w.experiments[path]; started {
+		return done
+	}
+	done := make(chan struct{})
+	w.experiments[path] = done
+	view, err := w.cfg.Volume.ViewAt(w.cfg.View.Version())
+	if err != nil {
+		close(done)
+		return done
+	}
+	var read *exchange.Request
+	if lastRead != nil { // its body will be gone
+		read = &exchange.Request{Method: lastRead.Method, URI: lastRead.URI, Host: lastRead.Host, Header: lastRead.Header.Clone()}
+	}
+	dir := fmt.Sprintf("%s-experiment-%d", w.cfg.Mount.Dir(), len(w.experiments))
+	experiment := func() {
+		defer close(done)
+		defer view.Close()
+		w.startTwice(dir, view, read)
+	}
+	if w.ctx.Err() == nil {
+		w.goroutines.Go(experiment)
+	} else {
+		experiment() // which only cleans up
+	}
+	return done
+}
+
+// startTwice notes as disposable the files that one start makes anew and the next discards.
+func (w *Watch) startTwice(dir string, view *volume.View, read *exchange.Request) {
+	first, err := w.startAndKill(dir, view, read)
+	if err != nil {
+		return
+	}
+	madeAnew := map[string]bool{}
+	for _, c := range first {
+		madeAnew[c.Path] = c.Created || c.Discarded
+	}
+	second, _ := w.startAndKill(dir, view, read)
+	for _, c := range second {
+		if madeAnew[c.Path] && c.Discarded && !c.Created {
+			w.cfg.Disposable.paths.Store(c.Path, nil)
+		}
+	}
+}
+
+// startAndKill returns what the app changes as it starts and answers one read. The changes stay
+// in the view. The mount is new, because a file that is read from the kernel's cache seems unread.
+func (w *Watch) startAndKill(dir string, view *volume.View, read *exchange.Request) (changes []capture.Tampering, err error) {
+	if err := w.ctx.Err(); err != nil {
+		return nil, err
+	}
+	mount, err := capture.New(dir, view, capture.Options{Follow: true})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, mount.Close(), os.Remove(dir)) }()
+	launcher := w.cfg.Launcher
+	launcher.Output = io.Discard
+	started, err := launcher.Start(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(w.ctx, func() { _ = started.Kill() })() // Close reports what is wrong
+	if err = started.WaitHealthy(w.ctx); err == nil && read != nil {
+		var answer *exchange.Answer
+		if answer, err = started.Do(read); err == nil {
+			answer.Body.Close()
+		}
+	}
+	if err = errors.Join(err, started.Close()); err != nil {
+		return nil, err
+	}
+	return mount.Tamperings()
+}

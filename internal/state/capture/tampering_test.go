@@ -1,0 +1,113 @@
+package capture
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+func (f *follower) tamperings() []Tampering {
+	f.t.Helper()
+	changes, err := f.Tamperings()
+	check(f.t, err)
+	return changes
+}
+
+func (f *follower) wantTampering(want string) {
+	f.t.Helper()
+	if got := fmt.Sprint(f.tamperings()); got != want {
+		f.t.Errorf("the app's changes are %s, want %s", got, want)
+	}
+}
+
+func (f *follower) settle() []Tampering {
+	f.t.Helper()
+	changes, err := f.Settle()
+	check(f.t, err)
+	return changes
+}
+
+func startWithFile(t *testing.T) (*primary, *follower) {
+	t.Parallel()
+	return startPair(t, call{Op: "mkdir", Path: "d", Mode: 0o777}, call{Op: "put", Path: "d/f", Text: "given"})
+}
+
+func TestEveryChangeByAReaderIsFound(t *testing.T) {
+	const stored = `[stored through mmap into "d/f"]`
+	mmap, store := call{Op: "mmap"}, call{Op: "store", Text: "x"}
+	for name, test := range map[string]struct {
+		calls []call
+		want  string
+	}{
+		"reading":             {[]call{{Op: "read", Len: 1}, mmap, {Op: "load", Len: 1}}, "[]"},
+		"changing nothing":    {[]call{{Op: "chown", Path: "d/f"}, {Op: "ftruncate", Len: 5}}, "[]"},
+		"write":               {[]call{{Op: "write", Text: "x"}}, `[wrote to "d/f"]`},
+		"truncate":            {[]call{{Op: "ftruncate"}}, `[truncated "d/f"]`},
+		"unlink":              {[]call{{Op: "unlink", Path: "d/f"}}, `[removed or renamed "d/f"]`},
+		"link":                {[]call{{Op: "link", Path: "d/f", To: "g"}}, `[linked "g"]`},
+		"chmod":               {[]call{{Op: "chmod", Path: "d/f", Mode: 0o400}}, `[changed the mode, owner or times of "d/f"]`},
+		"utimes":              {[]call{{Op: "utimes", Path: "d/f", Offset: 1}}, `[changed the mode, owner or times of "d/f"]`},
+		"mkdir":               {[]call{{Op: "mkdir", Path: "e"}}, `[made "e"]`},
+		"create and remove":   {[]call{{Op: "put", Path: "g"}, {Op: "unlink", Path: "g"}}, `[made "g"]`},
+		"store":               {[]call{mmap, store}, stored},
+		"store and revert":    {[]call{mmap, store, {Op: "store", Text: "g"}}, stored},
+		"store after close":   {[]call{mmap, {Op: "close"}, store}, stored},
+		"store and then stop": {[]call{mmap, store, {Op: "munmap"}, {Op: "close"}}, stored},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, f := startWithFile(t)
+			f.must(create(0, "d/f"))
+			f.settle()
+			f.must(test.calls...)
+			f.wantTampering(test.want)
+		})
+	}
+}
+
+func TestSettlingAcceptsSystemCallsAndNoStores(t *testing.T) {
+	_, f := startWithFile(t)
+	f.must(call{Op: "put", Path: "probe"}, call{Op: "unlink", Path: "probe"}, call{Op: "put", Path: "own"},
+		create(0, "d/f"), call{Op: "mmap"}, call{Op: "store", Text: "x"})
+	if got, want := fmt.Sprint(f.settle()), `[made "own" stored through mmap into "d/f"]`; got != want {
+		t.Errorf("at start-up: got %s, want %s", got, want)
+	}
+	f.wantTampering(`[stored through mmap into "d/f"]`)
+	f.Excuse("d/f")
+	f.must(call{Op: "store", Text: "y"}, call{Op: "munmap"})
+	f.wantTampering("[]")
+	f.must(call{Op: "write", Text: "z"}, call{Op: "put", Path: "own", Text: "z"})
+	f.wantTampering(`[wrote to "d/f" wrote to "own"]`)
+}
+
+func TestAnExcuseEndsWithTheName(t *testing.T) {
+	p, f := startWithFile(t)
+	store := []call{{Op: "mmap"}, {Op: "store", Text: "x"}, {Op: "munmap"}, {Op: "close"}}
+	f.must(append([]call{create(0, "d/f")}, store...)...)
+	f.settle()
+	f.Excuse("d/f")
+	p.must(call{Op: "rename", Path: "d/f", To: "g"})
+	check(t, f.advance())
+	f.must(append([]call{create(0, "g")}, store...)...)
+	f.wantTampering(`[stored through mmap into "g"]`)
+}
+
+func TestOnlyAFileThatIsUnreadIsDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		calls []call
+		want  bool
+	}{
+		"truncated at open": {[]call{{Op: "open", Path: "d/f", Flags: os.O_RDWR | os.O_TRUNC}}, true},
+		"truncated later":   {[]call{create(0, "d/f"), {Op: "ftruncate", Len: maxRemnantBytes}}, true},
+		"only shortened":    {[]call{create(0, "d/f"), {Op: "ftruncate", Len: maxRemnantBytes + 1}}, false},
+		"read first":        {[]call{{Op: "cat", Path: "d/f"}, {Op: "truncate", Path: "d/f"}}, false},
+		"mapped first":      {[]call{create(0, "d/f"), {Op: "mmap"}, {Op: "load", Len: 1}, {Op: "ftruncate"}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, f := startWithFile(t)
+			f.must(test.calls...)
+			if changes := f.tamperings(); len(changes) != 1 || changes[0].Discarded != test.want {
+				t.Errorf("got %#v", changes)
+			}
+		})
+	}
+}

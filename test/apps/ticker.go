@@ -1,0 +1,160 @@
+package apps
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// EnvTicker gives any app a background writer. Its value is one of [TickerMeans] and a period,
+// as in "mapped 5ms". Each tick saves a random tag, so a second instance's ticks differ from the
+// primary's. GET /tick answers with the latest, as "NUMBER TAG", and GET /tick?n=NUMBER with an earlier one.
+const EnvTicker = "TICKER"
+
+// TickerMeans are the ways in which ticks can be saved.
+var TickerMeans = []string{
+	"mapped",      // by stores to a mapping, whose file is closed
+	"rebuilt",     // the same, in a file that each start reads, truncates and fills again
+	"alternating", // the same, in one of two files; each start truncates the other unread, and moves to it
+	"written",     // by pwrite
+	"linked",      // as a new symbolic link each
+}
+
+const tickFileBytes = 1 << 20
+
+// A ticker keeps numbered words. Word 0 is the number of the latest tick.
+type ticker struct {
+	mu  sync.Mutex
+	get func(n int64) (int64, error)
+	set func(n, value int64) error
+}
+
+func startTicker(dir string) (*ticker, error) {
+	means, periodText, wanted := strings.Cut(os.Getenv(EnvTicker), " ")
+	if !wanted {
+		return nil, nil
+	}
+	period, errPeriod := time.ParseDuration(periodText)
+	t, errOpen := openTicker(dir, means)
+	if err := cmp.Or(errPeriod, errOpen); err != nil {
+		return nil, err
+	}
+	go func() {
+		for range time.Tick(period) {
+			if err := t.tick(); err != nil {
+				slog.Error("a tick failed", "err", err)
+			}
+		}
+	}()
+	return t, nil
+}
+
+func openTicker(dir, means string) (*ticker, error) {
+	switch means {
+	case "mapped":
+		return mappedTicker(dir, "ticks")
+	case "rebuilt":
+		if err := copyTicks(dir, "ticks", "ticks"); err != nil {
+			return nil, err
+		}
+		return mappedTicker(dir, "ticks")
+	case "alternating":
+		return alternatingTicker(dir)
+	case "written":
+		f, err := openOrCreate(dir, "ticks")
+		return &ticker{
+			get: func(n int64) (int64, error) { return readCounter(f, n) },
+			set: func(n, value int64) error { return writeCounter(f, n, value) },
+		}, err
+	case "linked":
+		return linkedTicker(filepath.Join(dir, "ticks"))
+	}
+	return nil, fmt.Errorf("there is no ticker called %q", means)
+}
+
+func mappedTicker(dir, name string) (*ticker, error) {
+	words, err := mapFile(dir, name, tickFileBytes)
+	return &ticker{
+		get: func(n int64) (int64, error) { return int64(binary.NativeEndian.Uint64(words[8*n:])), nil },
+		set: func(n, value int64) error { binary.NativeEndian.PutUint64(words[8*n:], uint64(value)); return nil },
+	}, err
+}
+
+func copyTicks(dir, from, to string) error {
+	words, err := os.ReadFile(filepath.Join(dir, from))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, to), words, 0o644)
+}
+
+func alternatingTicker(dir string) (*ticker, error) {
+	pointer, from, to := filepath.Join(dir, "ticks"), "ticks-a", "ticks-b"
+	if current, _ := os.Readlink(pointer); current == to {
+		from, to = to, from
+	}
+	_ = os.Remove(pointer + ".new") // which a kill may have left
+	if err := errors.Join(copyTicks(dir, from, to), os.Symlink(to, pointer+".new"), os.Rename(pointer+".new", pointer)); err != nil {
+		return nil, err
+	}
+	return mappedTicker(dir, to)
+}
+
+// linkedTicker changes no file that exists. The latest tick is the number of links.
+func linkedTicker(dir string) (*ticker, error) {
+	return &ticker{
+		get: func(n int64) (int64, error) {
+			if n == 0 {
+				links, err := os.ReadDir(dir)
+				return int64(len(links)), err
+			}
+			tag, err := os.Readlink(filepath.Join(dir, fmt.Sprint(n)))
+			if err != nil {
+				return 0, nil // never written
+			}
+			return strconv.ParseInt(tag, 10, 64)
+		},
+		set: func(n, value int64) error {
+			if n == 0 {
+				return nil
+			}
+			return os.Symlink(fmt.Sprint(value), filepath.Join(dir, fmt.Sprint(n)))
+		},
+	}, os.MkdirAll(dir, 0o755)
+}
+
+func (t *ticker) tick() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last, err := t.get(0)
+	if err != nil || 8*(last+2) > tickFileBytes {
+		return err
+	}
+	if err := t.set(last+1, rand.Int64()); err != nil {
+		return err
+	}
+	return t.set(0, last+1)
+}
+
+func (t *ticker) answer(_ http.ResponseWriter, r *http.Request) (any, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last, errLast := t.get(0)
+	n, errNumber := number(cmp.Or(r.URL.Query().Get("n"), fmt.Sprint(last)))
+	if err := cmp.Or(errLast, errNumber); err != nil || n == 0 || n > last {
+		return "0 0", err
+	}
+	tag, err := t.get(n)
+	return fmt.Sprint(n, tag), err
+}
