@@ -5,14 +5,14 @@
 At 6,000 requests/s a failover strands thousands of requests. If each polls, the survivors are flooded just as they
 hold an election. If each backs off, the back-off is added to the outage.
 
-So requests wait in line at the gateway, and at most one every 50 ms goes to each live member as a scout. A member holds a
-scout for up to 500 ms and serves or redirects it the moment it knows the primary; the line then goes there at once.
-Scouts are real requests rather than probes, which saves the first write a round trip when it hits the new primary.
+So requests wait in line at the gateway, and at most one every 50 ms goes to each live member as a probe. A member holds a
+probe for up to 500 ms and serves or redirects it the moment it knows the primary; the line then goes there at once.
+Probes are real requests rather than probes, which saves the first write a round trip when it hits the new primary.
 
-The first version let a scout wait for its own attempt. `TestFailoverWastesNoTimeAndRaisesNoStorm` failed it: a request
+The first version let a probe wait for its own attempt. `TestFailoverWastesNoTimeAndRaisesNoStorm` failed it: a request
 sent to the witness just before the news arrived paid for that trip and then for the real one, and was answered 531 ms
-after the election while the whole line took 330 ms. Cancelling the scout's attempt would have made its fate unknown,
-and turned honest 503s into 504s. Instead a scout now tries the other members, and the primary once known, while its
+after the election while the whole line took 330 ms. Cancelling the probe's attempt would have made its fate unknown,
+and turned honest 503s into 504s. Instead a probe now tries the other members, and the primary once known, while its
 first attempt is pending. The ledger makes concurrent attempts safe, and no refusal is final until all have ended.
 
 `go test ./internal/gateway -run FailoverWastes -v`, on a virtual clock, with simulated members 220 ms away and 2,000 writes/s:
@@ -59,10 +59,10 @@ down from 323 µs.
 
 ## When only the gateway's own link is down
 
-A gateway cannot tell a dead primary from a broken link, but a member can. A scout that a member has held for 500 ms, while
+A gateway cannot tell a dead primary from a broken link, but a member can. A probe that a member has held for 500 ms, while
 it still hears the primary, comes back with an offer to relay. Requests then go through that member until the link is back.
 
-Letting members pass scouts on at once would be half a second quicker. It was rejected on paper: in every real failover it
+Letting members pass probes on at once would be half a second quicker. It was rejected on paper: in every real failover it
 would send writes towards a primary that is dead but not yet known to be, and make their fate unknown. A relay passes back
 just what it learns, so "never sent" is still a 503 and anything else a 504 (`TestARelayKeepsRefusedAndUnknownApart`). Only
 members relay, so that requests cross no site that the spec excludes. A service with one member has no relay.

@@ -12,21 +12,21 @@ the new one. The app is taken to start in 70 ms.
 |---|---|---|---|---|---|---|---|
 | At first: the target joins the old quorum as a fourth voter | 100 | 200 | 200 | 70 | 200 | 100 | 870 ms |
 | Three voters, so that the old leader's vote, sent with the offer, is enough | 100 | 0 | 200 | 70 | 200 | 100 | 670 ms |
-| The heir starts without waiting for its first entry | 100 | 0 | 0 | 70 | 200 | 100 | 470 ms |
-| The quorum has moved beforehand, to a witness 30 ms from the heir | 100 | 0 | 0 | 70 | 30 | 100 | 300 ms |
+| The transferee starts without waiting for its first entry | 100 | 0 | 0 | 70 | 200 | 100 | 470 ms |
+| The quorum has moved beforehand, to a witness 30 ms from the transferee | 100 | 0 | 0 | 70 | 30 | 100 | 300 ms |
 
-- **The quorum goes first.** The mover asks the heir for its round trips, and gives the votes to the members that the
-  heir would choose. The old primary's last commits then cross the ocean, but they are pipelined: answers pause for one
+- **The quorum goes first.** The mover asks the transferee for its round trips, and gives the votes to the members that the
+  transferee would choose. The old primary's last commits then cross the ocean, but they are pipelined: answers pause for one
   round trip and then flow again. No vote moves until all the new voters have caught up, which keeps that spell to two
   round trips.
-- **The heir need not commit before it starts.** A new leader waits for its first entry only to learn which earlier ones
+- **The transferee need not commit before it starts.** A new leader waits for its first entry only to learn which earlier ones
   are committed. An offer is made only when all are, and says so, and that term can have no more (I6, I10). Nothing
-  leaves the heir before its own commit or lease (I2, I9). The simulation's check of I6 was restated for this: the state
+  leaves the transferee before its own commit or lease (I2, I9). The simulation's check of I6 was restated for this: the state
   must have reached the term, or the term's first entry must come next.
 - **The last cut is the last.** Reads and background writes make cuts too, and the offer waits for an empty pipeline. So
   a drain now holds all cuts after its own, and returns when that is proposed.
-- **Held requests follow the offer.** The old primary names its heir at once, a round trip before it hears of the
-  election. A request can overtake the offer, so the gateway says who sent it on, and the heir holds it rather than send
+- **Held requests follow the offer.** The old primary names its transferee at once, a round trip before it hears of the
+  election. A request can overtake the offer, so the gateway says who sent it on, and the transferee holds it rather than send
   it back.
 
 Starting the app before the handover was ruled out: it may cache what it reads, and the files are still changing.
@@ -90,18 +90,18 @@ offer then waited for one more. In a p99 those requests count like the ones that
 | | |
 |---|---|
 | The last entry of a term names a wholly new set of voters | The least that physics allows. Not built: two sets that do not overlap can each elect a leader in one term, and every rule for crashed members (I8) assumes that they overlap. |
-| Hand over with four voters, and let the heir drop one | Worked out at 340 ms to the first answer, since that change needs a vote from across the ocean. Not built. |
+| Hand over with four voters, and let the transferee drop one | Worked out at 340 ms to the first answer, since that change needs a vote from across the ocean. Not built. |
 | **Keep the last swap for the handover** | Built, in bab6fc9. |
 
 The old primary drains, and commits its last cut and the new witness's vote with its neighbour. It then proposes to take that
-neighbour's vote away. The neighbour and it have that entry within 10 ms, and the heir's copy is all that it lacks, so the offer
-says "this is committed once it is on your disk". The heir counts itself, stands, and counts the offer as a vote. From the drain to
-the heir's election takes 131 to 140 ms across 200, where it took 408 ms after 415 ms of slow commits (the events of `BenchmarkMove`;
+neighbour's vote away. The neighbour and it have that entry within 10 ms, and the transferee's copy is all that it lacks, so the offer
+says "this is committed once it is on your disk". The transferee counts itself, stands, and counts the offer as a vote. From the drain to
+the transferee's election takes 131 to 140 ms across 200, where it took 408 ms after 415 ms of slow commits (the events of `BenchmarkMove`;
 the old figures are from an overloaded machine, but are nearly all round trips). At 256 MiB writes then stopped for 321 ms beside
 the new primary and 339 ms beside the old.
 
 **Not built, after counting.** Telling gateways in advance would save at most 105 ms, for the writes of 100 ms: those that bounce off
-the old primary mostly reach the heir before its app is up. Creating the container beforehand would save some 30 ms.
+the old primary mostly reach the transferee before its app is up. Creating the container beforehand would save some 30 ms.
 
 ## A cold primary, and a backlog that never cleared
 
@@ -125,7 +125,7 @@ Handing over pages moved 35,000 extents in 150 ms. But that is 150 ms of the sto
 is now cut off at 50 ms. A mount that is warmed *before* the stop would cost nothing there, and is the next thing to try. It is
 hard because with a writeback cache the kernel keeps a file's size and times to itself, and the files change until the last cut.
 
-A planned handover also waits for the heir's delta index now, which puts it off by 18 s after a copy of 8 GiB.
+A planned handover also waits for the transferee's delta index now, which puts it off by 18 s after a copy of 8 GiB.
 
 ## Where it stands
 

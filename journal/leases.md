@@ -29,13 +29,13 @@ In simulated time, with 220 ms between all nodes, until the new primary may star
 | power loss, the witness ahead of the backup | 1.44 s |
 | handover, from a drained primary | 0.36 s |
 
-Two round trips have since gone from that. A canvass says whether its sender's log is on disk and of its present term, which is as
+Two round trips have since gone from that. A pre-vote says whether its sender's log is on disk and of its present term, which is as
 good as an acknowledgement to the lost leader, so the winner knows its log to be committed and need not wait for its own first
-entry. And the only other voter left votes unasked, behind its canvass and any entries that it relays. Over 29 seeds the first row
+entry. And the only other voter left votes unasked, behind its pre-vote and any entries that it relays. Over 29 seeds the first row
 became 0.86 to 0.96 s and the second 0.98 to 1.06 s, and the handover takes 0.14 s. The longest log no longer wins, either: on
 separate machines a copy 75 ms from the lost primary had beaten the standby 10 ms from it. The nearest stands, and is sent what it lacks.
 
-**Wrong at first.** Learning of a commit could bring a newer roster into force, and the unasked vote, which compared whole rosters, was
+**Wrong at first.** Learning of a commit could bring a newer configuration into force, and the unasked vote, which compared whole configurations, was
 then never sent. It compares voters now. With all of this, 12,000 seeds of each simulation pass at 6f3decb.
 
 ## Handover

@@ -92,7 +92,7 @@ their commit (`follow.Foresee`), on a goroutine of their own. With the changes a
 session reads. Until the container is up, the first go to the primary's own and wait for a commit, and the second wait or cross an
 ocean. A live reader that must restart, as all do when the primary changes, now keeps its mount and its cache, and is spared
 the rest that follows a start; that has a test but no measurement. The second reader above did not help either, as both restart.
-Next: start the reader when a copy is admitted or named heir, and let the old container answer at its version meanwhile.
+Next: start the reader when a copy is admitted or named transferee, and let the old container answer at its version meanwhile.
 
 **A cold cache.** `go test ./bench -run - -bench 'Peak$' -benchtime 1x -cold -third-copy=false -state-mib 6144 -peak-writes N`
 empties the page cache and counts the first 30 s, with 4,800 session reads a second. The machine had 8 cores, and its disk no room for

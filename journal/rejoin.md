@@ -20,15 +20,15 @@ Otherwise it waits, and its status names the nodes that are silent or empty.
 
 ## Options thought through, and not built
 
-- *A coordinator that seals all voters and writes a new roster.* It needs a second protocol for when the coordinator
+- *A coordinator that seals all voters and writes a new configuration.* It needs a second protocol for when the coordinator
   crashes. With a bar on each member's own vote, the ordinary election picks the best log and there is nothing to crash.
 - *Recovering with 2f of 2f+1 voters.* Unsafe with one old disk: the absent voter may be the only one that remembers.
   `TestAnOldDiskWaitsForTheMemberThatKnowsBetter` is that case. The cost is real: if all nodes lose power and one never
   returns, an operator has to accept the risk.
 - *Accepting any one peer's word for a clean stop.* A copy of the stopped disk could then be used once with each peer. So the
   disk names its holders, and needs them all. If one is away, the member rejoins as if it had crashed.
-- *Scanning the log for configuration changes.* Each change carries the whole roster instead. A committed roster can then be
-  learned from anyone, which is how stale members find out that they are stale. A removed member keeps its last roster for
+- *Scanning the log for configuration changes.* Each change carries the whole configuration instead. A committed configuration can then be
+  learned from anyone, which is how stale members find out that they are stale. A removed member keeps its last configuration for
   the same reason.
 
 A group with f voters or fewer (one that is still being founded) does not recover by itself, because an old copy of the
@@ -37,11 +37,11 @@ founder's disk would look exactly like it.
 ## Wrong guesses
 
 - *"Raft's quorums overlap, so one change of voters at a time is safe."* Not when disks forget. Going from three voters to
-  two, the leaving voter's acknowledgement committed an entry that only one remaining voter had. See `countable` in
+  two, the leaving voter's acknowledgement committed an entry that only one remaining voter had. See `countableIndex` in
   `lead.go`, and [bugs.md](bugs.md). The first fix forgot the leader's own acknowledgement.
 - *"The bar should include the log of a member that is about to be promoted."* It could be the best log and yet unable to
   stand, and the group waited for ever. Now its acknowledgements do not count until it knows that it is a voter.
-- *"A proof may as well require the same roster at both ends."* The floor moves often, and 8 of 40 clean stops under load
+- *"A proof may as well require the same configuration at both ends."* The floor moves often, and 8 of 40 clean stops under load
   left no proof. Only the voters have to match.
 
 ## Evidence

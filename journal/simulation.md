@@ -32,7 +32,7 @@ the clock, so that a run sees keys expire.
 | I5 | Copies must agree at every entry. Damage may be reported only where it was done. At the end every byte of every copy is hashed. |
 | I6 | The real follower checks parents and sums. A leader must have applied all earlier terms. |
 | I7 | After every step, for every choice of f members to lose, the others' checkpoints and synced logs must reach the commit. Once in a run the state is really rebuilt from such disks. |
-| I8 to I11 | IDs, terms after a recovery, leases and each change of the roster, as before. |
+| I8 to I11 | IDs, terms after a recovery, leases and each change of the configuration, as before. |
 | Liveness | Once healed, the group must take writes, settle every request, satisfy the mover and fall silent. |
 
 ## Can it fail?

@@ -10,7 +10,7 @@ committed entry is on a disk and yet of no use.
 its own pace, and is fetched anew if the log does not continue it. So a snapshot is an index and a term, a new copy's log fills
 while its files are still on their way, and a slow disk or a blocked apply delays no commit.
 
-**The floor is in the roster.** It is the index that durable checkpoints at f+1 sites have reached. New logs begin there, and no
+**The floor is in the configuration.** It is the index that durable checkpoints at f+1 sites have reached. New logs begin there, and no
 log is truncated past it, nor past the member's own checkpoint, nor into the retained bytes. The leader raises it with a log entry
 when that frees an eighth of the retained bytes (1 MiB at most). The other option was to announce it in messages, but then a
 new leader would not know how far its predecessor had let others truncate, and could not say whether a copy may go.

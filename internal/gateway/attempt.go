@@ -17,7 +17,7 @@ const (
 	// the start of the next at the same node, which doubles each time.
 	minSpacing = 2 * time.Millisecond
 	maxSpacing = 200 * time.Millisecond
-	// watchInterval is how often the scouts and the first request in line look
+	// watchInterval is how often the probes and the first request in line look
 	// for a target; recheckInterval, how often a read further back looks for a
 	// copy that can do without the primary.
 	watchInterval   = 10 * time.Millisecond
@@ -34,7 +34,7 @@ type outcome struct {
 // nextOutcome makes attempts until one of them ends. It returns false if no more
 // may be made, and for a write only once none is pending.
 //
-// A scout does not wait for its own attempt, which a member may hold for a long
+// A probe does not wait for its own attempt, which a member may hold for a long
 // time. It also tries the others, and the primary as soon as that is known. The
 // ledger sees to it that only one of a write's attempts runs.
 func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
@@ -47,7 +47,7 @@ func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
 		}
 		if ok {
 			d.keepSpacing(ctx, t)
-			if !t.scout && len(d.choice.pending) == 0 {
+			if !t.probe && len(d.choice.pending) == 0 {
 				return d.prepare(t).make(ctx), true
 			}
 			d.launch(ctx, t)
@@ -120,9 +120,9 @@ func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
 
 // keepSpacing stops one request from spinning on a node that fails it at once.
 // An attempt that the member held has already done its waiting, and the route
-// paces scouts.
+// paces probes.
 func (d *delivery) keepSpacing(ctx context.Context, t target) {
-	if t.node != d.last.node || t.scout {
+	if t.node != d.last.node || t.probe {
 		d.spacing = 0
 		return
 	}

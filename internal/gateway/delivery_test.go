@@ -82,7 +82,7 @@ func TestOutcomes(t *testing.T) {
 				w := newWorld(t)
 				w.set("a", test.member)
 				p := expect(t, w.do(request(test.method, "/", "body", headerKey, test.key)), test.status, test.code)
-				synctest.Wait() // for scouts that were abandoned
+				synctest.Wait() // for probes that were abandoned
 				var keys []string
 				for _, a := range w.attempts {
 					if a.req.Key != "" && a.req.Key == a.req.Header.Get(headerKey) {
@@ -208,11 +208,11 @@ func TestFailoverWastesNoTimeAndRaisesNoStorm(t *testing.T) {
 			first, last := answered[0].Sub(elected), answered[len(answered)-1].Sub(elected)
 			extra := len(w.attempts) - len(answered)
 			t.Logf("election at %v: %d writes answered from %v to %v later, with %d extra attempts", election, len(answered), first, last, extra)
-			if first > rtt/2+scoutInterval || last > rtt/2+rtt+scoutInterval {
+			if first > rtt/2+probeInterval || last > rtt/2+rtt+probeInterval {
 				t.Error("writes waited for more than the news and one more round trip")
 			}
-			if extra > 2*int((election+rtt)/scoutInterval+1) {
-				t.Error("more than the scouts were sent in vain")
+			if extra > 2*int((election+rtt)/probeInterval+1) {
+				t.Error("more than the probes were sent in vain")
 			}
 		})
 	}
@@ -229,7 +229,7 @@ func TestSlowStartRaisesNoStorm(t *testing.T) {
 			return primaryAt("a", 1)(ctx, req)
 		})
 		answered := offer(t, w, 3*time.Second)
-		if extra, late := len(w.attempts)-len(answered), answered[len(answered)-1].Sub(ready); extra > 70 || late > 2*scoutInterval {
+		if extra, late := len(w.attempts)-len(answered), answered[len(answered)-1].Sub(ready); extra > 70 || late > 2*probeInterval {
 			t.Errorf("%d extra attempts, and the last write was answered %v after the start", extra, late)
 		}
 	})
@@ -375,7 +375,7 @@ func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 	})
 }
 
-func TestNoRefusalWhileAScoutIsPending(t *testing.T) {
+func TestNoRefusalWhileAProbeIsPending(t *testing.T) {
 	for _, code := range []exchange.Code{exchange.NotPrimary, exchange.Overloaded, exchange.StaleKey} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)

@@ -14,10 +14,10 @@ const (
 	// holdFor is how long a member may hold a request while there is no primary.
 	// A held request is served, or redirected, the moment that there is one.
 	holdFor = 500 * time.Millisecond
-	// scoutInterval is the least time between requests to one member while no
+	// probeInterval is the least time between requests to one member while no
 	// primary is known to work.
-	scoutInterval = 50 * time.Millisecond
-	// doubtFor is how long after its last refusal a node is sent only scouts,
+	probeInterval = 50 * time.Millisecond
+	// doubtFor is how long after its last refusal a node is sent only probes,
 	// unless it answers one. It must outlast holdFor.
 	doubtFor = time.Second
 )
@@ -25,11 +25,11 @@ const (
 // route is what the gateway believes about one service's group.
 //
 // While the primary works, every request goes straight to it. Otherwise requests
-// wait in line, and only a few go ahead as scouts, to all members that can be
+// wait in line, and only a few go ahead as probes, to all members that can be
 // reached. So a failover costs a group the same traffic at any load, and the
 // line moves as soon as any member has named the new primary.
 //
-// If instead a scout comes back with word that its member still hears the old
+// If instead a probe comes back with word that its member still hears the old
 // primary, only this node's link has failed, and requests go through that member.
 type route struct {
 	peers Peers
@@ -51,7 +51,7 @@ type route struct {
 
 // member is what the gateway remembers of its dealings with one node.
 type member struct {
-	scouted time.Time
+	probed  time.Time
 	refused time.Time // zero once it has answered as the primary
 	detour  detour
 }
@@ -61,7 +61,7 @@ type target struct {
 	node        id.Node
 	via         id.Node // the relay, if the node cannot be reached directly
 	nearby      bool    // not taken for the primary
-	scout       bool    // not known to be a working primary
+	probe       bool    // not known to be a working primary
 	maxWait     time.Duration
 	unreachable id.Node
 }
@@ -171,10 +171,10 @@ func (r *route) pick(c choice) (target, bool) {
 	if works {
 		return target{node: r.primary, via: r.relay, maxWait: holdFor, unreachable: r.justDeposed()}, c.allows(r.primary)
 	}
-	return r.pickScout(c)
+	return r.pickProbe(c)
 }
 
-// justDeposed returns a node that its heir may still take for the primary. Being
+// justDeposed returns a node that its successor may still take for the primary. Being
 // sent back to it would cost a request two more trips.
 func (r *route) justDeposed() id.Node {
 	if m := r.members[r.deposed]; m != nil && r.deposed != r.primary && time.Since(m.refused) < doubtFor {
@@ -183,29 +183,29 @@ func (r *route) justDeposed() id.Node {
 	return ""
 }
 
-// pickScout returns the primary if that is only slow to start, and otherwise the
+// pickProbe returns the primary if that is only slow to start, and otherwise the
 // member that was asked longest ago, or the nearest of those.
-func (r *route) pickScout(c choice) (target, bool) {
-	t := target{node: r.primary, scout: true, maxWait: holdFor}
+func (r *route) pickProbe(c choice) (target, bool) {
+	t := target{node: r.primary, probe: true, maxWait: holdFor}
 	var reachable bool
 	if t.via, reachable = r.wayToPrimary(); !reachable {
 		t.node, t.unreachable = "", r.primary
 		for node := range r.members {
-			if c.allows(node) && r.peers.Alive(node) && (t.node == "" || r.scoutBefore(node, t.node)) {
+			if c.allows(node) && r.peers.Alive(node) && (t.node == "" || r.probeBefore(node, t.node)) {
 				t.node = node
 			}
 		}
 	}
-	if t.node == "" || !c.allows(t.node) || time.Since(r.members[t.node].scouted) < scoutInterval {
+	if t.node == "" || !c.allows(t.node) || time.Since(r.members[t.node].probed) < probeInterval {
 		return target{}, false
 	}
-	r.members[t.node].scouted = time.Now()
+	r.members[t.node].probed = time.Now()
 	return t, true
 }
 
-func (r *route) scoutBefore(a, b id.Node) bool {
-	// A scout from an earlier failover says nothing of this one.
-	idle := func(node id.Node) time.Duration { return min(time.Since(r.members[node].scouted), doubtFor) }
+func (r *route) probeBefore(a, b id.Node) bool {
+	// A probe from an earlier failover says nothing of this one.
+	idle := func(node id.Node) time.Duration { return min(time.Since(r.members[node].probed), doubtFor) }
 	if idleA, idleB := idle(a), idle(b); idleA != idleB {
 		return idleA > idleB
 	}

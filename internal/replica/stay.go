@@ -96,7 +96,7 @@ func startStay(ctx context.Context, m *member, found bool) (*stay, error) {
 	}
 	s.driver, err = start(driver.Config{
 		Self: h.Self, Site: h.Site, F: m.spec().F, Service: m.id,
-		WAL: logs, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Foresee: s.machine.foresee, Mark: mark,
+		WAL: logs, Network: network{h.Peers, m.id.String()}, Machine: s.machine, Speculate: s.machine.foresee, Mark: mark,
 		Inquire:  func(done func(driver.Findings)) { h.inquiries.Inquire(m.id, done) },
 		Contacts: m.contacts, RetainBytes: s.retainedBytes, OnEvent: m.record, OnChange: m.attendant.Raise, Logger: m.logger,
 	})

@@ -216,7 +216,7 @@ func (s *steward) publish(ctx context.Context) {
 func (s *steward) hints() (members []id.Node, voting catalog.Voting, stale bool) {
 	status := s.tenure.stay.group().Status()
 	members = slices.Sorted(slices.Values(status.Nodes()))
-	voting = catalog.Voting{Voters: status.Roster.VoterNodes(), Index: status.Roster.At.Index, Term: status.Roster.At.Term}
+	voting = catalog.Voting{Voters: status.Configuration.VoterNodes(), Index: status.Configuration.At.Index, Term: status.Configuration.At.Term}
 	record, _ := s.host.Catalog.Service(s.member.id.Name)
 	return members, voting, record.Primary != s.host.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
 }

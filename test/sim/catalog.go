@@ -29,9 +29,9 @@ func (w *world) publishVoters() {
 	if leader == nil || leader.paused || !w.catalogUp() {
 		return
 	}
-	c, roster := &w.catalog, leader.group.Standing().Roster
-	if roster.At.Index > c.at.Index && !slices.Equal(roster.VoterNodes(), c.voters) {
-		c.at, c.voters = roster.At, roster.VoterNodes()
+	c, configuration := &w.catalog, leader.group.Summary().Configuration
+	if configuration.At.Index > c.at.Index && !slices.Equal(configuration.VoterNodes(), c.voters) {
+		c.at, c.voters = configuration.At, configuration.VoterNodes()
 	}
 	voters := c.voters
 	leader.later(w.upTo(100*time.Millisecond), func() {
@@ -51,7 +51,7 @@ func (n *node) inquire() {
 		w.after(w.upTo(took), func() {
 			if other.wal == nil || other.wal.Err() != nil || other != n && !w.network.works(n, other) {
 				f.Silent = append(f.Silent, other.name)
-			} else if r := group.SavedRoster(other.log().State()); r != nil && r.At.Index > f.Latest.Index {
+			} else if r := group.SavedConfiguration(other.log().State()); r != nil && r.At.Index > f.Latest.Index {
 				f.Latest, f.Contacts = r.At, append(r.VoterNodes(), other.name)
 			}
 		})

@@ -10,15 +10,15 @@ import (
 
 // checker sees all nodes at once, and remembers what they may forget.
 type checker struct {
-	w       *world
-	terms   []id.Term // of each committed entry, by index
-	digests map[id.Index]uint64
-	leaders map[id.Term]*node
-	elected id.Term // the highest that has had a leader
-	roster  *group.Roster
-	records map[*node]*record
-	reads   []read
-	reached reachInput // when I7 was last checked
+	w             *world
+	terms         []id.Term // of each committed entry, by index
+	digests       map[id.Index]uint64
+	leaders       map[id.Term]*node
+	elected       id.Term // the highest that has had a leader
+	configuration *group.Configuration
+	records       map[*node]*record
+	reads         []read
+	reached       reachInput // when I7 was last checked
 }
 
 // record is what the checker knows of one node.
@@ -62,8 +62,8 @@ func (c *checker) observe(n *node) {
 	s := n.group.Status()
 	c.record(n).lease = n.group.Lease()
 	c.checkIdentity(n, s)
-	c.checkRoster(n, s)
-	if s.HasCopy && s.Kind == group.Full && s.Roster.At == c.roster.At && n.mark != nil {
+	c.checkConfiguration(n, s)
+	if s.HasCopy && s.Kind == group.Full && s.Configuration.At == c.configuration.At && n.mark != nil {
 		c.checkpointed(n) // it may have kept its copy through a removal that it missed
 	}
 	if s.Self != 0 {
@@ -163,7 +163,7 @@ func (c *checker) checkTruncation(n *node) {
 		return
 	}
 	var sites []id.Site
-	for _, m := range c.roster.Members {
+	for _, m := range c.configuration.Members {
 		if m.Kind == group.Full && c.record(c.w.byName[m.Node]).checkpoint >= base && !slices.Contains(sites, m.Site) {
 			sites = append(sites, m.Site)
 		}
@@ -197,35 +197,35 @@ func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true 
 
 func (c *checker) event(n *node, kind string) {
 	r := c.record(n)
-	if kind == "recovered" && n.disk.former && c.roster.On(n.name) == nil {
+	if kind == "recovered" && n.disk.former && c.configuration.On(n.name) == nil {
 		c.w.failf("I8: %s is a former member, and has recovered the group that it left", n.name)
 	}
 	if kind == "resumed" {
-		last := r.members[n.group.Standing().Self]
+		last := r.members[n.group.Summary().Self]
 		if last != n.disk.lastMember || !r.stoppedCleanly[last] {
 			c.w.failf("I8: %s has proved a clean stop after a crash, or with an old disk", n.name)
 		}
 	}
 	// It may have voted in that term, and forgotten.
-	if kind == "recovered" && n.group.Standing().Term <= r.electedBefore {
-		c.w.failf("I8: %s has recovered in term %d, which is not above %d", n.name, n.group.Standing().Term, r.electedBefore)
+	if kind == "recovered" && n.group.Summary().Term <= r.electedBefore {
+		c.w.failf("I8: %s has recovered in term %d, which is not above %d", n.name, n.group.Summary().Term, r.electedBefore)
 	}
 	if kind == "resumed" || kind == "recovered" {
 		r.excused = n.run + 1
 	}
 }
 
-// checkRoster holds I10 and I11, at each roster's first sight.
-func (c *checker) checkRoster(n *node, s group.Status) {
-	old, next := c.roster, s.Roster
+// checkConfiguration holds I10 and I11, at each configuration's first sight.
+func (c *checker) checkConfiguration(n *node, s group.Status) {
+	old, next := c.configuration, s.Configuration
 	if next == nil || old != nil && next.At.Index <= old.At.Index {
 		return
 	}
-	c.w.note("roster", "%v", next)
-	if c.roster = next; old == nil {
+	c.w.note("configuration", "%v", next)
+	if c.configuration = next; old == nil {
 		return
 	}
-	votes := func(r *group.Roster, m group.Member) bool {
+	votes := func(r *group.Configuration, m group.Member) bool {
 		same := r.On(m.Node)
 		return same != nil && same.ID == m.ID && same.Voter
 	}
@@ -291,9 +291,9 @@ func (c *checker) noteRepair(n *node, s group.Status) {
 		return
 	}
 	_, unsynced := n.group.Unsynced()
-	m := c.roster.On(n.name)
+	m := c.configuration.On(n.name)
 	rejoined := m != nil && m.ID == s.Self && s.Admitted && !m.Returning && s.Commit == c.commit() &&
-		(m.Kind == group.Witness || s.HasCopy && markIndex(n.mark) >= c.roster.Floor.Index)
+		(m.Kind == group.Witness || s.HasCopy && markIndex(n.mark) >= c.configuration.Floor.Index)
 	if !unsynced && (rejoined || m == nil && s.Removed) {
 		n.harmed = false
 		c.w.note("repaired", "%s", n.name)

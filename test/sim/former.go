@@ -11,7 +11,7 @@ import (
 
 // migrate takes the next step of a journey without end: it adds a voter on a node
 // outside the group, and then removes the member that has been there longest.
-func (w *world) migrate(leader *node, r *group.Roster) {
+func (w *world) migrate(leader *node, r *group.Configuration) {
 	oldest := slices.MinFunc(r.Members, func(a, b group.Member) int { return cmp.Compare(a.ID, b.ID) })
 	learner := slices.IndexFunc(r.Members, func(m group.Member) bool { return !m.Voter && !m.Returning })
 	switch n := w.anyNode(); {
@@ -59,10 +59,10 @@ func (w *world) copyAllDisks() {
 // isFormer reports whether a node is outside the group, and every member knows it.
 // From then on its disk does not count among the f that may be harmed.
 func (w *world) isFormer(n *node) bool {
-	present := w.checker.roster
+	present := w.checker.configuration
 	return present.On(n.name) == nil && !slices.ContainsFunc(present.Members, func(m group.Member) bool {
 		g := w.byName[m.Node].group
-		return g == nil || g.Standing().Roster == nil || g.Standing().Roster.On(n.name) != nil
+		return g == nil || g.Summary().Configuration == nil || g.Summary().Configuration.On(n.name) != nil
 	})
 }
 
@@ -107,10 +107,10 @@ func (w *world) returnFormerMembers(*node) {
 // countFormerGroups notes whether the nodes that have returned could, by their disks, be a group.
 func (w *world) countFormerGroups(formers []*node) {
 	for _, n := range formers {
-		if n.group == nil || n.group.Standing().Roster == nil || n.group.Standing().Removed {
+		if n.group == nil || n.group.Summary().Configuration == nil || n.group.Summary().Removed {
 			continue
 		}
-		voters := n.group.Standing().Roster.VoterNodes()
+		voters := n.group.Summary().Configuration.VoterNodes()
 		back := len(slices.DeleteFunc(slices.Clone(formers), func(f *node) bool { return !slices.Contains(voters, f.name) }))
 		if back == len(voters) && back > 1 {
 			w.Counts["former group"]++

@@ -183,9 +183,9 @@ func (n *node) drop() {
 	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
 }
 
-func (n *node) config() group.Config {
+func (n *node) config() group.Options {
 	w := n.w
-	return group.Config{
+	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
 		// Entries here are tiny, so only a tiny window is ever shut.
@@ -314,7 +314,7 @@ func (n *node) tidy() {
 	if n.group == nil || n.paused || n.busy || !n.check(n.wal.Reclaim()) {
 		return
 	}
-	s := n.group.Standing()
+	s := n.group.Summary()
 	if (n.mark != nil || n.disk.rotten) && (s.Removed || s.Kind == group.Witness) {
 		if n.mark = nil; !n.check(n.machine.erase()) {
 			return

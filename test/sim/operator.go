@@ -12,8 +12,8 @@ import (
 func (w *world) leader() *node {
 	var best *node
 	for _, n := range w.nodes {
-		if n.group != nil && n.group.Standing().Leader == n.name &&
-			(best == nil || n.group.Standing().Term > best.group.Standing().Term) {
+		if n.group != nil && n.group.Summary().Leader == n.name &&
+			(best == nil || n.group.Summary().Term > best.group.Summary().Term) {
 			best = n
 		}
 	}
@@ -29,10 +29,10 @@ func (w *world) operate() {
 	if leader == nil || leader.paused {
 		return
 	}
-	roster := leader.group.Standing().Roster
+	configuration := leader.group.Summary().Configuration
 	if !w.storm || w.oneIn(20) {
 		w.hints = nil
-		for _, m := range roster.Members {
+		for _, m := range configuration.Members {
 			w.hints = append(w.hints, m.Node)
 		}
 	}
@@ -41,7 +41,7 @@ func (w *world) operate() {
 		return
 	}
 	if w.Migrates && w.storm {
-		w.migrate(leader, roster)
+		w.migrate(leader, configuration)
 		return
 	}
 	n := w.anyNode()
@@ -52,7 +52,7 @@ func (w *world) operate() {
 		return
 	case w.storm && w.oneIn(3):
 		c.Op = []group.Op{group.Add, group.Promote, group.Promote, group.Demote, group.Remove}[w.rng.IntN(5)]
-	case !w.repair(roster, &c):
+	case !w.repair(configuration, &c):
 		return
 	}
 	w.change(leader, c)
@@ -81,8 +81,8 @@ func (w *world) expectRefusal(err error) {
 	}
 }
 
-// census counts a roster's voters, and the sites that have a full one.
-func census(r *group.Roster) (voters, fullSites int) {
+// census counts a configuration's voters, and the sites that have a full one.
+func census(r *group.Configuration) (voters, fullSites int) {
 	var sites []string
 	for _, m := range r.Members {
 		if m.Voter {
@@ -95,9 +95,9 @@ func census(r *group.Roster) (voters, fullSites int) {
 	return voters, len(sites)
 }
 
-// repair completes c if its node can bring the roster nearer to 2f+1 voters, f+1
+// repair completes c if its node can bring the configuration nearer to 2f+1 voters, f+1
 // of them full.
-func (w *world) repair(r *group.Roster, c *group.Change) bool {
+func (w *world) repair(r *group.Configuration, c *group.Change) bool {
 	voters, fullSites := census(r)
 	switch m := r.On(c.Node); {
 	case m == nil:
@@ -125,7 +125,7 @@ func (w *world) staffed() bool {
 		return false
 	}
 	status := leader.group.Status()
-	voters, fullSites := census(status.Roster)
+	voters, fullSites := census(status.Configuration)
 	return voters == 2*w.f+1 && fullSites > w.f && !slices.ContainsFunc(status.Members, func(m group.MemberStatus) bool {
 		return m.Returning || !m.Up || !m.CaughtUp || m.Kind == group.Full && !m.HasCopy
 	})
@@ -139,9 +139,9 @@ func (w *world) converged() bool {
 	}
 	want := w.leader().group.Status()
 	return want.Commit == want.Last && !slices.ContainsFunc(w.nodes, func(n *node) bool {
-		m := want.Roster.On(n.name)
+		m := want.Configuration.On(n.name)
 		if n.group == nil || m == nil {
-			return m != nil || n.group != nil && !n.group.Standing().Removed
+			return m != nil || n.group != nil && !n.group.Summary().Removed
 		}
 		s := n.group.Status()
 		return s.Self != m.ID || !s.Admitted || s.Leader != want.Leader || s.Problem != "" ||

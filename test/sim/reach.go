@@ -50,7 +50,7 @@ func (c *checker) synced(n *node) {
 // more may be lost.
 func (c *checker) survivors(list []remains) (_ []remains, spare int) {
 	spare = c.w.f
-	for _, m := range c.roster.Members {
+	for _, m := range c.configuration.Members {
 		n := c.w.byName[m.Node]
 		if n.harmed {
 			spare--

@@ -165,7 +165,7 @@ func (r *replica) stopPrimary() error {
 		_, err := r.follower.Apply(e.Term, e.Data, e.Mark)
 		return err
 	})
-	if errors.Is(err, driver.ErrGap) && !r.n.group.Standing().HasCopy {
+	if errors.Is(err, driver.ErrGap) && !r.n.group.Summary().HasCopy {
 		return nil
 	}
 	return err

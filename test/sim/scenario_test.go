@@ -116,7 +116,7 @@ func TestFailoverTakesOneElection(t *testing.T) {
 	for f := 1; f <= 2; f++ {
 		s := newScene(t, f)
 		s.primary.powerOff()
-		// The last heartbeat, a canvass each way, and the vote. With f=1 that comes unasked, behind the second canvass.
+		// The last heartbeat, a pre-vote each way, and the vote. With f=1 that comes unasked, behind the second pre-vote.
 		s.expectPrimary(s.backup, detection, 1+2+(f-1))
 		s.expect("elected", 1)
 	}
@@ -128,7 +128,7 @@ func TestAWitnessThatIsAheadLetsTheCopyWin(t *testing.T) {
 	s.network.link(s.primary, s.backup).cut = true
 	s.wait(300 * time.Millisecond)
 	s.primary.powerOff()
-	s.expectPrimary(s.backup, detection, 1+2) // the entries and the vote follow its canvass
+	s.expectPrimary(s.backup, detection, 1+2) // the entries and the vote follow its pre-vote
 	s.expect("elected", 1)
 }
 
@@ -179,8 +179,8 @@ func TestAHandoverCarriesTheQuorumAcrossInOneTrip(t *testing.T) {
 	if took := s.until("commit", func() bool { return s.checker.commit() > before+1 }); took > ocean {
 		t.Errorf("the first commits took %v, so they crossed the ocean", took)
 	}
-	if roster := s.backup.group.Standing().Roster; !roster.On(beside.name).Voter || roster.On(s.witness.name).Voter {
-		t.Errorf("the roster is %v", roster)
+	if configuration := s.backup.group.Summary().Configuration; !configuration.On(beside.name).Voter || configuration.On(s.witness.name).Voter {
+		t.Errorf("the configuration is %v", configuration)
 	}
 	s.expect("elected", 1)
 }
@@ -193,8 +193,8 @@ func TestANewCopyIsRememberedAsWhole(t *testing.T) {
 	added := s.nodes[3]
 	s.change(group.Change{Op: group.Add, Node: added.name, Site: added.site, Kind: group.Full})
 	s.until("record the copy", func() bool {
-		m := s.witness.group.Standing().Roster.On(added.name)
-		return m != nil && m.Keeper
+		m := s.witness.group.Summary().Configuration.On(added.name)
+		return m != nil && m.Checkpointed
 	})
 }
 
@@ -305,7 +305,7 @@ func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
 	s.expect("elected", 0)
 	for _, n := range []*node{s.backup, s.witness} {
 		if status := n.group.Status(); !status.Stuck || status.Problem == "" {
-			t.Errorf("%s says %+v", n.name, status.Standing)
+			t.Errorf("%s says %+v", n.name, status.Summary)
 		}
 	}
 	s.heal()
@@ -351,9 +351,9 @@ func TestALeavingVoterCannotCommitItsOwnDeparture(t *testing.T) {
 		}
 	})
 	s.network.setCut(s.witness, s.primary, false)
-	demoted := func() bool { return !s.checker.roster.On(s.witness.name).Voter }
+	demoted := func() bool { return !s.checker.configuration.On(s.witness.name).Voter }
 	s.until("demote it", demoted)
-	if at := s.checker.roster.At.Index; s.backup.log().Last() < at {
+	if at := s.checker.configuration.At.Index; s.backup.log().Last() < at {
 		t.Errorf("entry %d is committed, and only the primary of the two voters has it", at)
 	}
 }
@@ -376,7 +376,7 @@ func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
 	s.until("tell it, and fall silent", func() bool { return s.converged() && s.asleep() })
 }
 
-// Followers do not talk to each other. The heir hears each of three say farewell,
+// Followers do not talk to each other. The transferee hears each of three say farewell,
 // and misses the one message that would have told it of the return.
 func TestAHandoverSucceedsAfterARollingRestart(t *testing.T) {
 	t.Parallel()

@@ -203,7 +203,7 @@ func (s *service) replayed(a *attempt, record ledger.Record) {
 // audit reads every byte of every copy of a group that has converged.
 func (s *service) audit() {
 	var want [32]byte
-	for _, m := range s.w.checker.roster.Members {
+	for _, m := range s.w.checker.configuration.Members {
 		if m.Kind != group.Full {
 			continue
 		}

@@ -202,8 +202,8 @@ func (w *world) describe() {
 	for _, n := range w.nodes {
 		if n.group != nil {
 			s := n.group.Status()
-			w.note("state", "%s: member %d, term %d, leader %q, copy %t, applied %d, commit %d, last %d, problem %q, roster %v",
-				n.name, s.Self, s.Term, s.Leader, s.HasCopy, s.Applied, s.Commit, s.Last, s.Problem, s.Roster)
+			w.note("state", "%s: member %d, term %d, leader %q, copy %t, applied %d, commit %d, last %d, problem %q, configuration %v",
+				n.name, s.Self, s.Term, s.Leader, s.HasCopy, s.Applied, s.Commit, s.Last, s.Problem, s.Configuration)
 		}
 	}
 }

@@ -171,16 +171,16 @@ func TestForgedMembershipIsFound(t *testing.T) {
 		"I8": func(s *scene, _ *group.Status) { s.primary.run++ },
 		"I10": func(s *scene, status *group.Status) {
 			spare := s.nodes[3]
-			status.Roster.Members = append(status.Roster.Members, group.Member{ID: 99, Node: spare.name, Site: spare.site, Kind: group.Full, Voter: true})
+			status.Configuration.Members = append(status.Configuration.Members, group.Member{ID: 99, Node: spare.name, Site: spare.site, Kind: group.Full, Voter: true})
 		},
-		"I11": func(_ *scene, status *group.Status) { status.Roster.Members = status.Roster.Members[:1] },
+		"I11": func(_ *scene, status *group.Status) { status.Configuration.Members = status.Configuration.Members[:1] },
 	} {
 		s := newScene(t, 1)
 		status := s.primary.group.Status()
-		status.Roster = &group.Roster{At: group.Position{Index: status.Last + 1}, Members: append([]group.Member(nil), status.Roster.Members...)}
+		status.Configuration = &group.Configuration{At: group.Position{Index: status.Last + 1}, Members: append([]group.Member(nil), status.Configuration.Members...)}
 		forge(s, &status)
 		s.checker.checkIdentity(s.primary, status)
-		s.checker.checkRoster(s.primary, status)
+		s.checker.checkConfiguration(s.primary, status)
 		if s.err == nil || !strings.HasPrefix(s.err.Error(), want+":") {
 			t.Errorf("got %v, want a breach of %s", s.err, want)
 		}

@@ -17,10 +17,10 @@ type steward struct {
 	draining  *node
 
 	// The rest starts anew in each term.
-	term      id.Term
-	downSince map[id.Node]time.Duration
-	heirSince time.Duration
-	last      mover.Step
+	term            id.Term
+	downSince       map[id.Node]time.Duration
+	transfereeSince time.Duration
+	last            mover.Step
 }
 
 func (s *steward) step(leader *node) {
@@ -82,7 +82,7 @@ func (s *steward) commitPlan(leader *node, plan mover.Plan) {
 func (s *steward) survey(leader *node) mover.Group {
 	w := s.w
 	if s.term != leader.leading {
-		s.term, s.downSince, s.heirSince = leader.leading, map[id.Node]time.Duration{}, w.now
+		s.term, s.downSince, s.transfereeSince = leader.leading, map[id.Node]time.Duration{}, w.now
 	}
 	g := mover.Group{F: w.f, MaxCopies: s.maxCopies, Primary: leader.name}
 	_ = json.Unmarshal(leader.machine.(*replica).follower.Plan(), &g.Plan) // there may be none
@@ -101,14 +101,14 @@ func (s *steward) survey(leader *node) mover.Group {
 		described.Down, described.Draining = s.downFor(n.name, up), n == s.draining
 		g.Nodes = append(g.Nodes, described)
 	}
-	heir, ready := g.Transferee()
+	transferee, ready := g.Transferee()
 	if !ready {
-		s.heirSince = w.now
+		s.transfereeSince = w.now
 		return g
 	}
-	g.TransfereeWaited = w.now - s.heirSince
+	g.TransfereeWaited = w.now - s.transfereeSince
 	for i := range g.Nodes {
-		g.Nodes[i].TransfereeRTT = w.byName[heir.Name].RTT(g.Nodes[i].Name)
+		g.Nodes[i].TransfereeRTT = w.byName[transferee.Name].RTT(g.Nodes[i].Name)
 	}
 	return g
 }

@@ -242,7 +242,7 @@ func (c *cluster) whole() {
 		return status.Commit == status.Last && !slices.ContainsFunc(status.Members, func(m MemberStatus) bool {
 			n := c.node(m.Node)
 			s := n.driver.Status()
-			return !m.Voter || s.Self != m.ID || !s.Admitted || s.Roster.At != status.Roster.At ||
+			return !m.Voter || s.Self != m.ID || !s.Admitted || s.Configuration.At != status.Configuration.At ||
 				m.Kind == Full && (s.Applied != status.Commit || n.machine.get().sum != primary.machine.get().sum)
 		})
 	})

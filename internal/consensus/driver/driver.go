@@ -5,7 +5,7 @@
 // have no goroutines while the group is idle. One feeds the group messages and
 // time, one syncs the log, and one calls the Machine. The last two hold no lock
 // while they wait, so neither a slow disk nor a slow Machine delays the group. A
-// fourth runs while there are entries to foresee. All methods are safe for concurrent use.
+// fourth runs while there are entries to apply speculatively. All methods are safe for concurrent use.
 package driver
 
 import (
@@ -79,17 +79,17 @@ type Network interface {
 type Config struct {
 	Service id.Service
 	Self    id.Node
-	// Site and F are read by [Found] only. After that they are in the roster.
+	// Site and F are read by [Found] only. After that they are in the configuration.
 	Site id.Site
 	F    int
 
 	WAL     *wal.WAL
 	Network Network
 	Machine Machine
-	// Foresee, if set, is shown a follower's entries in order before they commit, which they
+	// Speculate, if set, is shown a follower's entries in order before they commit, which they
 	// may never do, at the same time as any call to the Machine. previous is the mark that
 	// the entry before has if it is of the same term. After false the entry may be shown again.
-	Foresee func(previous []byte, e Entry) (bool, error)
+	Speculate func(previous []byte, e Entry) (bool, error)
 	// Mark is that of the Machine's checkpoint, or nil if it has no state.
 	Mark []byte
 	// Contacts returns nodes that may know the group. It must not block.
@@ -102,7 +102,7 @@ type Config struct {
 	// OnEvent, if set, is told of elections, rejoins and the like. It must not
 	// call the Driver.
 	OnEvent func(kind, message string)
-	// OnChange, if set, is told when the Standing in [Driver.Status] changes, as it
+	// OnChange, if set, is told when the Summary in [Driver.Status] changes, as it
 	// does at a failure. It must not block or call the Driver.
 	OnChange func()
 	Logger   *slog.Logger
@@ -127,9 +127,9 @@ type Driver struct {
 	mu           sync.Mutex
 	group        *group.Group
 	err          error
-	standing     group.Standing
+	summary      group.Summary
 	timerAt      time.Duration
-	foresight    foresight
+	speculation  speculation
 	cancelFetch  context.CancelFunc // of the Fetch in progress
 	stepped      broadcast
 	leaseChanged broadcast
@@ -140,7 +140,7 @@ func FoundingMark() []byte { return group.Origin.Mark() }
 
 // Found starts a new group, with this node as its one voter.
 func Found(config Config) (*Driver, error) {
-	return start(config, func(c group.Config) (*group.Group, error) {
+	return start(config, func(c group.Options) (*group.Group, error) {
 		return group.Found(c, config.Site, config.F, bootclock.Now())
 	})
 }
@@ -148,7 +148,7 @@ func Found(config Config) (*Driver, error) {
 // Start runs this node's part in an existing group. Its disk may be good, old,
 // damaged or empty, and it need not be a member.
 func Start(config Config) (*Driver, error) {
-	return start(config, func(c group.Config) (*group.Group, error) { return group.Start(c, bootclock.Now()) })
+	return start(config, func(c group.Options) (*group.Group, error) { return group.Start(c, bootclock.Now()) })
 }
 
 // Opens reports whether a message deserves a Driver on a node that runs none.
@@ -161,7 +161,7 @@ func Appends(msg []byte) bool { return group.Appends(msg) }
 // It may be sent at any time while there is no Driver.
 func Absence() []byte { return group.Absence() }
 
-func start(config Config, open func(group.Config) (*group.Group, error)) (*Driver, error) {
+func start(config Config, open func(group.Options) (*group.Group, error)) (*Driver, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -174,7 +174,7 @@ func start(config Config, open func(group.Config) (*group.Group, error)) (*Drive
 	d.inputs, d.syncs, d.tasks = notify.NewWorker(d.takeInputs), notify.NewWorker(d.sync), notify.NewWorker(d.runTask)
 	d.timer = time.AfterFunc(group.Never, func() { d.wantTick.Store(true); d.inputs.Raise() })
 	d.timer.Stop()
-	g, err := open(group.Config{
+	g, err := open(group.Options{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
 	})
@@ -207,7 +207,7 @@ func (d *Driver) flush() {
 		return
 	}
 	// A lease must be gone before the message that ends it leaves.
-	d.publish(g.Lease(), g.Standing())
+	d.publish(g.Lease(), g.Summary())
 	d.send(g.Outbox())
 	if _, due := g.Unsynced(); due {
 		d.syncs.Raise()
@@ -220,7 +220,7 @@ func (d *Driver) flush() {
 			d.with(func(now time.Duration) { g.Inquired(now, findings) })
 		})
 	}
-	d.foreseeIfDue()
+	d.speculateIfDue()
 	if d.cancelFetch != nil && !g.Fetching() {
 		d.cancelFetch()
 	}
@@ -232,13 +232,13 @@ func (d *Driver) flush() {
 	}
 }
 
-func (d *Driver) publish(lease group.Lease, standing group.Standing) {
+func (d *Driver) publish(lease group.Lease, summary group.Summary) {
 	if lease != *d.lease.Load() {
 		d.lease.Store(new(lease))
 		d.leaseChanged.wake()
 	}
-	if standing != d.standing {
-		d.standing = standing
+	if summary != d.summary {
+		d.summary = summary
 		if d.config.OnChange != nil {
 			d.config.OnChange()
 		}
@@ -258,13 +258,13 @@ func (d *Driver) halt(failure error) {
 	}
 	d.cancel()
 	d.timer.Stop()
-	standing := d.standing
-	standing.Leader, standing.Admitted, standing.Problem, standing.Stuck = "", false, "it has stopped", false
+	summary := d.summary
+	summary.Leader, summary.Admitted, summary.Problem, summary.Stuck = "", false, "it has stopped", false
 	if failure != nil {
 		d.err = fmt.Errorf("group %s: %w", d.config.Service, failure)
-		standing.Problem = "it has failed: " + failure.Error()
+		summary.Problem = "it has failed: " + failure.Error()
 	}
-	d.publish(group.Lease{}, standing)
+	d.publish(group.Lease{}, summary)
 	d.send(d.group.Absences())
 }
 
@@ -288,7 +288,7 @@ func (d *Driver) Stop(clean bool) {
 		for _, worker := range []*notify.Worker{d.inputs, d.syncs, d.tasks} {
 			worker.Stop()
 		}
-		d.foresight.goroutine.Wait()
+		d.speculation.goroutine.Wait()
 	})
 }
 
@@ -310,7 +310,7 @@ func (d *Driver) Status() Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	status := d.group.Status()
-	status.Standing = d.standing
+	status.Summary = d.summary
 	return status
 }
 

@@ -15,7 +15,7 @@ import (
 // Op is a kind of [Change].
 type Op uint8
 
-// The changes that a roster can undergo.
+// The changes that a configuration can undergo.
 const (
 	Add     Op = iota + 1 // as a learner; or change the kind of a member
 	Promote               // once it has caught up
@@ -34,7 +34,7 @@ type Change struct {
 // errNotYet puts off a change that is expected to become safe by itself.
 var errNotYet = errors.New("not yet")
 
-// Change works towards c, and reports whether the committed roster satisfies it.
+// Change works towards c, and reports whether the committed configuration satisfies it.
 // The caller repeats it, as the Group moves on, until then or until an error.
 func (g *Group) Change(now time.Duration, c Change) (done bool, err error) {
 	if g.err != nil || g.lead == nil {
@@ -50,16 +50,16 @@ func (g *Group) Change(now time.Duration, c Change) (done bool, err error) {
 	case err != nil || next == nil:
 		return err == nil, err
 	}
-	g.run(now, func() { g.proposeRoster(next) })
+	g.run(now, func() { g.proposeConfiguration(next) })
 	return false, nil
 }
 
 // mayChange holds I11: the last change, whoever proposed it, has committed.
 func (g *Group) mayChange() bool {
-	return g.established() && len(g.pending) == 0 && g.lead.successor == 0
+	return g.established() && len(g.pending) == 0 && g.lead.transferee == 0
 }
 
-func (g *Group) proposeRoster(next *Roster) {
+func (g *Group) proposeConfiguration(next *Configuration) {
 	next.At = Position{g.log.Last() + 1, g.term}
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }
@@ -68,9 +68,9 @@ func refuse(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
 }
 
-// plan returns the roster that c asks for, or nil if that is the present one.
-func (g *Group) plan(c Change) (*Roster, error) {
-	next := g.roster.clone()
+// plan returns the configuration that c asks for, or nil if that is the present one.
+func (g *Group) plan(c Change) (*Configuration, error) {
+	next := g.configuration.clone()
 	m := next.On(c.Node)
 	var err error
 	switch {
@@ -87,7 +87,7 @@ func (g *Group) plan(c Change) (*Roster, error) {
 	case c.Op == Promote:
 		err = g.promote(next, m)
 	case c.Op == Add && c.Kind == Full:
-		m.Kind, m.Keeper = Full, m.Voter
+		m.Kind, m.Checkpointed = Full, m.Voter
 	case m.ID == g.self:
 		err = refuse("%s leads, and must hand over first", c.Node)
 	case c.Op == Add:
@@ -104,8 +104,8 @@ func (g *Group) plan(c Change) (*Roster, error) {
 	return next, err
 }
 
-func (g *Group) promote(next *Roster, m *Member) error {
-	m.Voter, m.Returning, m.Keeper = true, false, m.Kind == Full
+func (g *Group) promote(next *Configuration, m *Member) error {
+	m.Voter, m.Returning, m.Checkpointed = true, false, m.Kind == Full
 	err := g.checkVoters(next)
 	if f := g.lead.followers[m.ID]; (err == nil || !g.live(m)) &&
 		(!g.live(m) || !f.progress.caughtUp || f.match < next.Floor.Index || m.Kind == Full && !f.progress.hasCopy) {
@@ -114,7 +114,7 @@ func (g *Group) promote(next *Roster, m *Member) error {
 	return err
 }
 
-func (g *Group) demote(next *Roster, m *Member) error {
+func (g *Group) demote(next *Configuration, m *Member) error {
 	if m.Voter && g.live(m) && next.voters() <= 2*next.F+1 {
 		return refuse("%s is one of only %d voters; add another first", m.Node, next.voters())
 	}
@@ -128,15 +128,15 @@ func (g *Group) demote(next *Roster, m *Member) error {
 }
 
 // checkVoters refuses voters that would weaken the group.
-func (g *Group) checkVoters(next *Roster) error {
-	old, f := g.roster, next.F
+func (g *Group) checkVoters(next *Configuration) error {
+	old, f := g.configuration, next.F
 	switch {
 	case next.sameVoters(old):
 	case next.voters() > 2*f+2:
 		return refuse("there are %d voters already; remove one first", old.voters())
-	case next.doubled() > 1 || next.doubled() == 1 && next.spread() <= f:
+	case next.sharingSites() > 1 || next.sharingSites() == 1 && next.quorumSites() <= f:
 		return refuse("two voters would share a site")
-	case next.spread() <= f && next.voters() < old.voters():
+	case next.quorumSites() <= f && next.voters() < old.voters():
 		return refuse("a quorum would span fewer than %d sites; add a voter first", f+1)
 	case !next.hasQuorum(g.live):
 		return refuse("too few of the voters could be reached")
@@ -145,56 +145,56 @@ func (g *Group) checkVoters(next *Roster) error {
 }
 
 // releaseCopy lets m stop keeping a copy, if I7 holds without it.
-func (g *Group) releaseCopy(next *Roster, m *Member) error {
-	if !m.Keeper {
+func (g *Group) releaseCopy(next *Configuration, m *Member) error {
+	if !m.Checkpointed {
 		return nil
 	}
-	m.Keeper = false
-	checkpoint, sites := g.keptThrough(m.ID)
+	m.Checkpointed = false
+	checkpoint, sites := g.checkpointedThrough(m.ID)
 	switch {
 	case sites <= next.F:
 		return refuse("fewer than %d other sites have a full copy", next.F+1)
 	case checkpoint < next.Floor.Index:
 		return errNotYet
 	}
-	g.markKeepers(next, m.ID)
+	g.markCheckpointed(next, m.ID)
 	return nil
 }
 
-// keptThrough returns the index that the checkpoints at f+1 sites have reached,
+// checkpointedThrough returns the index that the checkpoints at f+1 sites have reached,
 // and at how many sites there is a copy or may prove to be one.
-func (g *Group) keptThrough(without id.Member) (checkpoint id.Index, sites int) {
+func (g *Group) checkpointedThrough(without id.Member) (checkpoint id.Index, sites int) {
 	best := map[id.Site]id.Index{}
-	for i := range g.roster.Members {
-		m := &g.roster.Members[i]
+	for i := range g.configuration.Members {
+		m := &g.configuration.Members[i]
 		f := g.lead.followers[m.ID]
 		if m.ID != without && m.Kind == Full && g.live(m) && (f.progress.hasCopy || !f.heard) {
 			best[m.Site] = max(best[m.Site], f.progress.checkpoint)
 		}
 	}
-	if len(best) <= g.roster.F {
+	if len(best) <= g.configuration.F {
 		return 0, len(best)
 	}
-	return slices.Sorted(maps.Values(best))[len(best)-1-g.roster.F], len(best)
+	return slices.Sorted(maps.Values(best))[len(best)-1-g.configuration.F], len(best)
 }
 
-func (g *Group) markKeepers(next *Roster, without id.Member) {
+func (g *Group) markCheckpointed(next *Configuration, without id.Member) {
 	for i := range next.Members {
 		m := &next.Members[i]
 		if m.ID != without && g.reachesFloor(m, next) {
-			m.Keeper = true
+			m.Checkpointed = true
 		}
 	}
 }
 
-// tendRoster makes the changes that nobody has to ask for, repairs first.
-func (g *Group) tendRoster() {
+// advanceConfiguration makes the changes that nobody has to ask for, repairs first.
+func (g *Group) advanceConfiguration() {
 	if !g.mayChange() {
 		return
 	}
-	for _, plan := range []func() *Roster{g.planPromotion, g.planAdmission, g.planFloor, g.planKeepers} {
+	for _, plan := range []func() *Configuration{g.planPromotion, g.planAdmission, g.planFloor, g.planCheckpointed} {
 		if next := plan(); next != nil {
-			g.proposeRoster(next)
+			g.proposeConfiguration(next)
 			return
 		}
 	}
@@ -202,16 +202,16 @@ func (g *Group) tendRoster() {
 
 // planPromotion restores a crashed voter's vote. A leader without a copy also
 // gives one to any full learner, when no voter could take over.
-func (g *Group) planPromotion() *Roster {
-	orphaned := !g.copy.present && g.roster.countVoters(func(m *Member) bool {
+func (g *Group) planPromotion() *Configuration {
+	noCopyVotes := !g.copy.present && g.configuration.countVoters(func(m *Member) bool {
 		f := g.lead.followers[m.ID]
 		return m.Kind == Full && g.live(m) && (f.progress.hasCopy || !f.heard)
 	}) == 0
-	for i, m := range g.roster.Members {
-		if m.Voter || !g.lead.followers[m.ID].progress.caughtUp || !m.Returning && (!orphaned || m.Kind != Full) {
+	for i, m := range g.configuration.Members {
+		if m.Voter || !g.lead.followers[m.ID].progress.caughtUp || !m.Returning && (!noCopyVotes || m.Kind != Full) {
 			continue
 		}
-		if next := g.roster.clone(); g.promote(next, &next.Members[i]) == nil {
+		if next := g.configuration.clone(); g.promote(next, &next.Members[i]) == nil {
 			g.event("promoted", "%s has caught up and votes as member %d", m.Node, m.ID)
 			return next
 		}
@@ -221,13 +221,13 @@ func (g *Group) planPromotion() *Roster {
 
 // planAdmission gives a new ID to a run that has asked for one. If it replaces a
 // voter, that voter's removal is committed by a quorum of the others (I8).
-func (g *Group) planAdmission() *Roster {
-	for i, old := range g.roster.Members {
+func (g *Group) planAdmission() *Configuration {
+	for i, old := range g.configuration.Members {
 		boot := g.lead.followers[old.ID].returnedAs
 		if boot == 0 {
 			continue
 		}
-		next := g.roster.clone()
+		next := g.configuration.clone()
 		m := &next.Members[i]
 		m.ID, m.Boot, m.Voter, m.Returning = next.newID(), boot, false, m.Voter || m.Returning
 		if g.checkVoters(next) != nil {
@@ -242,38 +242,38 @@ func (g *Group) planAdmission() *Roster {
 }
 
 // planFloor raises the floor, when that frees enough log to be worth an entry.
-func (g *Group) planFloor() *Roster {
-	floor, advanced := g.roster.Floor.Index, 0
-	for _, m := range g.roster.Members {
+func (g *Group) planFloor() *Configuration {
+	floor, advanced := g.configuration.Floor.Index, 0
+	for _, m := range g.configuration.Members {
 		if g.lead.followers[m.ID].progress.checkpoint > floor {
 			advanced++
 		}
 	}
-	if advanced <= g.roster.F {
+	if advanced <= g.configuration.F {
 		return nil
 	}
-	checkpoint, _ := g.keptThrough(0)
+	checkpoint, _ := g.checkpointedThrough(0)
 	checkpoint = min(checkpoint, g.commit)
-	worthwhile := min(max(g.config.RetainBytes/8, 2<<10), 1<<20)
+	worthwhile := min(max(g.options.RetainBytes/8, 2<<10), 1<<20)
 	if checkpoint <= floor || g.log.Bytes(floor+1)-g.log.Bytes(checkpoint+1) < worthwhile {
 		return nil
 	}
-	next := g.roster.clone()
+	next := g.configuration.clone()
 	next.Floor = g.position(checkpoint)
-	g.markKeepers(next, 0)
+	g.markCheckpointed(next, 0)
 	return next
 }
 
-// planKeepers records that a new copy is whole, which is otherwise forgotten when its node goes down.
-func (g *Group) planKeepers() *Roster {
-	if !slices.ContainsFunc(g.roster.Members, func(m Member) bool { return !m.Keeper && g.reachesFloor(&m, g.roster) }) {
+// planCheckpointed records that a new copy is whole, which is otherwise forgotten when its node goes down.
+func (g *Group) planCheckpointed() *Configuration {
+	if !slices.ContainsFunc(g.configuration.Members, func(m Member) bool { return !m.Checkpointed && g.reachesFloor(&m, g.configuration) }) {
 		return nil
 	}
-	next := g.roster.clone()
-	g.markKeepers(next, 0)
+	next := g.configuration.clone()
+	g.markCheckpointed(next, 0)
 	return next
 }
 
-func (g *Group) reachesFloor(m *Member, r *Roster) bool {
+func (g *Group) reachesFloor(m *Member, r *Configuration) bool {
 	return m.Kind == Full && g.lead.followers[m.ID].progress.checkpoint >= r.Floor.Index
 }

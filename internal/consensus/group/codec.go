@@ -72,21 +72,21 @@ func list[T any](c codec, p *[]T, item func(*T)) {
 	}
 }
 
-// roster codes a roster that may be nil.
-func (c codec) roster(p **Roster) {
+// configuration codes a configuration that may be nil.
+func (c codec) configuration(p **Configuration) {
 	present := *p != nil
 	if c.flags(&present); !present {
 		return
 	}
 	if c.r != nil {
-		*p = new(Roster)
+		*p = new(Configuration)
 	}
 	(*p).code(c)
 }
 
-func (c codec) rosters(p *[]*Roster) {
-	list(c, p, func(r **Roster) {
-		if c.roster(r); *r == nil {
+func (c codec) configurations(p *[]*Configuration) {
+	list(c, p, func(r **Configuration) {
+		if c.configuration(r); *r == nil {
 			c.r.Fail()
 		}
 	})
@@ -97,7 +97,7 @@ func (p *Position) code(c codec) {
 	number(c, &p.Term)
 }
 
-func (r *Roster) code(c codec) {
+func (r *Configuration) code(c codec) {
 	r.At.code(c)
 	number(c, &r.F)
 	r.Floor.code(c)
@@ -108,7 +108,7 @@ func (r *Roster) code(c codec) {
 		text(c, &m.Site)
 		number(c, &m.Kind)
 		number(c, &m.Boot)
-		c.flags(&m.Voter, &m.Returning, &m.Keeper)
+		c.flags(&m.Voter, &m.Returning, &m.Checkpointed)
 	})
 	if c.r != nil && (len(r.Members) > maxMembers || !r.valid()) {
 		c.r.Fail()

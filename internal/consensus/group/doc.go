@@ -18,7 +18,7 @@
 //
 //   - I6: a proposal is accepted only in the term that it names, from a member
 //     whose copy holds every entry of earlier terms.
-//   - I7: no log begins after [Roster.Floor], which rises only as far as the
+//   - I7: no log begins after [Configuration.Floor], which rises only as far as the
 //     durable checkpoints of copies at f+1 sites.
 //   - I8: a Group starts as a stranger, with no member ID, whatever its disk says.
 //     It gets one from a leader, by proof of a clean stop, or by a survey of all
@@ -26,7 +26,7 @@
 //     again: see inquiry.go.
 //   - I9: no other member is elected while a [Lease] holds.
 //   - I10: a member is promoted only once it has caught up.
-//   - I11: one change of the roster is in flight at a time.
+//   - I11: one change of the configuration is in flight at a time.
 //
 // A disk error or a broken invariant sets [Group.Err], after which the Group
 // does nothing more.

@@ -21,15 +21,15 @@ const durableFormat = 1
 // durable is what a Group keeps beside its log. It is saved before the entries
 // or the truncation that depend on it.
 type durable struct {
-	term    id.Term
-	vote    id.Member
-	commit  id.Index  // on disk it lags, because it is saved only with the rest
-	roster  *Roster   // the newest known to be committed; nil if none is known
-	pending []*Roster // later ones in the log; on disk, also some that never got there
-	lost    bool      // the log may lack entries that this node acknowledged
-	removed bool
-	claim   claim
-	proofs  []proof
+	term          id.Term
+	vote          id.Member
+	commit        id.Index         // on disk it lags, because it is saved only with the rest
+	configuration *Configuration   // the newest known to be committed; nil if none is known
+	pending       []*Configuration // later ones in the log; on disk, also some that never got there
+	lost          bool             // the log may lack entries that this node acknowledged
+	removed       bool
+	claim         claim
+	proofs        []proof
 }
 
 func (d *durable) code(c codec) {
@@ -40,8 +40,8 @@ func (d *durable) code(c codec) {
 	number(c, &d.term)
 	number(c, &d.vote)
 	number(c, &d.commit)
-	c.roster(&d.roster)
-	c.rosters(&d.pending)
+	c.configuration(&d.configuration)
+	c.configurations(&d.pending)
 	c.flags(&d.lost, &d.removed)
 	number(c, &d.claim.boot)
 	number(c, &d.claim.member)
@@ -60,9 +60,9 @@ func (g *Group) load() {
 		g.durable = durable{}
 	}
 	if err := g.log.Damaged(); err != nil {
-		g.event("log-damaged", "%s does not trust its log, and will get another from the group: %v", g.config.Self, err)
+		g.event("log-damaged", "%s does not trust its log, and will get another from the group: %v", g.options.Self, err)
 	}
-	g.damaged = g.log.Damaged() != nil || g.roster == nil
+	g.damaged = g.log.Damaged() != nil || g.configuration == nil
 	if g.damaged {
 		g.lost, g.commit, g.pending = true, 0, nil
 		return
@@ -97,24 +97,24 @@ func (g *Group) last() Position { return g.position(g.log.Last()) }
 func (g *Group) holds(p Position) bool { return p.Index != 0 && g.position(p.Index) == p }
 
 func (g *Group) prunePending() {
-	g.pending = slices.DeleteFunc(g.pending, func(r *Roster) bool {
-		return r.At.Index <= g.roster.At.Index || !g.holds(r.At)
+	g.pending = slices.DeleteFunc(g.pending, func(r *Configuration) bool {
+		return r.At.Index <= g.configuration.At.Index || !g.holds(r.At)
 	})
 }
 
-// append writes entries to the log, and notes the rosters among them.
+// append writes entries to the log, and notes the configurations among them.
 func (g *Group) append(entries []wal.Entry) {
 	for _, e := range entries {
-		if e.Type != entryRoster {
+		if e.Type != entryConfiguration {
 			continue
 		}
-		r, err := parseRosterEntry(e)
+		r, err := parseConfigurationEntry(e)
 		if err != nil {
 			g.fail(err)
 			return
 		}
-		if r.At.Index > g.roster.At.Index {
-			g.voidProofs(r)
+		if r.At.Index > g.configuration.At.Index {
+			g.dropProofs(r)
 			g.pending = append(g.pending, r)
 			g.save()
 		}
@@ -133,10 +133,10 @@ func (g *Group) reset(p Position) {
 	g.damaged, g.commit, g.pending = false, p.Index, nil
 }
 
-// Retain replaces [Config.RetainBytes].
+// Retain replaces [Options.RetainBytes].
 func (g *Group) Retain(now time.Duration, bytes int64) {
 	g.run(now, func() {
-		g.config.RetainBytes = bytes
+		g.options.RetainBytes = bytes
 		g.compact()
 	})
 }
@@ -146,7 +146,7 @@ func (g *Group) compact() {
 	if g.self == 0 {
 		return
 	}
-	limit, base := min(g.roster.Floor.Index, g.commit), g.base()
+	limit, base := min(g.configuration.Floor.Index, g.commit), g.base()
 	if g.copy.present {
 		limit = min(limit, g.copy.checkpoint, g.copy.applied.Index)
 	}
@@ -154,33 +154,33 @@ func (g *Group) compact() {
 		return
 	}
 	spare := sort.Search(int(limit-base), func(n int) bool {
-		return g.log.Bytes(base+id.Index(n)+2) < g.config.RetainBytes
+		return g.log.Bytes(base+id.Index(n)+2) < g.options.RetainBytes
 	})
 	if spare > 0 {
 		g.wrote(g.log.Compact(base + id.Index(spare)))
 	}
 }
 
-// entryRoster is the type of an entry that holds a roster. Raft wants those
+// entryConfiguration is the type of an entry that holds a configuration. Raft wants those
 // wrapped as a configuration change.
-const entryRoster = byte(pb.EntryConfChangeV2)
+const entryConfiguration = byte(pb.EntryConfChangeV2)
 
-func parseRosterEntry(e wal.Entry) (*Roster, error) {
+func parseConfigurationEntry(e wal.Entry) (*Configuration, error) {
 	var change pb.ConfChangeV2
-	r := new(Roster)
+	r := new(Configuration)
 	if proto.Unmarshal(e.Data, &change) != nil || decode(change.Context, r) != nil || r.At != (Position{e.Index, e.Term}) {
-		return nil, fmt.Errorf("entry %d holds no valid roster", e.Index)
+		return nil, fmt.Errorf("entry %d holds no valid configuration", e.Index)
 	}
 	return r, nil
 }
 
-// storage shows a Group's log and roster to Raft.
+// storage shows a Group's log and configuration to Raft.
 type storage struct{ g *Group }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	g := s.g
 	state := &pb.HardState{Term: new(uint64(g.term)), Vote: new(uint64(g.vote)), Commit: new(uint64(g.commit))}
-	return state, confState(g.roster), nil
+	return state, confState(g.configuration), nil
 }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
@@ -199,15 +199,15 @@ func (s storage) LastIndex() (uint64, error) { return uint64(s.g.log.Last()), ni
 
 // Snapshot stands at the floor, not at the leader's state, so that a log which
 // restarts from it still satisfies I7.
-func (s storage) Snapshot() (*pb.Snapshot, error) { return floorSnapshot(s.g.roster), nil }
+func (s storage) Snapshot() (*pb.Snapshot, error) { return floorSnapshot(s.g.configuration), nil }
 
-func floorSnapshot(r *Roster) *pb.Snapshot {
+func floorSnapshot(r *Configuration) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		ConfState: confState(r), Index: new(uint64(r.Floor.Index)), Term: new(uint64(r.Floor.Term)),
 	}}
 }
 
-func confState(r *Roster) *pb.ConfState {
+func confState(r *Configuration) *pb.ConfState {
 	state := &pb.ConfState{AutoLeave: new(false)}
 	for _, m := range r.Members {
 		if m.Voter {

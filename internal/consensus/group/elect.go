@@ -28,44 +28,44 @@ const (
 type election struct {
 	since    time.Duration
 	distance time.Duration // the round trip to the leader that was lost
-	heard    map[id.Member]canvass
-	said     canvass
+	heard    map[id.Member]preVote
+	said     preVote
 	resend   retry
 
-	backed     bool // a quorum would vote for this member
-	backedAt   time.Duration
-	unasked    bool // this member has voted without being asked, as it does to hand over
-	early      *earlyBallot
-	ballots    []contact // granted in ballotTerm by those that stay, while a voter is leaving
-	ballotTerm id.Term
-	relayedTo  id.Member      // which has been sent all of this member's log
-	accepted   *acceptedOffer // from the leader, and not yet acted on
-	votes      int            // cast since the leader was lost
-	decided    time.Duration  // when the election that it voted in should be over
+	hasPreVotes bool // a quorum would vote for this member
+	preVotesAt  time.Duration
+	unasked     bool // this member has voted without being asked, as it does to hand over
+	early       *earlyVote
+	grantedBy   []contact // granted in votesTerm by those that stay, while a voter is leaving
+	votesTerm   id.Term
+	relayedTo   id.Member      // which has been sent all of this member's log
+	accepted    *acceptedOffer // from the leader, and not yet acted on
+	votes       int            // cast since the leader was lost
+	decided     time.Duration  // when the election that it voted in should be over
 }
 
-func (g *Group) tendElection() {
+func (g *Group) advanceElection() {
 	e := &g.election
 	if e.unasked && !g.due(e.decided) {
-		return // a canvass would start a race with the one that it voted for
+		return // a pre-vote would start a race with the one that it voted for
 	}
 	// Nobody else can hold a lease from a group's only voter.
-	alone := g.roster.voters() == 1
+	alone := g.configuration.voters() == 1
 	free := g.due(e.decided) && (alone || g.due(g.promise.until))
-	if !free || !g.roster.isVoter(g.self) || g.barred() || !g.roster.hasQuorum(g.backs) {
-		e.backed = false
-	} else if !e.backed {
-		e.backed, e.backedAt = true, g.now
+	if !free || !g.configuration.isVoter(g.self) || g.belowMinLog() || !g.configuration.hasQuorum(g.wouldVote) {
+		e.hasPreVotes = false
+	} else if !e.hasPreVotes {
+		e.hasPreVotes, e.preVotesAt = true, g.now
 	}
 	// Its own vote has to wait for the disk in any case.
-	if e.backed && g.due(e.backedAt+time.Duration(g.roster.countVoters(g.outranks))*g.electionTime()) && g.synced == g.written {
+	if e.hasPreVotes && g.due(e.preVotesAt+time.Duration(g.configuration.countVoters(g.outranks))*g.electionTime()) && g.synced == g.written {
 		if g.campaign(); g.lead != nil || g.self == 0 {
 			return
 		}
 		free = false
 	}
-	own := canvass{
-		last: g.last(), bar: g.bar, roster: g.roster, resigned: g.resigned, distance: e.distance,
+	own := preVote{
+		last: g.last(), minLog: g.minLog, configuration: g.configuration, resigned: g.resigned, distance: e.distance,
 		hasCopy: g.copy.present, free: free, settled: g.settled(),
 	}
 	if own != e.said {
@@ -73,27 +73,27 @@ func (g *Group) tendElection() {
 		e.resend.reset()
 	}
 	if g.retryDue(&e.resend, 0) {
-		for _, to := range g.acquaintances() {
+		for _, to := range g.knownPeers() {
 			g.send(to, &own)
 		}
 	}
-	if winner := g.foregoneWinner(); free && winner != nil {
+	if winner := g.certainWinner(); free && winner != nil {
 		g.voteUnasked(winner)
 	}
 }
 
-// foregoneWinner returns the only other voter left, if it will stand as soon as
-// it has this member's canvass and entries. A vote sent behind those saves a round
+// certainWinner returns the only other voter left, if it will stand as soon as
+// it has this member's pre-vote and entries. A vote sent behind those saves a round
 // trip. One that is wasted costs an election, so it is tried only in the first.
-func (g *Group) foregoneWinner() *Member {
-	e, r := &g.election, g.roster
-	if e.votes > 0 || !r.isVoter(g.self) || g.barred() || r.quorum() != 2 || r.countVoters(g.live) != 2 {
+func (g *Group) certainWinner() *Member {
+	e, r := &g.election, g.configuration
+	if e.votes > 0 || !r.isVoter(g.self) || g.belowMinLog() || r.quorum() != 2 || r.countVoters(g.live) != 2 {
 		return nil
 	}
 	for i := range r.Members {
 		m := &r.Members[i]
 		c, heard := e.heard[m.ID]
-		if heard && m.Voter && c.free && g.knowsVoters(c) && g.outranks(m) && !c.last.before(c.bar) &&
+		if heard && m.Voter && c.free && g.knowsVoters(c) && g.outranks(m) && !c.last.before(c.minLog) &&
 			(!c.last.before(g.last()) || e.relayedTo == m.ID) {
 			return m
 		}
@@ -109,59 +109,61 @@ func (g *Group) voteUnasked(m *Member) {
 	g.election.unasked = true
 }
 
-// keepEarlyBallot keeps a vote for the next term, which would otherwise begin that term without it.
-func (g *Group) keepEarlyBallot(m *message) (kept bool) {
-	b, isBallot := m.body.(*ballot)
+// keepEarlyVote keeps a vote for the next term, which would otherwise begin that term without it.
+func (g *Group) keepEarlyVote(m *message) (kept bool) {
+	b, isBallot := m.body.(*voteReply)
 	if kept = isBallot && b.granted && m.term == g.term+1 && g.leader.id == 0; kept {
-		g.election.early = &earlyBallot{*b, g.sender, m.term}
+		g.election.early = &earlyVote{*b, g.sender, m.term}
 	}
 	return kept
 }
 
-type earlyBallot struct {
-	ballot
+type earlyVote struct {
+	voteReply
 	from contact
 	term id.Term
 }
 
-func (g *Group) onBallot(b *ballot) {
+func (g *Group) onVoteReply(b *voteReply) {
 	granted := b.granted && !g.last().before(b.last)
-	if granted && g.roster.countVoters(g.stays) < g.roster.voters() {
-		g.countBallot()
+	if granted && g.configuration.countVoters(g.stays) < g.configuration.voters() {
+		g.countVote()
 		return
 	}
 	g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!granted)})
 }
 
-// countBallot holds votes back from Raft until those of voters that stay are a
+// countVote holds votes back from Raft until those of voters that stay are a
 // quorum. A term that was won with a leaver's vote could be known to one voter
 // only. If that lost its disk, a recovery would use the term again (I8).
-func (g *Group) countBallot() {
+func (g *Group) countVote() {
 	e := &g.election
-	if e.ballotTerm != g.term {
-		e.ballots, e.ballotTerm = nil, g.term
+	if e.votesTerm != g.term {
+		e.grantedBy, e.votesTerm = nil, g.term
 	}
-	if m := g.roster.member(g.sender.id); m != nil && g.stays(m) && !slices.Contains(e.ballots, g.sender) {
-		e.ballots = append(e.ballots, g.sender)
+	if m := g.configuration.member(g.sender.id); m != nil && g.stays(m) && !slices.Contains(e.grantedBy, g.sender) {
+		e.grantedBy = append(e.grantedBy, g.sender)
 	}
-	if !g.roster.hasQuorum(func(m *Member) bool {
-		return g.stays(m) && (m.ID == g.self || slices.ContainsFunc(e.ballots, func(c contact) bool { return c.id == m.ID }))
+	if !g.configuration.hasQuorum(func(m *Member) bool {
+		return g.stays(m) && (m.ID == g.self || slices.ContainsFunc(e.grantedBy, func(c contact) bool { return c.id == m.ID }))
 	}) {
 		return
 	}
-	for _, g.sender = range e.ballots {
+	for _, g.sender = range e.grantedBy {
 		if g.self != 0 && g.lead == nil {
 			g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{})
 		}
 	}
 }
 
-// stays is false of a voter whose leaving is pending, and would leave a bare quorum (see countable).
+// stays is false of a voter whose leaving is pending, and would leave a bare quorum (see countableIndex).
 func (g *Group) stays(m *Member) bool {
-	return !slices.ContainsFunc(g.pending, func(next *Roster) bool { return !next.isVoter(m.ID) && next.voters() <= 2*next.F })
+	return !slices.ContainsFunc(g.pending, func(next *Configuration) bool { return !next.isVoter(m.ID) && next.voters() <= 2*next.F })
 }
 
-func (g *Group) knowsVoters(c canvass) bool { return c.roster != nil && c.roster.sameVoters(g.roster) }
+func (g *Group) knowsVoters(c preVote) bool {
+	return c.configuration != nil && c.configuration.sameVoters(g.configuration)
+}
 
 func (g *Group) settled() bool { return g.synced == g.written && g.last().Term == g.term }
 
@@ -170,12 +172,12 @@ func (g *Group) settled() bool { return g.synced == g.written && g.last().Term =
 // waiting for a commit of its own.
 func (g *Group) inferCommit() {
 	last := g.last()
-	changing := slices.ContainsFunc(g.pending, func(next *Roster) bool { return !next.sameVoters(g.roster) })
-	if g.settled() && !changing && !last.before(g.roster.At) && g.roster.hasQuorum(func(m *Member) bool {
+	changing := slices.ContainsFunc(g.pending, func(next *Configuration) bool { return !next.sameVoters(g.configuration) })
+	if g.settled() && !changing && !last.before(g.configuration.At) && g.configuration.hasQuorum(func(m *Member) bool {
 		c := g.election.heard[m.ID]
 		return m.ID == g.self || c.settled && g.knowsVoters(c) && c.last.Term == last.Term && c.last.Index >= last.Index
 	}) {
-		g.sender = contact{id: g.roster.NextID} // Raft wants to have been told by somebody
+		g.sender = contact{id: g.configuration.NextID} // Raft wants to have been told by somebody
 		g.learnCommit(last)
 	}
 }
@@ -187,18 +189,18 @@ func (g *Group) campaign() {
 	if err := g.raft.Campaign(); err != nil {
 		g.fail(fmt.Errorf("campaign: %w", err))
 	}
-	g.pump()
+	g.processReady()
 	if b := g.election.early; b != nil && b.term == g.term {
 		g.sender = b.from
-		g.onBallot(&b.ballot)
+		g.onVoteReply(&b.voteReply)
 	}
 }
 
 // backs reports whether a voter has said that it would vote for this member.
-func (g *Group) backs(m *Member) bool {
+func (g *Group) wouldVote(m *Member) bool {
 	c, heard := g.election.heard[m.ID]
 	last := g.last()
-	return g.stays(m) && (m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.bar))
+	return g.stays(m) && (m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.minLog))
 }
 
 // outranks reports whether a voter should get the chance to stand first: one with
@@ -211,7 +213,7 @@ func (g *Group) outranks(m *Member) bool {
 	last, distance := g.last(), g.election.distance
 	c, heard := g.election.heard[m.ID]
 	if !heard {
-		c = canvass{last: last, distance: distance, hasCopy: m.Kind == Full}
+		c = preVote{last: last, distance: distance, hasCopy: m.Kind == Full}
 	}
 	if c.hasCopy != g.copy.present {
 		return c.hasCopy
@@ -223,7 +225,7 @@ func (g *Group) outranks(m *Member) bool {
 }
 
 func (g *Group) electionTime() time.Duration {
-	return 2*g.farthest() + electionSlack<<min(g.election.votes, maxSlackDoubling)
+	return 2*g.longestRTT() + electionSlack<<min(g.election.votes, maxSlackDoubling)
 }
 
 // awaitElection gives the candidate that this member voted for time to win.
@@ -232,14 +234,14 @@ func (g *Group) awaitElection() {
 	wait := g.electionTime()
 	if g.vote == g.self {
 		// Candidates that cannot hear each other must not tie twice.
-		wait += time.Duration(uint64(g.config.Boot) * uint64(g.term) % uint64(wait))
+		wait += time.Duration(uint64(g.options.Boot) * uint64(g.term) % uint64(wait))
 	}
 	e.decided, e.heard = g.now+wait, nil
 	e.votes++
 }
 
-func (g *Group) onCanvass(c *canvass) {
-	from := g.roster.member(g.sender.id)
+func (g *Group) onPreVote(c *preVote) {
+	from := g.configuration.member(g.sender.id)
 	switch e := &g.election; {
 	case from == nil:
 	case g.lead != nil:
@@ -247,11 +249,11 @@ func (g *Group) onCanvass(c *canvass) {
 		f.forget()
 	case g.leader.id == 0:
 		if _, known := e.heard[from.ID]; !known {
-			// It may have ignored this member's canvass while it had a leader.
+			// It may have ignored this member's pre-vote while it had a leader.
 			e.resend.reset()
 		}
 		if e.heard == nil {
-			e.heard = map[id.Member]canvass{}
+			e.heard = map[id.Member]preVote{}
 		}
 		e.heard[from.ID] = *c
 		if c.hasCopy && from.Voter && g.outranks(from) {
@@ -282,7 +284,7 @@ func (g *Group) relay(to *Member, end Position) {
 
 func (g *Group) onVoteRequest(v *voteRequest) {
 	bound := g.leader.id != 0 || g.now < g.promise.until
-	if bound && !v.handover || v.last.before(g.bar) {
+	if bound && !v.handover || v.last.before(g.minLog) {
 		return
 	}
 	g.stepFrom(pb.MsgVote, v.last, &pb.Message{})
@@ -298,25 +300,25 @@ func (g *Group) noteResignation(term id.Term) {
 	}
 }
 
-// acquaintances lists the other nodes that are alive and may know the group.
-func (g *Group) acquaintances() []contact {
+// knownPeers lists the other nodes that are alive and may know the group.
+func (g *Group) knownPeers() []contact {
 	var all []contact
-	seen := map[id.Node]bool{g.config.Self: true}
+	seen := map[id.Node]bool{g.options.Self: true}
 	add := func(c contact) {
 		if !seen[c.node] && g.alive(c.node) {
 			all = append(all, c)
 		}
 		seen[c.node] = true
 	}
-	for _, r := range g.knownRosters() {
+	for _, r := range g.knownConfigurations() {
 		for i := range r.Members {
 			add(r.Members[i].contact())
 		}
 	}
-	for _, node := range g.config.Contacts() {
+	for _, node := range g.options.Contacts() {
 		add(contact{node: node})
 	}
-	if findings := g.inquiry.findings; findings != nil && g.surveying() {
+	if findings := g.inquiry.findings; findings != nil && g.rejoining() {
 		for _, node := range findings.Contacts {
 			add(contact{node: node})
 		}

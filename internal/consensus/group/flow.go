@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// The window is [Config.BurstBytes], and what was acknowledged in about the last
+// The window is [Options.BurstBytes], and what was acknowledged in about the last
 // windowSpan. That is several round trips of any link, so it grows until the link is full.
 const windowSpan = time.Second
 
@@ -39,11 +39,11 @@ func (g *Group) noteMatch(f *follower, match id.Index) {
 }
 
 func (g *Group) windowOpen(f *follower) bool {
-	return g.bytesBetween(f.match, f.sent) <= g.config.BurstBytes+int64(f.takenBytes)
+	return g.bytesBetween(f.match, f.sent) <= g.options.BurstBytes+int64(f.takenBytes)
 }
 
 // sendAppend drops the empty append that Raft sends after every commit, and with
-// it the acknowledgement. tendNotice makes up for it.
+// it the acknowledgement. advanceNotice makes up for it.
 func (g *Group) sendAppend(to *Member, a *appendEntries) {
 	f := g.lead.followers[to.ID]
 	if len(a.entries) == 0 && f.replicating && !f.probe {
@@ -70,8 +70,8 @@ func (g *Group) probeFlow(to contact, f *follower) {
 	}
 }
 
-// tendFlow sends what was held back, as far as the window has opened.
-func (g *Group) tendFlow(m *Member, f *follower) {
+// advanceFlow sends what was held back, as far as the window has opened.
+func (g *Group) advanceFlow(m *Member, f *follower) {
 	for f.replicating && f.sent < f.owed && g.live(m) && g.windowOpen(f) {
 		prev := g.position(f.sent)
 		entries, err := g.log.Entries(f.sent+1, f.owed+1, maxAppendBytes)

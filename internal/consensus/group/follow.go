@@ -35,7 +35,7 @@ func (g *Group) follow(leader contact) {
 
 func (g *Group) loseLeader() {
 	if g.leader.id != 0 {
-		g.leader, g.election = contact{}, election{since: g.now, distance: g.config.Peers.RTT(g.leader.node)}
+		g.leader, g.election = contact{}, election{since: g.now, distance: g.options.Peers.RTT(g.leader.node)}
 	}
 }
 
@@ -44,7 +44,7 @@ func (g *Group) onPing(p *ping) {
 		return
 	}
 	if p.restart {
-		g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.roster)})
+		g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.configuration)})
 		return
 	}
 	if p.offer {
@@ -76,12 +76,12 @@ func (g *Group) measureLag() {
 
 func (g *Group) progress() progress {
 	return progress{
-		commit: g.commit, applied: g.copy.applied.Index, roster: g.roster.At.Index,
-		fitness: fitness{
+		commit: g.commit, applied: g.copy.applied.Index, configuration: g.configuration.At.Index,
+		readiness: readiness{
 			checkpoint: g.copy.checkpoint,
 			hasCopy:    g.copy.present,
 			caughtUp:   g.catchUp.current && (g.copy.present || g.kind() == Witness),
-			electable:  g.roster.hasQuorum(g.reachable),
+			electable:  g.configuration.hasQuorum(g.reachable),
 		},
 	}
 }
@@ -92,23 +92,23 @@ func (g *Group) reachable(m *Member) bool { return m.Boot != 0 && g.alive(m.Node
 
 func (g *Group) sendProgress(to contact) {
 	p := g.progress()
-	g.reported = p.fitness
+	g.reported = p.readiness
 	g.send(to, &p)
 }
 
-func (g *Group) tendFollowing() {
+func (g *Group) advanceFollowing() {
 	if g.leader.id != 0 && g.commit < g.log.Last() && g.due(g.leaderHeard+maxSilence) {
-		if g.config.Peers.Receiving(g.leader.node) {
+		if g.options.Peers.Receiving(g.leader.node) {
 			g.due(g.now + maxRetryInterval)
 		} else {
 			g.loseLeader()
 		}
 	}
 	if g.leader.id == 0 {
-		g.tendElection()
+		g.advanceElection()
 		return
 	}
-	if g.measureLag(); g.progress().fitness != g.reported {
+	if g.measureLag(); g.progress().readiness != g.reported {
 		g.sendProgress(g.leader)
 	}
 }

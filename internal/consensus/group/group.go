@@ -34,9 +34,9 @@ type Peers interface {
 	Receiving(id.Node) bool
 }
 
-// Config describes one run of a Group. All times passed to a Group are read from
+// Options describes one run of a Group. All times passed to a Group are read from
 // one monotonic clock that keeps counting while the machine is suspended.
-type Config struct {
+type Options struct {
 	Self id.Node
 	// Boot must differ from that of every earlier run on this node, or the Group
 	// could take back an ID whose promises it has forgotten.
@@ -58,9 +58,9 @@ type Config struct {
 
 // Group is one node's part in one service's group.
 type Group struct {
-	config Config
-	log    *wal.Log
-	err    error
+	options Options
+	log     *wal.Log
+	err     error
 	durable
 	damaged bool // the log's entries must not be read
 
@@ -75,25 +75,25 @@ type Group struct {
 	raft *raft.RawNode // nil for a stranger
 	// bar is the log that this member must reach before it can be elected, and
 	// that a candidate must reach to get its vote. See rejoin.go.
-	bar Position
+	minLog Position
 	// absent holds members whose nodes have said that they are not running.
-	absent    map[id.Member]bool
-	dismissed []*dismissed
+	absent   map[id.Member]bool
+	toNotify []*removedNode
 
 	leader      contact // zero if none is known
 	leaderHeard time.Duration
-	sender      contact     // of the message in hand, who may not be in the roster yet
+	sender      contact     // of the message in hand, who may not be in the configuration yet
 	lead        *leadership // nil unless leading
 	resigned    id.Term
 	promise     promise
 	election    election
-	survey      survey
+	rejoin      rejoin
 	inquiry     inquiry
 	recorded    []id.Node  // the voters that the catalog lists
-	leaving     *departure // nil until Leave
+	stopping    *cleanStop // nil until Leave
 	copy        localCopy
 	catchUp     catchUp
-	reported    fitness
+	reported    readiness
 }
 
 type contact struct {
@@ -102,56 +102,56 @@ type contact struct {
 }
 
 // Start runs a Group on a disk that may be good, old, damaged or empty.
-func Start(config Config, now time.Duration) (*Group, error) {
-	g, err := newGroup(config, now)
+func Start(options Options, now time.Duration) (*Group, error) {
+	g, err := newGroup(options, now)
 	if err != nil {
 		return nil, err
 	}
 	g.run(now, func() {
 		g.load()
-		if g.removed || g.roster != nil && g.kind() == Witness {
+		if g.removed || g.configuration != nil && g.kind() == Witness {
 			g.dropCopy()
 		}
 		// An earlier run may have granted a lease just before it ended.
 		g.promise.until = now + promiseDuration
-		g.beginSurvey()
+		g.beginRejoin()
 	})
 	return g, g.err
 }
 
 // Found starts a new group whose one voter is this node. Its state must already
 // be durable, with the mark of [Origin], and its log must be empty.
-func Found(config Config, site id.Site, f int, now time.Duration) (*Group, error) {
-	if config.Log.State() != nil {
+func Found(options Options, site id.Site, f int, now time.Duration) (*Group, error) {
+	if options.Log.State() != nil {
 		return nil, fmt.Errorf("%w: the log already belongs to a group", ErrRefused)
 	}
-	roster := &Roster{At: Origin, F: f, Floor: Origin, NextID: 2, Members: []Member{
-		{ID: 1, Node: config.Self, Site: site, Kind: Full, Voter: true, Keeper: true, Boot: config.Boot},
+	configuration := &Configuration{At: Origin, F: f, Floor: Origin, NextID: 2, Members: []Member{
+		{ID: 1, Node: options.Self, Site: site, Kind: Full, Voter: true, Checkpointed: true, Boot: options.Boot},
 	}}
-	if !roster.valid() {
+	if !configuration.valid() {
 		return nil, fmt.Errorf("%w: f = %d", ErrRefused, f)
 	}
-	config.Mark = Origin.Mark()
-	g, err := newGroup(config, now)
+	options.Mark = Origin.Mark()
+	g, err := newGroup(options, now)
 	if err != nil {
 		return nil, err
 	}
 	g.run(now, func() {
 		g.term = Origin.Term
 		g.reset(Origin)
-		g.roster = roster
-		g.assume(1)
+		g.configuration = configuration
+		g.takeID(1)
 	})
 	return g, g.err
 }
 
-func newGroup(config Config, now time.Duration) (*Group, error) {
+func newGroup(options Options, now time.Duration) (*Group, error) {
 	// What an earlier run in this process wrote may not be durable yet, which
 	// counts as the first change.
-	g := &Group{config: config, log: config.Log, written: 1, absent: map[id.Member]bool{}}
+	g := &Group{options: options, log: options.Log, written: 1, absent: map[id.Member]bool{}}
 	g.election.since = now
-	if config.Mark != nil {
-		at, err := ParseMark(config.Mark)
+	if options.Mark != nil {
+		at, err := ParseMark(options.Mark)
 		if err != nil {
 			return nil, fmt.Errorf("read the checkpoint's mark: %w", err)
 		}
@@ -179,20 +179,20 @@ func (g *Group) run(now time.Duration, input func()) {
 	}()
 	g.now, g.deadline = now, Never
 	input()
-	g.pump()
-	if g.leaving != nil {
-		g.tendDeparture()
+	g.processReady()
+	if g.stopping != nil {
+		g.advanceStop()
 		return
 	}
-	g.tendSurvey()
-	g.tendCopy()
-	g.tendDismissed()
-	g.tendOffer()
+	g.advanceRejoin()
+	g.advanceCopy()
+	g.advanceRemovalNotices()
+	g.advanceOffer()
 	if g.lead != nil {
-		g.tendLeadership()
+		g.advanceLeadership()
 	}
 	if g.self != 0 && g.lead == nil {
-		g.tendFollowing()
+		g.advanceFollowing()
 	}
 }
 
@@ -244,18 +244,20 @@ func (g *Group) send(to contact, b body) { g.outbox = append(g.outbox, g.packet(
 func (m *Member) contact() contact { return contact{m.ID, m.Node} }
 
 func (g *Group) event(kind, format string, args ...any) {
-	g.config.OnEvent(kind, fmt.Sprintf(format, args...))
+	g.options.OnEvent(kind, fmt.Sprintf(format, args...))
 }
 
-func (g *Group) alive(node id.Node) bool { return node == g.config.Self || g.config.Peers.Alive(node) }
+func (g *Group) alive(node id.Node) bool {
+	return node == g.options.Self || g.options.Peers.Alive(node)
+}
 
 // live reports whether a member can be expected to answer.
 func (g *Group) live(m *Member) bool { return m.Boot != 0 && !g.absent[m.ID] && g.alive(m.Node) }
 
 // kind is that of the member on this node, or zero.
 func (g *Group) kind() Kind {
-	if g.roster != nil {
-		if m := g.roster.On(g.config.Self); m != nil {
+	if g.configuration != nil {
+		if m := g.configuration.On(g.options.Self); m != nil {
 			return m.Kind
 		}
 	}
@@ -265,22 +267,22 @@ func (g *Group) kind() Kind {
 // LivenessChanged tells the Group that a node has gone down, come up or restarted.
 func (g *Group) LivenessChanged(now time.Duration, node id.Node) {
 	g.run(now, func() {
-		g.doubt(node)
+		g.forgetMember(node)
 		g.election.resend.reset()
-		g.survey.resend.reset()
+		g.rejoin.resend.reset()
 		g.inquiry.again.reset()
 	})
 }
 
 // doubt forgets what was known of the member on a node.
-func (g *Group) doubt(node id.Node) {
-	if node == g.config.Self || g.roster == nil {
+func (g *Group) forgetMember(node id.Node) {
+	if node == g.options.Self || g.configuration == nil {
 		return
 	}
 	if g.leader.node == node {
 		g.loseLeader()
 	}
-	if m := g.roster.On(node); m != nil {
+	if m := g.configuration.On(node); m != nil {
 		delete(g.election.heard, m.ID)
 		if g.lead != nil {
 			g.lead.followers[m.ID].forget()
@@ -291,12 +293,12 @@ func (g *Group) doubt(node id.Node) {
 // markAbsent notes that the member on a node is not running, until it speaks.
 func (g *Group) markAbsent(node id.Node) {
 	var m *Member
-	if g.roster != nil {
-		m = g.roster.On(node)
+	if g.configuration != nil {
+		m = g.configuration.On(node)
 	}
 	if m != nil && m.ID != g.self && !g.absent[m.ID] {
 		g.absent[m.ID] = true
-		g.doubt(node)
+		g.forgetMember(node)
 	}
 	if g.leader.node == node {
 		g.loseLeader()
@@ -324,13 +326,13 @@ func (g *Group) retryDue(r *retry, rtt time.Duration) bool {
 	return true
 }
 
-// farthest is the longest round trip to a voter.
-func (g *Group) farthest() time.Duration {
+// longestRTT is the longest round trip to a voter.
+func (g *Group) longestRTT() time.Duration {
 	var rtt time.Duration
-	if g.roster != nil {
-		for _, m := range g.roster.Members {
-			if m.Voter && m.Node != g.config.Self && g.alive(m.Node) {
-				rtt = max(rtt, g.config.Peers.RTT(m.Node))
+	if g.configuration != nil {
+		for _, m := range g.configuration.Members {
+			if m.Voter && m.Node != g.options.Self && g.alive(m.Node) {
+				rtt = max(rtt, g.options.Peers.RTT(m.Node))
 			}
 		}
 	}

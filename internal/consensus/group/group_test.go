@@ -24,18 +24,18 @@ func (allAlive) Alive(id.Node) bool        { return true }
 func (allAlive) Receiving(id.Node) bool    { return false }
 func (allAlive) RTT(id.Node) time.Duration { return time.Millisecond }
 
-var threeVoters = &Roster{At: Origin, F: 1, Floor: Origin, NextID: 4, Members: []Member{
+var threeVoters = &Configuration{At: Origin, F: 1, Floor: Origin, NextID: 4, Members: []Member{
 	{ID: 1, Node: "a", Site: "a", Kind: Full, Voter: true, Boot: 1},
 	{ID: 2, Node: "b", Site: "b", Kind: Full, Voter: true, Boot: 2},
 	{ID: 3, Node: "c", Site: "c", Kind: Witness, Voter: true, Boot: 3},
 }}
 
-func configOfB(t *testing.T) Config {
+func configOfB(t *testing.T) Options {
 	w, err := wal.Open(crashdisk.New(1), "wal", wal.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Config{
+	return Options{
 		Self: "b", Boot: 2, Log: w.Log("shop"), Peers: allAlive{}, Mark: Origin.Mark(),
 		Contacts: func() []id.Node { return nil }, OnEvent: func(string, string) {},
 	}
@@ -47,9 +47,9 @@ func fromA(term id.Term, b body) []byte { return encode(&message{from: 1, to: 2,
 func followerB(t *testing.T) *Group {
 	g, err := Start(configOfB(t), 0)
 	if err == nil {
-		err = g.Receive(0, "a", fromA(2, &ping{commit: Origin, roster: threeVoters}))
+		err = g.Receive(0, "a", fromA(2, &ping{commit: Origin, configuration: threeVoters}))
 	}
-	if s := g.Standing(); err != nil || s.Leader != "a" || !s.Admitted {
+	if s := g.Summary(); err != nil || s.Leader != "a" || !s.Admitted {
 		t.Fatalf("%+v: %v", s, err)
 	}
 	g.Outbox()
@@ -73,12 +73,12 @@ func TestAnAcknowledgementWaitsForTheSync(t *testing.T) {
 	}
 }
 
-func TestAnEntryThatIsNoRosterFailsTheMember(t *testing.T) {
+func TestAnEntryThatIsNoConfigurationFailsTheMember(t *testing.T) {
 	g := followerB(t)
-	if err := g.Receive(0, "a", fromA(2, oneEntry(2, entryRoster))); err != nil {
+	if err := g.Receive(0, "a", fromA(2, oneEntry(2, entryConfiguration))); err != nil {
 		t.Fatal(err)
 	}
-	if s := g.Standing(); g.Err() == nil || s.Admitted || g.HasTask() || g.Outbox() != nil || g.Deadline() != Never {
+	if s := g.Summary(); g.Err() == nil || s.Admitted || g.HasTask() || g.Outbox() != nil || g.Deadline() != Never {
 		t.Errorf("it carries on: %+v", s)
 	}
 }
@@ -96,24 +96,24 @@ func TestAPanicInRaftBecomesAnError(t *testing.T) {
 }
 
 func TestAClaimIsOffTheDiskBeforeItIsUsed(t *testing.T) {
-	config := configOfB(t)
-	config.Boot = 9
-	stopped := durable{term: 2, roster: threeVoters, claim: claim{boot: 2, member: 2, holders: []id.Node{"a"}}}
-	if err := errors.Join(config.Log.SetState(encode(&stopped)), config.Log.Reset(Origin.Index, Origin.Term)); err != nil {
+	options := configOfB(t)
+	options.Boot = 9
+	stopped := durable{term: 2, configuration: threeVoters, claim: claim{boot: 2, member: 2, holders: []id.Node{"a"}}}
+	if err := errors.Join(options.Log.SetState(encode(&stopped)), options.Log.Reset(Origin.Index, Origin.Term)); err != nil {
 		t.Fatal(err)
 	}
-	g, err := Start(config, 0)
+	g, err := Start(options, 0)
 	if err == nil {
 		err = g.Receive(0, "a", fromA(2, &report{answers: hello{boot: 9, round: 1, claim: 2}, vouches: true, votes: true}))
 	}
-	if err != nil || g.Standing().Self != 0 {
+	if err != nil || g.Summary().Self != 0 {
 		t.Fatalf("it resumed before a sync, or failed: %v", err)
 	}
 	point, _ := g.Unsynced()
 	g.Synced(0, point)
 	var saved durable
-	if err := decode(config.Log.State(), &saved); err != nil || saved.claim.boot != 0 || g.Standing().Self != 2 {
-		t.Errorf("it is member %d, and its disk holds %+v: %v", g.Standing().Self, saved.claim, err)
+	if err := decode(options.Log.State(), &saved); err != nil || saved.claim.boot != 0 || g.Summary().Self != 2 {
+		t.Errorf("it is member %d, and its disk holds %+v: %v", g.Summary().Self, saved.claim, err)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestAClaimIsOffTheDiskBeforeItIsUsed(t *testing.T) {
 func TestAReportCoversTheTermOfAnEarlyBallot(t *testing.T) {
 	g := followerB(t)
 	g.LivenessChanged(0, "a")
-	vote := encode(&message{from: 3, to: 2, term: 3, body: &ballot{granted: true, last: Origin}})
+	vote := encode(&message{from: 3, to: 2, term: 3, body: &voteReply{granted: true, last: Origin}})
 	if err := g.Receive(0, "c", vote); err != nil {
 		t.Fatal(err)
 	}
@@ -151,38 +151,38 @@ func TestALeaderThatCommitsItsOwnRemovalTellsTheOthers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	deliver(t, g, 0, 1, 2, &appendEntries{prev: Origin, commit: 1, entries: []wal.Entry{{Term: 2, Type: entryRoster, Data: change}}})
+	deliver(t, g, 0, 1, 2, &appendEntries{prev: Origin, commit: 1, entries: []wal.Entry{{Term: 2, Type: entryConfiguration, Data: change}}})
 	g.LivenessChanged(0, "a")
 	for _, from := range []id.Member{1, 3} {
-		deliver(t, g, 2*time.Second, from, 2, &canvass{last: Origin, roster: threeVoters, free: true, resigned: 2})
+		deliver(t, g, 2*time.Second, from, 2, &preVote{last: Origin, configuration: threeVoters, free: true, resigned: 2})
 	}
-	deliver(t, g, 2*time.Second, 3, 3, &ballot{granted: true, last: Origin})
-	if s := g.Standing(); s.Term != 3 || s.Leader != "" {
+	deliver(t, g, 2*time.Second, 3, 3, &voteReply{granted: true, last: Origin})
+	if s := g.Summary(); s.Term != 3 || s.Leader != "" {
 		t.Fatalf("it must stand, and not win with a vote of its own that is about to go: %+v", s)
 	}
-	deliver(t, g, 2*time.Second, 1, 3, &ballot{granted: true, last: Origin})
+	deliver(t, g, 2*time.Second, 1, 3, &voteReply{granted: true, last: Origin})
 	deliver(t, g, 2*time.Second, 3, 3, &ack{index: 3, voter: true})
 	g.Outbox()
 	deliver(t, g, 2*time.Second, 1, 3, &ack{index: 3, voter: true})
 	told := map[id.Node]bool{}
 	for _, p := range g.Outbox() {
 		var m message
-		if decode(p.Data, &m) == nil && m.body.tag() == tagNews {
+		if decode(p.Data, &m) == nil && m.body.tag() == tagConfigurationNotice {
 			told[p.To] = true
 		}
 	}
-	if s := g.Standing(); !s.Removed || len(told) != 2 {
+	if s := g.Summary(); !s.Removed || len(told) != 2 {
 		t.Errorf("it told %v, and stands as %+v", told, s)
 	}
 }
 
 func TestABarComesDownWhenTheLogThatSetItIsGone(t *testing.T) {
-	config := configOfB(t)
-	config.Boot = 9
-	if err := errors.Join(config.Log.SetState(encode(&durable{term: 2, roster: threeVoters})), config.Log.Reset(Origin.Index, Origin.Term)); err != nil {
+	options := configOfB(t)
+	options.Boot = 9
+	if err := errors.Join(options.Log.SetState(encode(&durable{term: 2, configuration: threeVoters})), options.Log.Reset(Origin.Index, Origin.Term)); err != nil {
 		t.Fatal(err)
 	}
-	g, err := Start(config, 0)
+	g, err := Start(options, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -190,16 +190,16 @@ func TestABarComesDownWhenTheLogThatSetItIsGone(t *testing.T) {
 	for _, longest := range []Position{{5, 2}, Origin} {
 		for range 3 {
 			now += maxRetryInterval + time.Second
-			asked := hello{boot: 9, round: g.survey.round}
-			deliver(t, g, now, 1, 2, &report{answers: asked, boot: Boot(longest.Index), term: 2, last: longest, roster: threeVoters})
-			deliver(t, g, now, 3, 2, &report{answers: asked, boot: 3, term: 2, last: Origin, roster: threeVoters})
+			asked := hello{boot: 9, round: g.rejoin.round}
+			deliver(t, g, now, 1, 2, &report{answers: asked, boot: Boot(longest.Index), term: 2, last: longest, configuration: threeVoters})
+			deliver(t, g, now, 3, 2, &report{answers: asked, boot: 3, term: 2, last: Origin, configuration: threeVoters})
 			if g.NextInquiry() {
 				g.Inquired(now, Findings{CatalogRead: true})
 			}
 			g.Tick(now + maxRetryInterval)
 		}
-		if g.self != 2 || g.barred() != (longest != Origin) {
-			t.Errorf("with %v the longest log, it is member %d and its bar is %v", longest, g.self, g.bar)
+		if g.self != 2 || g.belowMinLog() != (longest != Origin) {
+			t.Errorf("with %v the longest log, it is member %d and its minLog is %v", longest, g.self, g.minLog)
 		}
 	}
 }
@@ -209,7 +209,7 @@ func FuzzReceive(f *testing.F) {
 		f.Add(fromA(2, newBody()), fromA(3, newBody()))
 	}
 	f.Add(fromA(2, oneEntry(2, 0)), fromA(3, oneEntry(3, 0)))
-	f.Add(fromA(2, &canvass{roster: threeVoters, free: true, resigned: 2}), fromA(2, &report{roster: threeVoters, pending: []*Roster{threeVoters}}))
+	f.Add(fromA(2, &preVote{configuration: threeVoters, free: true, resigned: 2}), fromA(2, &report{configuration: threeVoters, pending: []*Configuration{threeVoters}}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		g := followerB(t)
 		for i, data := range [][]byte{first, second} {
@@ -227,17 +227,17 @@ func FuzzReceive(f *testing.F) {
 func FuzzStartFromAnyState(f *testing.F) {
 	f.Add(encode(&durable{}), []byte{})
 	f.Add(encode(&durable{
-		term: 3, commit: 9, roster: threeVoters, pending: []*Roster{threeVoters},
+		term: 3, commit: 9, configuration: threeVoters, pending: []*Configuration{threeVoters},
 		claim: claim{boot: 7, member: 2, holders: []id.Node{"a"}}, proofs: []proof{{node: "c", boot: 3}},
 	}), Origin.Mark())
 	f.Fuzz(func(t *testing.T, state, mark []byte) {
-		config := configOfB(t)
-		if err := config.Log.SetState(state); err != nil {
+		options := configOfB(t)
+		if err := options.Log.SetState(state); err != nil {
 			t.Fatal(err)
 		}
 		_, badMark := ParseMark(mark)
-		config.Mark = mark
-		g, err := Start(config, 0)
+		options.Mark = mark
+		g, err := Start(options, 0)
 		if err != nil && badMark == nil {
 			t.Errorf("it does not start: %v", err)
 		} else if err == nil && g.Status().Admitted {

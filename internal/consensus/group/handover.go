@@ -26,11 +26,11 @@ func (g *Group) Handover(now time.Duration, node id.Node, swap Swap) (id.Term, e
 	if g.err != nil || g.lead == nil {
 		return 0, ErrNotLeader
 	}
-	term, m := g.term, g.roster.On(node)
+	term, m := g.term, g.configuration.On(node)
 	switch {
-	case node == g.config.Self:
+	case node == g.options.Self:
 		return term, nil
-	case g.lead.successor != 0:
+	case g.lead.transferee != 0:
 		return 0, fmt.Errorf("%w: another handover is under way", ErrRefused)
 	case m == nil || !m.Voter && node != swap.In || m.Kind != Full:
 		return 0, fmt.Errorf("%w: %s is not a voter with a full copy", ErrRefused, node)
@@ -38,7 +38,7 @@ func (g *Group) Handover(now time.Duration, node id.Node, swap Swap) (id.Term, e
 		return 0, fmt.Errorf("%w: %s cannot be reached", ErrRefused, node)
 	}
 	g.run(now, func() {
-		g.lead.successor, g.lead.swap = m.ID, nil
+		g.lead.transferee, g.lead.swap = m.ID, nil
 		if swap != (Swap{}) {
 			g.lead.swap = []Change{{Op: Promote, Node: swap.In}, {Op: Demote, Node: swap.Out}}
 		}
@@ -51,7 +51,7 @@ func (g *Group) HandedOver(term id.Term, node id.Node) (bool, error) {
 	switch {
 	case g.leader.node == node:
 		return true, nil
-	case g.lead != nil && g.term == term && g.lead.successor != 0, g.leader.id == 0 && g.term == term+1:
+	case g.lead != nil && g.term == term && g.lead.transferee != 0, g.leader.id == 0 && g.term == term+1:
 		return false, nil
 	}
 	return false, ErrHandoverFailed
@@ -61,37 +61,37 @@ func (g *Group) HandedOver(term id.Term, node id.Node) (bool, error) {
 func (g *Group) AbandonHandover(now time.Duration) {
 	g.run(now, func() {
 		if g.lead != nil {
-			g.lead.successor, g.lead.swap = 0, nil
+			g.lead.transferee, g.lead.swap = 0, nil
 		}
 	})
 }
 
-func (g *Group) tendHandover() {
+func (g *Group) advanceHandover() {
 	l := g.lead
-	if l.successor == 0 && !g.copy.present {
-		l.successor = g.chooseSuccessor()
+	if l.transferee == 0 && !g.copy.present {
+		l.transferee = g.chooseTransferee()
 	}
-	g.tendSwap()
-	switch to := g.roster.member(l.successor); {
+	g.advanceSwap()
+	switch to := g.configuration.member(l.transferee); {
 	case to == nil || !g.live(to):
-		l.successor, l.swap = 0, nil
+		l.transferee, l.swap = 0, nil
 	case len(l.swap) > 0:
-	case !to.Voter || l.followers[to.ID].heard && !g.fitToLead(to):
-		l.successor = 0
+	case !to.Voter || l.followers[to.ID].heard && !g.canLead(to):
+		l.transferee = 0
 	case g.readyToLead(to):
 		g.offer(to)
 	}
 }
 
-// tendSwap proposes the next half of a handover's swap, once the last change has
+// advanceSwap proposes the next half of a handover's swap, once the last change has
 // committed (I11). Writes are held meanwhile, so a half that is not safe now is dropped.
-func (g *Group) tendSwap() {
-	for l := g.lead; l.successor != 0 && len(l.swap) > 0 && g.established() && len(g.pending) == 0; {
+func (g *Group) advanceSwap() {
+	for l := g.lead; l.transferee != 0 && len(l.swap) > 0 && g.established() && len(g.pending) == 0; {
 		next, err := g.plan(l.swap[0])
 		if l.swap = l.swap[1:]; err != nil {
 			l.swap = nil
 		} else if next != nil {
-			g.proposeRoster(next)
+			g.proposeConfiguration(next)
 		}
 	}
 }
@@ -101,27 +101,27 @@ func (g *Group) tendSwap() {
 // the other voters will now disregard (I9). If the offer is lost, an ordinary
 // election follows.
 func (g *Group) offer(to *Member) {
-	g.event("handover", "%s hands over to %s", g.config.Self, to.Node)
-	offer := g.packet(to.contact(), &ping{commit: g.last(), roster: g.roster, offer: true})
+	g.event("handover", "%s hands over to %s", g.options.Self, to.Node)
+	offer := g.packet(to.contact(), &ping{commit: g.last(), configuration: g.configuration, offer: true})
 	g.voteUnasked(to)
 	g.hold(held{after: g.written, packet: offer})
 }
 
-// acceptedOffer waits for the heir's own disk, on which its last entry's commit may rest.
+// acceptedOffer waits for the transferee's own disk, on which its last entry's commit may rest.
 type acceptedOffer struct {
 	last  Position
 	after uint64 // changes to the log
 }
 
 func (g *Group) onOffer(last Position) {
-	if g.leader == g.sender && g.holds(last) && !g.barred() && g.roster.isVoter(g.self) {
+	if g.leader == g.sender && g.holds(last) && !g.belowMinLog() && g.configuration.isVoter(g.self) {
 		g.election.accepted = &acceptedOffer{last, g.written}
 	}
 }
 
-// tendOffer stands for election, and counts the vote that came with the offer.
+// advanceOffer stands for election, and counts the vote that came with the offer.
 // A change of term or of leader has dropped the offer by then.
-func (g *Group) tendOffer() {
+func (g *Group) advanceOffer() {
 	offer := g.election.accepted
 	if offer == nil || g.synced < offer.after {
 		return
@@ -133,7 +133,7 @@ func (g *Group) tendOffer() {
 	}
 }
 
-func (g *Group) fitToLead(m *Member) bool {
+func (g *Group) canLead(m *Member) bool {
 	p := g.lead.followers[m.ID].progress
 	return m.Voter && m.Kind == Full && g.live(m) && p.hasCopy && p.electable
 }
@@ -142,28 +142,28 @@ func (g *Group) fitToLead(m *Member) bool {
 // member is keeping up: the offer travels behind them.
 func (g *Group) readyToLead(m *Member) bool {
 	f, last := g.lead.followers[m.ID], g.log.Last()
-	return g.fitToLead(m) && (g.commit == last || g.lacksOnly(m)) &&
+	return g.canLead(m) && (g.commit == last || g.needsOnlyAckOf(m)) &&
 		(f.match == last || f.replicating && f.sent == last && f.progress.caughtUp)
 }
 
-// lacksOnly reports whether all that is left to commit is a change of voters, and
-// all that it lacks is the heir's acknowledgement. The heir can count that itself,
+// needsOnlyAckOf reports whether all that is left to commit is a change of voters, and
+// all that it lacks is the transferee's acknowledgement. The transferee can count that itself,
 // a round trip sooner. The same would be safe for any entry, but this member would
 // never learn of the commit, and answers wait for those of its cuts.
-func (g *Group) lacksOnly(heir *Member) bool {
+func (g *Group) needsOnlyAckOf(transferee *Member) bool {
 	last := g.log.Last()
 	return g.commit == last-1 && len(g.pending) == 1 && g.pending[0].At == Position{last, g.term} &&
-		g.pending[0].isVoter(heir.ID) && g.roster.hasQuorum(func(m *Member) bool {
-		return (m.ID == heir.ID || g.lead.followers[m.ID].match == last) && g.countable(m.ID, last) == last
+		g.pending[0].isVoter(transferee.ID) && g.configuration.hasQuorum(func(m *Member) bool {
+		return (m.ID == transferee.ID || g.lead.followers[m.ID].match == last) && g.countableIndex(m.ID, last) == last
 	})
 }
 
-// chooseSuccessor picks, for a leader that has no copy, the copy that has
+// chooseTransferee picks, for a leader that has no copy, the copy that has
 // applied most among those that are ready.
-func (g *Group) chooseSuccessor() (best id.Member) {
+func (g *Group) chooseTransferee() (best id.Member) {
 	var applied id.Index
-	for i := range g.roster.Members {
-		m := &g.roster.Members[i]
+	for i := range g.configuration.Members {
+		m := &g.configuration.Members[i]
 		if p := g.lead.followers[m.ID].progress; g.readyToLead(m) && p.applied > applied {
 			best, applied = m.ID, p.applied
 		}

@@ -7,7 +7,7 @@ package group
 // somebody who did not restart with them. Asking for it is called an inquiry.
 //
 // An inquiry asks the catalog, and every node of the cluster, for the latest
-// roster that they know of. A later one than this member knows forbids it to go
+// configuration that they know of. A later one than this member knows forbids it to go
 // on. That none was named is proof enough in either of two cases:
 //
 //   - At most f nodes were silent. The present group has 2f+1 voters, so one that
@@ -28,15 +28,15 @@ import (
 const (
 	// findingsLifetime is how long after its end an inquiry may be acted on.
 	findingsLifetime = 10 * time.Second
-	// strandedInquiryInterval paces the inquiries of a member that could not go on
+	// idleInquiryInterval paces the inquiries of a member that could not go on
 	// anyway. They only serve to find a group that has left it behind.
-	strandedInquiryInterval = 30 * time.Second
+	idleInquiryInterval = 30 * time.Second
 )
 
 // Findings are the result of an inquiry.
 type Findings struct {
-	// Latest is where the latest committed roster that anyone named stands in the
-	// log, and Contacts are nodes that may have that roster.
+	// Latest is where the latest committed configuration that anyone named stands in the
+	// log, and Contacts are nodes that may have that configuration.
 	Latest   Position
 	Contacts []id.Node
 	// Ended says that somebody knows the service to be deleted, or recovered as a new incarnation.
@@ -71,18 +71,18 @@ func (g *Group) Inquired(now time.Duration, findings Findings) {
 	g.run(now, func() {
 		q := &g.inquiry
 		q.running, q.findings, q.endedAt = false, &findings, now
-		if g.roster != nil && findings.Latest.Index > g.roster.At.Index {
-			g.survey.resend.reset() // to greet the new contacts
+		if g.configuration != nil && findings.Latest.Index > g.configuration.At.Index {
+			g.rejoin.resend.reset() // to greet the new contacts
 		}
 	})
 }
 
 // confirmCurrent reports whether a recent inquiry shows that the group has not
-// moved on from the rosters that this member knows. If not, it asks for another.
+// moved on from the configurations that this member knows. If not, it asks for another.
 func (g *Group) confirmCurrent() bool {
 	q := &g.inquiry
 	if q.findings != nil && g.now-q.endedAt < findingsLifetime {
-		if g.survey.problem = g.objection(q.findings); g.survey.problem == "" {
+		if g.rejoin.problem = g.objection(q.findings); g.rejoin.problem == "" {
 			return true
 		}
 	}
@@ -94,14 +94,14 @@ func (g *Group) confirmCurrent() bool {
 
 // objection says why findings do not let this member go on, or is empty if they do.
 func (g *Group) objection(f *Findings) string {
-	known := f.Latest.Index <= g.roster.At.Index || slices.ContainsFunc(g.knownRosters(), func(r *Roster) bool { return r.At == f.Latest })
+	known := f.Latest.Index <= g.configuration.At.Index || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool { return r.At == f.Latest })
 	recordedVoterSilent := slices.ContainsFunc(f.RecordedVoters, func(node id.Node) bool { return slices.Contains(f.Silent, node) })
 	switch {
 	case f.Ended:
 		return "the service has been deleted or recovered"
 	case !known:
 		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
-	case len(f.Silent) <= g.roster.F, f.CatalogRead && !recordedVoterSilent:
+	case len(f.Silent) <= g.configuration.F, f.CatalogRead && !recordedVoterSilent:
 		return ""
 	case f.CatalogRead:
 		return "after a restart it must make sure that the group has not moved, and has not heard from " + listNodes(f.Silent)
@@ -112,9 +112,9 @@ func (g *Group) objection(f *Findings) string {
 // lookForGroup keeps a former member from waiting for ever for others that have left too.
 func (g *Group) lookForGroup() {
 	q := &g.inquiry
-	at := g.survey.leaderSeen + electionPatience
+	at := g.rejoin.leaderSeen + electionTimeout
 	if q.findings != nil {
-		at = max(at, q.endedAt+strandedInquiryInterval)
+		at = max(at, q.endedAt+idleInquiryInterval)
 	}
 	if !q.running && g.due(at) {
 		q.wanted = true
@@ -141,14 +141,14 @@ func (g *Group) Recorded(now time.Duration, voters []id.Node) {
 // keepsRecordedVoters reports whether f+1 of the voters that the catalog lists
 // would remain. So a group never gets so far ahead of its record that former
 // members could take the record for proof that they are still the group.
-func (g *Group) keepsRecordedVoters(next *Roster) bool {
+func (g *Group) keepsRecordedVoters(next *Configuration) bool {
 	kept := slices.DeleteFunc(next.VoterNodes(), func(node id.Node) bool { return !slices.Contains(g.recorded, node) })
 	return len(kept) > next.F
 }
 
 // VoterNodes returns the sorted nodes of the voters, and of the members that are
 // about to get their votes back after a crash. It is what the catalog records.
-func (r *Roster) VoterNodes() []id.Node {
+func (r *Configuration) VoterNodes() []id.Node {
 	var nodes []id.Node
 	for _, m := range r.Members {
 		if m.Voter || m.Returning {
@@ -159,12 +159,12 @@ func (r *Roster) VoterNodes() []id.Node {
 	return nodes
 }
 
-// SavedRoster returns the committed roster in the state that a Group keeps beside
+// SavedConfiguration returns the committed configuration in the state that a Group keeps beside
 // its log, or nil. It is how a node answers an inquiry, even if it runs no Group.
-func SavedRoster(state []byte) *Roster {
+func SavedConfiguration(state []byte) *Configuration {
 	var saved durable
 	if decode(state, &saved) != nil {
 		return nil
 	}
-	return saved.roster
+	return saved.configuration
 }

@@ -17,12 +17,12 @@ const witnessNoticeDelay = 50 * time.Millisecond
 
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
-	first     id.Index // of the term's first entry
-	inherited bool     // all entries before first were known to be committed when it was elected
-	followers map[id.Member]*follower
-	lease     leaseState
-	successor id.Member // nonzero while a handover holds up proposals
-	swap      []Change  // what is left to propose of that handover's
+	first      id.Index // of the term's first entry
+	inherited  bool     // all entries before first were known to be committed when it was elected
+	followers  map[id.Member]*follower
+	lease      leaseState
+	transferee id.Member // nonzero while a handover holds up proposals
+	swap       []Change  // what is left to propose of that handover's
 }
 
 // follower is the leader's view of a member, itself included.
@@ -30,13 +30,13 @@ type follower struct {
 	match       id.Index
 	replicating bool // Raft is streaming to it rather than probing
 
-	// since is the roster that a member must know for its progress to count. One
+	// since is the configuration that a member must know for its progress to count. One
 	// that is behind may yet learn that it was a witness, and drop its copy.
 	since    id.Index
 	heard    bool
 	progress progress
 	pings    retry
-	resting  bool // it lacks nothing, so no ping is scheduled
+	idle     bool // it lacks nothing, so no ping is scheduled
 	probe    bool // let one empty append through, to find out what was lost
 
 	flow
@@ -47,7 +47,7 @@ type follower struct {
 }
 
 func (f *follower) forget() {
-	f.heard, f.progress, f.resting, f.returnedAs = false, progress{}, false, 0
+	f.heard, f.progress, f.idle, f.returnedAs = false, progress{}, false, 0
 	f.pings.reset()
 }
 
@@ -55,27 +55,27 @@ func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
 	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), followers: map[id.Member]*follower{}}
 	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
-	g.follow(contact{g.self, g.config.Self})
-	g.enrol(g.roster)
-	g.event("elected", "%s leads in term %d", g.config.Self, g.term)
+	g.follow(contact{g.self, g.options.Self})
+	g.trackFollowers(g.configuration)
+	g.event("elected", "%s leads in term %d", g.options.Self, g.term)
 }
 
-// enrol brings the followers into line with the roster.
-func (g *Group) enrol(old *Roster) {
+// trackFollowers brings the followers into line with the configuration.
+func (g *Group) trackFollowers(old *Configuration) {
 	l := g.lead
 	for _, m := range old.Members {
-		if now := g.roster.member(m.ID); now == nil {
+		if now := g.configuration.member(m.ID); now == nil {
 			delete(l.followers, m.ID)
 		} else if now.Kind != m.Kind {
 			l.followers[m.ID].forget()
-			l.followers[m.ID].since = g.roster.At.Index
+			l.followers[m.ID].since = g.configuration.At.Index
 		}
 	}
-	for i := range g.roster.Members {
-		if m := &g.roster.Members[i]; l.followers[m.ID] == nil {
-			l.followers[m.ID] = &follower{granted: longAgo, since: g.roster.At.Index}
+	for i := range g.configuration.Members {
+		if m := &g.configuration.Members[i]; l.followers[m.ID] == nil {
+			l.followers[m.ID] = &follower{granted: longAgo, since: g.configuration.At.Index}
 			// A new member must learn its ID before Raft's first append arrives.
-			g.tendPings(m, l.followers[m.ID])
+			g.advancePings(m, l.followers[m.ID])
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (g *Group) endLeadership() {
 
 // resign steps down without a change of term.
 func (g *Group) resign(reason string) {
-	g.event("resigned", "%s stops leading in term %d: %s", g.config.Self, g.term, reason)
+	g.event("resigned", "%s stops leading in term %d: %s", g.options.Self, g.term, reason)
 	g.endLeadership()
 	g.loseLeader()
 	g.restartRaft()
@@ -106,7 +106,7 @@ func (g *Group) Propose(now time.Duration, term id.Term, data []byte) error {
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return fmt.Errorf("%w: an entry of %d bytes", ErrRefused, len(data))
 	}
-	if g.err != nil || g.lead == nil || g.term != term || g.copy.led != term || g.lead.successor != 0 {
+	if g.err != nil || g.lead == nil || g.term != term || g.copy.led != term || g.lead.transferee != 0 {
 		return ErrNotLeader
 	}
 	g.run(now, func() { g.proposed(g.raft.Propose(data)) })
@@ -117,31 +117,31 @@ func (g *Group) proposed(err error) {
 	if err != nil {
 		g.fail(fmt.Errorf("propose as leader: %w", err))
 	}
-	g.pump()
+	g.processReady()
 }
 
 func (g *Group) checkQuorum() {
-	if g.lead != nil && !g.roster.hasQuorum(g.live) {
+	if g.lead != nil && !g.configuration.hasQuorum(g.live) {
 		g.resign("it cannot reach a quorum")
 	}
 }
 
-func (g *Group) tendLeadership() {
+func (g *Group) advanceLeadership() {
 	if g.checkQuorum(); g.lead == nil {
 		return
 	}
 	g.observeFollowers()
-	if g.tendHandover(); g.lead == nil {
+	if g.advanceHandover(); g.lead == nil {
 		return
 	}
-	g.tendRoster()
-	g.tendLease()
-	for i := range g.roster.Members {
-		m := &g.roster.Members[i]
+	g.advanceConfiguration()
+	g.advanceLease()
+	for i := range g.configuration.Members {
+		m := &g.configuration.Members[i]
 		f := g.lead.followers[m.ID]
-		g.tendFlow(m, f)
-		g.tendNotice(m, f)
-		g.tendPings(m, f)
+		g.advanceFlow(m, f)
+		g.advanceNotice(m, f)
+		g.advancePings(m, f)
 	}
 }
 
@@ -158,17 +158,17 @@ func (g *Group) observeFollowers() {
 }
 
 func (g *Group) onAck(a *ack) {
-	if a.voter || !g.roster.isVoter(g.sender.id) {
-		g.stepFrom(pb.MsgAppResp, Position{Index: g.countable(g.sender.id, a.index)}, &pb.Message{})
+	if a.voter || !g.configuration.isVoter(g.sender.id) {
+		g.stepFrom(pb.MsgAppResp, Position{Index: g.countableIndex(g.sender.id, a.index)}, &pb.Message{})
 	}
 }
 
-// countable returns how much of an acknowledgement may count towards a commit.
+// countableIndex returns how much of an acknowledgement may count towards a commit.
 // Raft needs only that quorums overlap. To survive the loss of f disks, an entry
 // must be with f+1 members that a recovery will look to: ones that remain voters
 // after the pending change, and that know that they are voters.
-func (g *Group) countable(from id.Member, index id.Index) id.Index {
-	voter := g.roster.isVoter(from)
+func (g *Group) countableIndex(from id.Member, index id.Index) id.Index {
+	voter := g.configuration.isVoter(from)
 	for _, next := range g.pending {
 		joins := !voter && next.isVoter(from)
 		leavesBareQuorum := voter && !next.isVoter(from) && next.voters() <= 2*next.F
@@ -182,7 +182,7 @@ func (g *Group) countable(from id.Member, index id.Index) id.Index {
 // blocked reports whether a pending change lacks the voters to commit it.
 func (g *Group) blocked() bool { return len(g.pending) > 0 && !g.pending[0].hasQuorum(g.live) }
 
-func (g *Group) tendNotice(m *Member, f *follower) {
+func (g *Group) advanceNotice(m *Member, f *follower) {
 	commit := min(g.commit, f.sent)
 	if commit <= f.told || !g.live(m) {
 		f.noticeAt = 0
@@ -190,7 +190,7 @@ func (g *Group) tendNotice(m *Member, f *follower) {
 	}
 	if f.noticeAt == 0 {
 		f.noticeAt = g.now
-		if m.Kind == Witness && commit > g.roster.At.Index {
+		if m.Kind == Witness && commit > g.configuration.At.Index {
 			f.noticeAt = g.now + witnessNoticeDelay
 		}
 	}
@@ -200,34 +200,34 @@ func (g *Group) tendNotice(m *Member, f *follower) {
 	}
 }
 
-// tendPings keeps asking after a follower until it is known to lack nothing.
+// advancePings keeps asking after a follower until it is known to lack nothing.
 // That is the one way in which all lost messages are made good.
-func (g *Group) tendPings(m *Member, f *follower) {
+func (g *Group) advancePings(m *Member, f *follower) {
 	if m.ID == g.self || !g.alive(m.Node) {
 		return
 	}
-	rtt := g.config.Peers.RTT(m.Node)
-	if g.lacksNothing(m, f) {
-		f.resting = true
+	rtt := g.options.Peers.RTT(m.Node)
+	if g.upToDate(m, f) {
+		f.idle = true
 		return
 	}
-	if f.resting {
-		f.resting, f.pings = false, retry{at: g.now + retryInterval + rtt}
+	if f.idle {
+		f.idle, f.pings = false, retry{at: g.now + retryInterval + rtt}
 	}
 	if g.retryDue(&f.pings, rtt) {
 		p := &ping{commit: g.position(g.commit)}
-		if f.progress.roster < g.roster.At.Index {
-			p.roster = g.roster
+		if f.progress.configuration < g.configuration.At.Index {
+			p.configuration = g.configuration
 		}
 		g.send(m.contact(), p)
 	}
 }
 
-func (g *Group) lacksNothing(m *Member, f *follower) bool {
+func (g *Group) upToDate(m *Member, f *follower) bool {
 	p := &f.progress
-	return f.heard && f.match == g.log.Last() && p.commit >= g.commit && p.roster >= g.roster.At.Index &&
+	return f.heard && f.match == g.log.Last() && p.commit >= g.commit && p.configuration >= g.configuration.At.Index &&
 		p.caughtUp && (p.electable || !m.Voter || g.copy.present) &&
-		(m.Kind == Witness || p.applied >= g.commit && p.checkpoint >= g.roster.Floor.Index)
+		(m.Kind == Witness || p.applied >= g.commit && p.checkpoint >= g.configuration.Floor.Index)
 }
 
 func (g *Group) onProgress(p *progress) {
@@ -235,7 +235,7 @@ func (g *Group) onProgress(p *progress) {
 		return
 	}
 	f := g.lead.followers[g.sender.id]
-	if f.returnedAs = 0; p.roster >= f.since {
+	if f.returnedAs = 0; p.configuration >= f.since {
 		f.heard, f.progress = true, *p
 	}
 	f.pings = retry{at: g.now + retryInterval}

@@ -59,7 +59,7 @@ func (g *Group) Lease() Lease {
 	if !g.established() {
 		return l
 	}
-	l.Asked = g.grantedBy(g.roster)
+	l.Asked = g.grantedBy(g.configuration)
 	for _, r := range g.pending {
 		l.Asked = min(l.Asked, g.grantedBy(r))
 	}
@@ -67,8 +67,8 @@ func (g *Group) Lease() Lease {
 	return l
 }
 
-// grantedBy returns the latest ask that a quorum of a roster has granted.
-func (g *Group) grantedBy(r *Roster) time.Duration {
+// grantedBy returns the latest ask that a quorum of a configuration has granted.
+func (g *Group) grantedBy(r *Configuration) time.Duration {
 	grants := make([]time.Duration, 0, 8)
 	for _, m := range r.Members {
 		if m.Voter {
@@ -89,7 +89,7 @@ func (g *Group) WantLease(now time.Duration) {
 	})
 }
 
-func (g *Group) tendLease() {
+func (g *Group) advanceLease() {
 	s := &g.lead.lease
 	if s.waiting && s.asked >= s.wanted && g.Lease().Confirms(g.term, s.wanted, g.now) {
 		s.waiting = false
@@ -99,10 +99,10 @@ func (g *Group) tendLease() {
 	}
 	s.asked = g.now
 	g.lead.followers[g.self].granted = g.now
-	for i := range g.roster.Members {
-		m := &g.roster.Members[i]
+	for i := range g.configuration.Members {
+		m := &g.configuration.Members[i]
 		// One that is about to vote must have granted before its promotion.
-		votes := m.Voter || slices.ContainsFunc(g.pending, func(r *Roster) bool { return r.isVoter(m.ID) })
+		votes := m.Voter || slices.ContainsFunc(g.pending, func(r *Configuration) bool { return r.isVoter(m.ID) })
 		if votes && m.ID != g.self && g.live(m) {
 			g.send(m.contact(), &leaseAsk{g.now})
 		}

@@ -36,37 +36,37 @@ const (
 	tagProgress
 	tagLeaseAsk
 	tagLeaseGrant
-	tagCanvass
+	tagPreVote
 	tagVote
-	tagBallot
-	tagNews
+	tagVoteReply
+	tagConfigurationNotice
 	tagHello
 	tagReport
-	tagFarewell
-	tagReceipt
+	tagStopNotice
+	tagStopAck
 	tagAbsence
-	tagDismissal
+	tagRemovalNotice
 )
 
 var bodies = [...]func() body{
-	tagAppend:     func() body { return new(appendEntries) },
-	tagAck:        func() body { return new(ack) },
-	tagCommit:     func() body { return new(commitNotice) },
-	tagReject:     func() body { return new(reject) },
-	tagPing:       func() body { return new(ping) },
-	tagProgress:   func() body { return new(progress) },
-	tagLeaseAsk:   func() body { return new(leaseAsk) },
-	tagLeaseGrant: func() body { return new(leaseGrant) },
-	tagCanvass:    func() body { return new(canvass) },
-	tagVote:       func() body { return new(voteRequest) },
-	tagBallot:     func() body { return new(ballot) },
-	tagNews:       func() body { return new(news) },
-	tagHello:      func() body { return new(hello) },
-	tagReport:     func() body { return new(report) },
-	tagFarewell:   func() body { return new(farewell) },
-	tagReceipt:    func() body { return new(receipt) },
-	tagAbsence:    func() body { return new(absence) },
-	tagDismissal:  func() body { return new(dismissal) },
+	tagAppend:              func() body { return new(appendEntries) },
+	tagAck:                 func() body { return new(ack) },
+	tagCommit:              func() body { return new(commitNotice) },
+	tagReject:              func() body { return new(reject) },
+	tagPing:                func() body { return new(ping) },
+	tagProgress:            func() body { return new(progress) },
+	tagLeaseAsk:            func() body { return new(leaseAsk) },
+	tagLeaseGrant:          func() body { return new(leaseGrant) },
+	tagPreVote:             func() body { return new(preVote) },
+	tagVote:                func() body { return new(voteRequest) },
+	tagVoteReply:           func() body { return new(voteReply) },
+	tagConfigurationNotice: func() body { return new(configurationNotice) },
+	tagHello:               func() body { return new(hello) },
+	tagReport:              func() body { return new(report) },
+	tagStopNotice:          func() body { return new(stopNotice) },
+	tagStopAck:             func() body { return new(stopAck) },
+	tagAbsence:             func() body { return new(absence) },
+	tagRemovalNotice:       func() body { return new(removalNotice) },
 }
 
 func (m *message) code(c codec) {
@@ -91,7 +91,7 @@ func (m *message) code(c codec) {
 // Opens reports whether a message deserves a Group on a node that runs none.
 // Replies do not, or two nodes could keep starting each other.
 func Opens(data []byte) bool {
-	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagCanvass, tagHello, tagDismissal}, data[0])
+	return len(data) > 0 && slices.Contains([]uint8{tagPing, tagPreVote, tagHello, tagRemovalNotice}, data[0])
 }
 
 // Appends reports whether a message would add to its receiver's log.
@@ -157,9 +157,9 @@ func (b *commitNotice) code(c codec) { b.commit.code(c) }
 
 // ping brings a follower up to date with the leader and asks for its progress.
 type ping struct {
-	commit  Position
-	roster  *Roster // nil if the follower is known to have it
-	restart bool    // the leader's log no longer reaches yours: go on from the floor
+	commit        Position
+	configuration *Configuration // nil if the follower is known to have it
+	restart       bool           // the leader's log no longer reaches yours: go on from the floor
 	// offer says: take over, with my vote. All up to commit is committed once it is on your disk.
 	offer bool
 }
@@ -167,19 +167,19 @@ type ping struct {
 func (*ping) tag() uint8 { return tagPing }
 func (b *ping) code(c codec) {
 	b.commit.code(c)
-	c.roster(&b.roster)
+	c.configuration(&b.configuration)
 	c.flags(&b.restart, &b.offer)
 }
 
 // progress is what a follower tells its leader about itself.
 type progress struct {
-	commit, applied, roster id.Index
-	fitness
+	commit, applied, configuration id.Index
+	readiness
 }
 
 // fitness is the part of progress that the leader acts on, and that a follower
 // therefore sends unasked when it changes.
-type fitness struct {
+type readiness struct {
 	checkpoint id.Index
 	hasCopy    bool
 	caughtUp   bool
@@ -190,7 +190,7 @@ func (*progress) tag() uint8 { return tagProgress }
 func (b *progress) code(c codec) {
 	number(c, &b.commit)
 	number(c, &b.applied)
-	number(c, &b.roster)
+	number(c, &b.configuration)
 	number(c, &b.checkpoint)
 	c.flags(&b.hasCopy, &b.caughtUp, &b.electable)
 }
@@ -206,25 +206,25 @@ type leaseGrant struct{ at time.Duration }
 func (*leaseGrant) tag() uint8     { return tagLeaseGrant }
 func (b *leaseGrant) code(c codec) { number(c, &b.at) }
 
-// canvass says that the sender has no leader, and whom it would vote for.
-type canvass struct {
-	last     Position
-	bar      Position // it votes for no log before this one either
-	roster   *Roster
-	resigned id.Term       // the last term in which it led
-	distance time.Duration // from the leader that it lost
-	hasCopy  bool
-	free     bool // no promise or election holds it back
+// pre-vote says that the sender has no leader, and whom it would vote for.
+type preVote struct {
+	last          Position
+	minLog        Position // it votes for no log before this one either
+	configuration *Configuration
+	resigned      id.Term       // the last term in which it led
+	distance      time.Duration // from the leader that it lost
+	hasCopy       bool
+	free          bool // no promise or election holds it back
 	// settled says that all of its log is on its disk, and that it has seen no term
 	// later than last's. That is as good as an acknowledgement to that term's leader.
 	settled bool
 }
 
-func (*canvass) tag() uint8 { return tagCanvass }
-func (b *canvass) code(c codec) {
+func (*preVote) tag() uint8 { return tagPreVote }
+func (b *preVote) code(c codec) {
 	b.last.code(c)
-	b.bar.code(c)
-	c.roster(&b.roster)
+	b.minLog.code(c)
+	c.configuration(&b.configuration)
 	number(c, &b.resigned)
 	number(c, &b.distance)
 	c.flags(&b.hasCopy, &b.free, &b.settled)
@@ -243,27 +243,27 @@ func (b *voteRequest) code(c codec) {
 
 // ballot says for itself which logs it is good for, because it may answer a
 // request that the receiver has forgotten, or has not made yet.
-type ballot struct {
+type voteReply struct {
 	granted bool
 	last    Position
 }
 
-func (*ballot) tag() uint8 { return tagBallot }
-func (b *ballot) code(c codec) {
+func (*voteReply) tag() uint8 { return tagVoteReply }
+func (b *voteReply) code(c codec) {
 	c.flags(&b.granted)
 	b.last.code(c)
 }
 
-// news is a committed roster, for a node that shows that it lacks it.
-type news struct{ roster *Roster }
+// news is a committed configuration, for a node that shows that it lacks it.
+type configurationNotice struct{ configuration *Configuration }
 
-func (*news) tag() uint8     { return tagNews }
-func (b *news) code(c codec) { c.roster(&b.roster) }
+func (*configurationNotice) tag() uint8     { return tagConfigurationNotice }
+func (b *configurationNotice) code(c codec) { c.configuration(&b.configuration) }
 
 // dismissal is news of the receiver's removal. It is answered by an absence.
-type dismissal struct{ news }
+type removalNotice struct{ configurationNotice }
 
-func (*dismissal) tag() uint8 { return tagDismissal }
+func (*removalNotice) tag() uint8 { return tagRemovalNotice }
 
 // hello asks for a report. From a stranger it also asks for an ID.
 type hello struct {
@@ -281,16 +281,16 @@ func (b *hello) code(c codec) {
 
 // report is what a node's disk says, in answer to a hello.
 type report struct {
-	answers hello
-	boot    Boot
-	term    id.Term
-	last    Position
-	roster  *Roster
-	pending []*Roster
-	lost    bool // it knows that its log may lack what it once acknowledged
-	votes   bool // it holds an ID and is not barred
-	leads   bool
-	vouches bool // for the hello's claim
+	answers       hello
+	boot          Boot
+	term          id.Term
+	last          Position
+	configuration *Configuration
+	pending       []*Configuration
+	lost          bool // it knows that its log may lack what it once acknowledged
+	votes         bool // it holds an ID and is not belowMinLog
+	leads         bool
+	vouches       bool // for the hello's claim
 }
 
 func (*report) tag() uint8 { return tagReport }
@@ -299,30 +299,30 @@ func (b *report) code(c codec) {
 	number(c, &b.boot)
 	number(c, &b.term)
 	b.last.code(c)
-	c.roster(&b.roster)
-	c.rosters(&b.pending)
+	c.configuration(&b.configuration)
+	c.configurations(&b.pending)
 	c.flags(&b.lost, &b.votes, &b.leads, &b.vouches)
 }
 
 // farewell asks the receiver to keep proof that a run has stopped cleanly.
-type farewell struct {
-	boot     Boot
-	roster   *Roster
-	resigned id.Term
+type stopNotice struct {
+	boot          Boot
+	configuration *Configuration
+	resigned      id.Term
 }
 
-func (*farewell) tag() uint8 { return tagFarewell }
-func (b *farewell) code(c codec) {
+func (*stopNotice) tag() uint8 { return tagStopNotice }
+func (b *stopNotice) code(c codec) {
 	number(c, &b.boot)
-	c.roster(&b.roster)
+	c.configuration(&b.configuration)
 	number(c, &b.resigned)
 }
 
 // receipt says that the proof is on disk.
-type receipt struct{ boot Boot }
+type stopAck struct{ boot Boot }
 
-func (*receipt) tag() uint8     { return tagReceipt }
-func (b *receipt) code(c codec) { number(c, &b.boot) }
+func (*stopAck) tag() uint8     { return tagStopAck }
+func (b *stopAck) code(c codec) { number(c, &b.boot) }
 
 type absence struct{}
 

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	farewellTimeout = time.Second
-	claimTimeout    = 2 * time.Second
+	stopNoticeTimeout = time.Second
+	claimTimeout      = 2 * time.Second
 )
 
 // claim is what a member that stopped cleanly keeps. The zero value is none.
@@ -32,7 +32,7 @@ type proof struct {
 	usedBy Boot
 }
 
-type departure struct {
+type cleanStop struct {
 	claim    claim
 	resend   retry
 	deadline time.Duration
@@ -42,13 +42,13 @@ type departure struct {
 // Leave begins a clean stop. The caller keeps the Group running until [Group.Left].
 func (g *Group) Leave(now time.Duration) {
 	g.run(now, func() {
-		if g.leaving != nil {
+		if g.stopping != nil {
 			return
 		}
-		d := &departure{claim: claim{boot: g.config.Boot, member: g.self}, deadline: now + farewellTimeout}
-		d.done = g.self == 0 || g.barred() || !g.votersSettled() || g.roster.F == 0
-		g.relinquish()
-		g.leaving = d
+		d := &cleanStop{claim: claim{boot: g.options.Boot, member: g.self}, deadline: now + stopNoticeTimeout}
+		d.done = g.self == 0 || g.belowMinLog() || !g.votersSettled() || g.configuration.F == 0
+		g.dropID()
+		g.stopping = d
 		if d.done {
 			g.outbox = append(g.outbox, g.Absences()...)
 		}
@@ -57,59 +57,59 @@ func (g *Group) Leave(now time.Duration) {
 
 // Left reports whether a clean stop has finished, with or without proof.
 func (g *Group) Left() bool {
-	return g.err != nil || g.leaving != nil && g.leaving.done && g.synced == g.written
+	return g.err != nil || g.stopping != nil && g.stopping.done && g.synced == g.written
 }
 
 // Absences returns what to send when a Group is dropped while its node lives on,
 // so that the others need not wait for it. It works after a failure too.
 func (g *Group) Absences() []Packet {
 	var out []Packet
-	for _, to := range g.acquaintances() {
+	for _, to := range g.knownPeers() {
 		out = append(out, Packet{to.node, Absence()})
 	}
 	return out
 }
 
-func (g *Group) tendDeparture() {
-	d := g.leaving
+func (g *Group) advanceStop() {
+	d := g.stopping
 	if d.done {
 		return
 	}
-	reachable := g.roster.countVoters(func(m *Member) bool { return m.Node != g.config.Self && g.alive(m.Node) })
+	reachable := g.configuration.countVoters(func(m *Member) bool { return m.Node != g.options.Self && g.alive(m.Node) })
 	if g.retryDue(&d.resend, 0) {
-		for _, to := range g.acquaintances() {
+		for _, to := range g.knownPeers() {
 			g.outbox = append(g.outbox, Packet{to.node, encode(&message{
-				from: d.claim.member, body: &farewell{boot: d.claim.boot, roster: g.roster, resigned: g.resigned},
+				from: d.claim.member, body: &stopNotice{boot: d.claim.boot, configuration: g.configuration, resigned: g.resigned},
 			})})
 		}
 	}
-	d.done = g.due(d.deadline) || reachable < g.roster.F
+	d.done = g.due(d.deadline) || reachable < g.configuration.F
 }
 
-func (g *Group) onFarewell(f *farewell) {
+func (g *Group) onStopNotice(f *stopNotice) {
 	node := g.sender.node
 	g.markAbsent(node)
 	g.noteResignation(f.resigned)
-	if g.roster == nil || f.roster == nil || !g.roster.sameVoters(f.roster) || !g.votersSettled() || g.roster.On(node) == nil {
+	if g.configuration == nil || f.configuration == nil || !g.configuration.sameVoters(f.configuration) || !g.votersSettled() || g.configuration.On(node) == nil {
 		return
 	}
 	if !slices.ContainsFunc(g.proofs, func(p proof) bool { return p.boot == f.boot }) {
-		g.proofs = slices.DeleteFunc(g.proofs, func(p proof) bool { return p.node == node || g.roster.On(p.node) == nil })
+		g.proofs = slices.DeleteFunc(g.proofs, func(p proof) bool { return p.node == node || g.configuration.On(p.node) == nil })
 		g.proofs = append(g.proofs, proof{node: node, boot: f.boot})
 		g.save()
 	}
-	g.sendSynced(g.sender, &receipt{f.boot})
+	g.sendSynced(g.sender, &stopAck{f.boot})
 }
 
-func (g *Group) onReceipt(r *receipt) {
-	d, node := g.leaving, g.sender.node
+func (g *Group) onStopAck(r *stopAck) {
+	d, node := g.stopping, g.sender.node
 	if d == nil || d.done || r.boot != d.claim.boot || slices.Contains(d.claim.holders, node) {
 		return
 	}
-	if m := g.roster.On(node); m != nil && m.Voter {
+	if m := g.configuration.On(node); m != nil && m.Voter {
 		d.claim.holders = append(d.claim.holders, node)
 	}
-	if len(d.claim.holders) == g.roster.F {
+	if len(d.claim.holders) == g.configuration.F {
 		d.done, g.claim = true, d.claim
 		g.save()
 	}
@@ -131,39 +131,39 @@ func (g *Group) redeemProof(h *hello) bool {
 }
 
 func (g *Group) votersSettled() bool {
-	return !slices.ContainsFunc(g.pending, func(r *Roster) bool { return !r.sameVoters(g.roster) })
+	return !slices.ContainsFunc(g.pending, func(r *Configuration) bool { return !r.sameVoters(g.configuration) })
 }
 
-// voidProofs drops all proofs when the voters change. A recovery asks only
+// dropProofs drops all proofs when the voters change. A recovery asks only
 // voters, so it could leave unused the proof of a holder that is no longer one.
-func (g *Group) voidProofs(next *Roster) {
-	if g.roster != nil && !g.roster.sameVoters(next) {
+func (g *Group) dropProofs(next *Configuration) {
+	if g.configuration != nil && !g.configuration.sameVoters(next) {
 		g.proofs = nil
 	}
 }
 
-// spendClaim moves the claim from the disk to this run, so that a run which
+// takeClaim moves the claim from the disk to this run, so that a run which
 // crashes after using it cannot leave it to the next.
-func (g *Group) spendClaim() {
+func (g *Group) takeClaim() {
 	if g.claim.boot == 0 {
 		return
 	}
 	if !g.lost {
-		g.survey.claim = g.claim
+		g.rejoin.claim = g.claim
 	}
 	g.claim = claim{}
 	g.save()
-	g.survey.spentAt = g.written
+	g.rejoin.claimTakenAt = g.written
 }
 
-// tendClaim resumes under the old ID once all holders vouch for it, and gives up
+// advanceClaim resumes under the old ID once all holders vouch for it, and gives up
 // if one cannot.
-func (g *Group) tendClaim() {
-	s := &g.survey
+func (g *Group) advanceClaim() {
+	s := &g.rejoin
 	if s.claim.boot == 0 {
 		return
 	}
-	m := g.roster.On(g.config.Self)
+	m := g.configuration.On(g.options.Self)
 	anyHolder := func(matches func(*report) bool) bool {
 		return slices.ContainsFunc(s.claim.holders, func(holder id.Node) bool { return matches(s.reports[holder]) })
 	}
@@ -175,10 +175,10 @@ func (g *Group) tendClaim() {
 	case m == nil || m.ID != s.claim.member || denied || overdue:
 		s.claim = claim{}
 		s.resend.reset()
-	case silent || g.synced < s.spentAt:
+	case silent || g.synced < s.claimTakenAt:
 	// A holder that has restarted too may be a former member on an old disk.
 	case !anyHolder(func(r *report) bool { return !r.votes }) || g.confirmCurrent():
-		g.assume(m.ID)
-		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.config.Self, m.ID)
+		g.takeID(m.ID)
+		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.options.Self, m.ID)
 	}
 }

@@ -26,7 +26,7 @@ const (
 
 var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// restartRaft makes Raft a follower with the Group's term, vote, log and roster.
+// restartRaft makes Raft a follower with the Group's term, vote, log and configuration.
 func (g *Group) restartRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                          uint64(g.self),
@@ -61,12 +61,12 @@ func (g *Group) stepFrom(kind pb.MessageType, at Position, m *pb.Message) {
 	m.Type, m.From, m.Term = &kind, new(uint64(g.sender.id)), new(uint64(g.term))
 	m.Index, m.LogTerm = new(uint64(at.Index)), new(uint64(at.Term))
 	g.step(m)
-	g.pump()
+	g.processReady()
 }
 
 func (g *Group) raiseTerm(term id.Term) {
 	g.step(&pb.Message{Type: new(pb.MsgForgetLeader), Term: new(uint64(term))})
-	g.pump()
+	g.processReady()
 }
 
 func (g *Group) learnCommit(commit Position) {
@@ -75,9 +75,9 @@ func (g *Group) learnCommit(commit Position) {
 	}
 }
 
-// reconfigure takes Raft from one roster to another. Voters come before they
+// reconfigure takes Raft from one configuration to another. Voters come before they
 // go, so that it is never left with none.
-func (g *Group) reconfigure(old, next *Roster) {
+func (g *Group) reconfigure(old, next *Configuration) {
 	apply := func(kind pb.ConfChangeType, m Member) {
 		g.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(uint64(m.ID))})
 	}
@@ -97,12 +97,12 @@ func (g *Group) reconfigure(old, next *Roster) {
 		}
 	}
 	if g.lead != nil {
-		g.enrol(old)
+		g.trackFollowers(old)
 	}
 }
 
-// pump carries out all that Raft wants done.
-func (g *Group) pump() {
+// processReady carries out all that Raft wants done.
+func (g *Group) processReady() {
 	for g.err == nil && g.raft != nil {
 		// Entries are applied from the log, so Raft need not hand them out.
 		state := g.raft.BasicStatus()
@@ -127,7 +127,7 @@ func (g *Group) pump() {
 		g.commit = id.Index(state.GetCommit())
 		g.release()
 		g.adoptCommitted()
-		g.liftBar()
+		g.clearMinLog()
 	}
 }
 
@@ -178,7 +178,7 @@ func (g *Group) store(m *pb.Message) {
 
 // transmit sends a message that need not wait for the disk.
 func (g *Group) transmit(m *pb.Message) {
-	to := g.roster.member(id.Member(m.GetTo()))
+	to := g.configuration.member(id.Member(m.GetTo()))
 	if to == nil || id.Term(m.GetTerm()) != g.term {
 		return
 	}
@@ -190,7 +190,7 @@ func (g *Group) transmit(m *pb.Message) {
 	case !g.live(to):
 		g.raft.ReportUnreachable(m.GetTo())
 	case kind == pb.MsgSnap:
-		g.send(to.contact(), &ping{commit: g.position(g.commit), roster: g.roster, restart: true})
+		g.send(to.contact(), &ping{commit: g.position(g.commit), configuration: g.configuration, restart: true})
 	default:
 		g.sendAppend(to, &appendEntries{prev: at, commit: id.Index(m.GetCommit()), entries: fromRaftEntries(m.Entries)})
 	}
@@ -207,7 +207,7 @@ type held struct {
 func (g *Group) holdResponse(m *pb.Message) {
 	h := held{after: g.written}
 	to := g.sender
-	if member := g.roster.member(id.Member(m.GetTo())); member != nil {
+	if member := g.configuration.member(id.Member(m.GetTo())); member != nil {
 		to = member.contact()
 	}
 	response := message{from: g.self, to: id.Member(m.GetTo()), term: id.Term(m.GetTerm())}
@@ -216,11 +216,11 @@ func (g *Group) holdResponse(m *pb.Message) {
 	case response.to == g.self:
 		h.local = m
 	case m.GetType() == pb.MsgVoteResp:
-		response.body = &ballot{granted: !m.GetReject(), last: g.last()}
+		response.body = &voteReply{granted: !m.GetReject(), last: g.last()}
 	case m.GetReject():
 		response.body = &reject{index, Position{id.Index(m.GetRejectHint()), id.Term(m.GetLogTerm())}}
 	default:
-		response.body, h.acks = &ack{index, g.roster.isVoter(g.self)}, Position{index, response.term}
+		response.body, h.acks = &ack{index, g.configuration.isVoter(g.self)}, Position{index, response.term}
 	}
 	if h.local == nil {
 		h.packet = Packet{to.node, encode(&response)}
@@ -261,7 +261,7 @@ func (g *Group) release() {
 // stepOwn gives Raft this member's own vote or acknowledgement.
 func (g *Group) stepOwn(m *pb.Message) {
 	if id.Member(m.GetTo()) == g.self {
-		m.Index = new(uint64(g.countable(g.self, id.Index(m.GetIndex()))))
+		m.Index = new(uint64(g.countableIndex(g.self, id.Index(m.GetIndex()))))
 		g.step(m)
 	}
 }

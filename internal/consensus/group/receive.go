@@ -16,7 +16,7 @@ func (g *Group) Receive(now time.Duration, from id.Node, data []byte) error {
 	if err := decode(data, &m); err != nil {
 		return err
 	}
-	if from != g.config.Self {
+	if from != g.options.Self {
 		g.run(now, func() { g.receive(from, &m) })
 	}
 	return nil
@@ -31,45 +31,45 @@ func (g *Group) receive(node id.Node, m *message) {
 	case *report:
 		g.onReport(b)
 		return
-	case *farewell:
-		g.onFarewell(b)
+	case *stopNotice:
+		g.onStopNotice(b)
 		return
-	case *receipt:
-		g.onReceipt(b)
+	case *stopAck:
+		g.onStopAck(b)
 		return
 	case *absence:
 		g.onAbsence()
 		return
-	case *dismissal:
-		g.onDismissal(b)
+	case *removalNotice:
+		g.onRemovalNotice(b)
 		return
-	case *news:
-		g.adopt(b.roster)
+	case *configurationNotice:
+		g.adopt(b.configuration)
 		return
 	case *ping:
-		g.adopt(b.roster)
-	case *canvass:
-		g.adopt(b.roster)
+		g.adopt(b.configuration)
+	case *preVote:
+		g.adopt(b.configuration)
 	}
-	if g.screen(m) && !g.keepEarlyBallot(m) && g.reconcileTerm(m) {
+	if g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
 
 // screen reports whether a message is from a member and for this one. It tells
 // a sender that is out of date.
-func (g *Group) screen(m *message) bool {
-	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.roster.retired(m.from)
-	c, canvassing := m.body.(*canvass)
-	if _, pinging := m.body.(*ping); !pinging && !canvassing {
+func (g *Group) checkAddress(m *message) bool {
+	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.configuration.retired(m.from)
+	c, isPreVote := m.body.(*preVote)
+	if _, isPing := m.body.(*ping); !isPing && !isPreVote {
 		return valid
 	}
-	if g.roster != nil && (g.roster.retired(m.from) || g.roster.retired(m.to) && m.to != 0 ||
-		canvassing && c.roster != nil && c.roster.At.Index < g.roster.At.Index) {
-		g.send(g.sender, &news{g.roster})
+	if g.configuration != nil && (g.configuration.retired(m.from) || g.configuration.retired(m.to) && m.to != 0 ||
+		isPreVote && c.configuration != nil && c.configuration.At.Index < g.configuration.At.Index) {
+		g.send(g.sender, &configurationNotice{g.configuration})
 	}
-	if g.self == 0 && g.surveying() {
-		g.greet(g.sender.node)
+	if g.self == 0 && g.rejoining() {
+		g.sendHello(g.sender.node)
 	}
 	return valid
 }
@@ -86,7 +86,7 @@ func (g *Group) reconcileTerm(m *message) bool {
 		fromLeader = true
 	case *voteRequest:
 		handover = b.handover
-	case *canvass:
+	case *preVote:
 		g.noteResignation(b.resigned)
 	}
 	// A follower leaves a leader that it can reach only for another leader, so a
@@ -102,8 +102,8 @@ func (g *Group) reconcileTerm(m *message) bool {
 		g.follow(g.sender)
 		g.leaderHeard = g.now
 	}
-	_, canvassing := m.body.(*canvass)
-	return m.term == g.term || canvassing
+	_, isPreVote := m.body.(*preVote)
+	return m.term == g.term || isPreVote
 }
 
 func (g *Group) dispatch(m *message) {
@@ -124,36 +124,36 @@ func (g *Group) dispatch(m *message) {
 		g.onLeaseAsk(b)
 	case *leaseGrant:
 		g.onLeaseGrant(b)
-	case *canvass:
-		g.onCanvass(b)
+	case *preVote:
+		g.onPreVote(b)
 	case *voteRequest:
 		g.onVoteRequest(b)
-	case *ballot:
-		g.onBallot(b)
+	case *voteReply:
+		g.onVoteReply(b)
 	}
 }
 
-// adopt puts a committed roster in force, unless it is old.
-func (g *Group) adopt(r *Roster) {
-	old := g.roster
+// adopt puts a committed configuration in force, unless it is old.
+func (g *Group) adopt(r *Configuration) {
+	old := g.configuration
 	if r == nil || old != nil && r.At.Index <= old.At.Index {
 		return
 	}
 	if g.lead != nil && !g.holds(r.At) {
 		g.resign("the group has moved on without it")
 	}
-	g.voidProofs(r)
-	g.roster = r
+	g.dropProofs(r)
+	g.configuration = r
 	g.prunePending()
 	maps.DeleteFunc(g.absent, func(member id.Member, _ bool) bool { return r.member(member) == nil })
 	if r.retired(g.leader.id) {
 		g.loseLeader()
 	}
-	m := r.On(g.config.Self)
+	m := r.On(g.options.Self)
 	if g.removed && m != nil {
 		g.removed = false
 		g.election.since = g.now
-		g.beginSurvey()
+		g.beginRejoin()
 	}
 	g.save()
 	if m != nil && m.Kind == Witness {
@@ -161,51 +161,51 @@ func (g *Group) adopt(r *Roster) {
 	}
 	switch {
 	case m == nil:
-		// To a node that has lost its roster, one without it may just be old.
-		if old != nil && old.On(g.config.Self) != nil {
-			g.beRemoved()
+		// To a node that has lost its configuration, one without it may just be old.
+		if old != nil && old.On(g.options.Self) != nil {
+			g.acceptRemoval()
 		}
 	case m.ID == g.self:
 		g.reconfigure(old, r)
-		g.noteDismissed(old, r)
+		g.noteRemoved(old, r)
 		g.compact()
-	case m.Boot == g.config.Boot && g.leaving == nil:
-		g.beAdmitted(m.ID)
+	case m.Boot == g.options.Boot && g.stopping == nil:
+		g.acceptNewID(m.ID)
 	case g.self != 0:
-		g.relinquish()
-		g.beginSurvey()
+		g.dropID()
+		g.beginRejoin()
 	}
 }
 
 // assume makes this run the member with the given ID.
-func (g *Group) assume(member id.Member) {
-	g.relinquish()
-	g.self, g.survey.claim = member, claim{}
+func (g *Group) takeID(member id.Member) {
+	g.dropID()
+	g.self, g.rejoin.claim = member, claim{}
 	delete(g.absent, member)
 	g.save()
 	g.restartRaft()
 }
 
-// relinquish makes this run a stranger.
-func (g *Group) relinquish() {
-	if g.lead != nil && g.roster.retired(g.self) {
+// dropID makes this run a stranger.
+func (g *Group) dropID() {
+	if g.lead != nil && g.configuration.retired(g.self) {
 		// It has committed its own removal, which nobody else knows yet.
-		for _, to := range g.acquaintances() {
-			g.send(to, &news{g.roster})
+		for _, to := range g.knownPeers() {
+			g.send(to, &configurationNotice{g.configuration})
 		}
 	}
 	g.endLeadership()
 	g.loseLeader()
-	g.self, g.raft, g.bar = 0, nil, Position{}
+	g.self, g.raft, g.minLog = 0, nil, Position{}
 	g.catchUp = catchUp{}
 }
 
-// beRemoved gives up the log and the copy. The roster stays, to tell any member
+// acceptRemoval gives up the log and the copy. The configuration stays, to tell any member
 // that missed the change and might otherwise recover the old group.
-func (g *Group) beRemoved() {
-	g.relinquish()
+func (g *Group) acceptRemoval() {
+	g.dropID()
 	g.dropCopy()
 	g.removed, g.lost = true, true
-	g.reset(g.roster.Floor)
-	g.event("removed", "%s is no longer a member", g.config.Self)
+	g.reset(g.configuration.Floor)
+	g.event("removed", "%s is no longer a member", g.options.Self)
 }

@@ -2,7 +2,7 @@ package group
 
 // A run begins as a stranger, because its disk may have forgotten votes and
 // acknowledgements (I8). It says hello to everyone, and a leader that hears it
-// commits a roster that gives this run a new ID.
+// commits a configuration that gives this run a new ID.
 //
 // If the others are no quorum, no leader can. The stranger then uses the reports
 // that its hellos bring. Whatever it forgot is known to some other voter, unless
@@ -27,15 +27,15 @@ import (
 )
 
 const (
-	// hintPatience is how long a recovery waits for live nodes that are not
-	// voters. They matter only if they know of a later roster.
-	hintPatience = time.Second
-	// electionPatience is how long a stranger waits for a quorum of the others to
+	// hintTimeout is how long a recovery waits for live nodes that are not
+	// voters. They matter only if they know of a later configuration.
+	hintTimeout = time.Second
+	// electionTimeout is how long a stranger waits for a quorum of the others to
 	// elect a leader, which they cannot do if they are cut off from each other.
-	electionPatience = 5 * time.Second
+	electionTimeout = 5 * time.Second
 )
 
-type survey struct {
+type rejoin struct {
 	began      time.Duration
 	round      uint64
 	reports    map[id.Node]*report // of this round
@@ -44,39 +44,39 @@ type survey struct {
 	leaderSeen time.Duration
 	problem    string
 
-	claim   claim  // until it is proved or given up
-	spentAt uint64 // the change to the log that took it off the disk
+	claim        claim  // until it is proved or given up
+	claimTakenAt uint64 // the change to the log that took it off the disk
 }
 
-func (g *Group) beginSurvey() {
-	g.survey = survey{began: g.now, leaderSeen: g.now, round: g.survey.round + 1, reports: map[id.Node]*report{}}
+func (g *Group) beginRejoin() {
+	g.rejoin = rejoin{began: g.now, leaderSeen: g.now, round: g.rejoin.round + 1, reports: map[id.Node]*report{}}
 	g.inquiry.findings = nil
-	g.spendClaim()
+	g.takeClaim()
 }
 
-// surveying is also true of a barred member without a leader, in case the log
+// rejoining is also true of a belowMinLog member without a leader, in case the log
 // that set its bar is gone.
-func (g *Group) surveying() bool {
-	return g.leaving == nil && !g.removed && (g.self == 0 || g.barred() && g.leader.id == 0)
+func (g *Group) rejoining() bool {
+	return g.stopping == nil && !g.removed && (g.self == 0 || g.belowMinLog() && g.leader.id == 0)
 }
 
-func (g *Group) barred() bool { return g.last().before(g.bar) }
+func (g *Group) belowMinLog() bool { return g.last().before(g.minLog) }
 
-func (g *Group) liftBar() {
-	if g.bar.Index != 0 && !g.barred() {
-		g.bar, g.lost = Position{}, false
+func (g *Group) clearMinLog() {
+	if g.minLog.Index != 0 && !g.belowMinLog() {
+		g.minLog, g.lost = Position{}, false
 		g.save()
 	}
 }
 
-func (g *Group) greet(node id.Node) {
-	g.send(contact{node: node}, &hello{boot: g.config.Boot, round: g.survey.round, claim: g.survey.claim.boot})
+func (g *Group) sendHello(node id.Node) {
+	g.send(contact{node: node}, &hello{boot: g.options.Boot, round: g.rejoin.round, claim: g.rejoin.claim.boot})
 }
 
 func (g *Group) onHello(h *hello) {
 	var m *Member
-	if g.roster != nil {
-		m = g.roster.On(g.sender.node)
+	if g.configuration != nil {
+		m = g.configuration.On(g.sender.node)
 	}
 	if g.sender.id == 0 && (m == nil || m.Boot != h.boot) {
 		g.markAbsent(g.sender.node)
@@ -97,42 +97,42 @@ func (g *Group) report() *report {
 		term = max(term, b.term)
 	}
 	return &report{
-		boot: g.config.Boot, term: term, last: g.last(), roster: g.roster, pending: slices.Clone(g.pending),
-		lost: g.lost, votes: g.self != 0 && !g.barred(), leads: g.lead != nil && !g.blocked(),
+		boot: g.options.Boot, term: term, last: g.last(), configuration: g.configuration, pending: slices.Clone(g.pending),
+		lost: g.lost, votes: g.self != 0 && !g.belowMinLog(), leads: g.lead != nil && !g.blocked(),
 	}
 }
 
 func (g *Group) onReport(r *report) {
-	g.adopt(r.roster)
-	if !g.surveying() || r.answers.boot != g.config.Boot {
+	g.adopt(r.configuration)
+	if !g.rejoining() || r.answers.boot != g.options.Boot {
 		return
 	}
-	if r.leads && r.roster != nil {
-		g.survey.leaderSeen = g.now
-		if g.roster.On(g.config.Self) == nil && r.roster.At == g.roster.At {
-			g.beRemoved()
+	if r.leads && r.configuration != nil {
+		g.rejoin.leaderSeen = g.now
+		if g.configuration.On(g.options.Self) == nil && r.configuration.At == g.configuration.At {
+			g.acceptRemoval()
 			return
 		}
 	}
-	if r.answers.round == g.survey.round {
-		g.survey.reports[g.sender.node] = r
+	if r.answers.round == g.rejoin.round {
+		g.rejoin.reports[g.sender.node] = r
 	}
 }
 
-// beAdmitted takes the new ID that a committed roster gives to this run. The old
+// acceptNewID takes the new ID that a committed configuration gives to this run. The old
 // log stays: Raft keeps what matches the leader's and replaces the rest.
-func (g *Group) beAdmitted(member id.Member) {
-	g.relinquish()
+func (g *Group) acceptNewID(member id.Member) {
+	g.dropID()
 	g.prepareLog()
 	g.lost = false
-	g.assume(member)
-	g.event("joined", "%s joins as member %d (%s)", g.config.Self, member, g.kind())
+	g.takeID(member)
+	g.event("joined", "%s joins as member %d (%s)", g.options.Self, member, g.kind())
 }
 
 // prepareLog skips the entries that this member has no need to be sent: those
 // before the floor, unless its copy needs them.
 func (g *Group) prepareLog() {
-	begin := g.roster.Floor
+	begin := g.configuration.Floor
 	if g.copy.present && g.copy.applied.Index < begin.Index {
 		begin = g.copy.applied
 	}
@@ -142,36 +142,36 @@ func (g *Group) prepareLog() {
 	g.term = max(g.term, begin.Term)
 }
 
-// knownRosters lists the committed roster and those that may have followed it.
-func (g *Group) knownRosters() []*Roster {
-	if g.roster == nil {
+// knownConfigurations lists the committed configuration and those that may have followed it.
+func (g *Group) knownConfigurations() []*Configuration {
+	if g.configuration == nil {
 		return nil
 	}
-	all := append([]*Roster{g.roster}, g.pending...)
-	if g.surveying() {
-		for _, reports := range []map[id.Node]*report{g.survey.previous, g.survey.reports} {
+	all := append([]*Configuration{g.configuration}, g.pending...)
+	if g.rejoining() {
+		for _, reports := range []map[id.Node]*report{g.rejoin.previous, g.rejoin.reports} {
 			for node, r := range reports {
-				if m := g.roster.On(node); m != nil && m.Voter {
+				if m := g.configuration.On(node); m != nil && m.Voter {
 					all = append(all, r.pending...)
 				}
 			}
 		}
 	}
-	all = slices.DeleteFunc(all, func(r *Roster) bool { return r != g.roster && r.At.Index <= g.roster.At.Index })
-	slices.SortFunc(all[1:], func(a, b *Roster) int { return a.At.compare(b.At) })
-	return slices.CompactFunc(all, func(a, b *Roster) bool { return a.At == b.At })
+	all = slices.DeleteFunc(all, func(r *Configuration) bool { return r != g.configuration && r.At.Index <= g.configuration.At.Index })
+	slices.SortFunc(all[1:], func(a, b *Configuration) int { return a.At.compare(b.At) })
+	return slices.CompactFunc(all, func(a, b *Configuration) bool { return a.At == b.At })
 }
 
-func (g *Group) tendSurvey() {
-	if !g.surveying() {
+func (g *Group) advanceRejoin() {
+	if !g.rejoining() {
 		return
 	}
-	if g.tendClaim(); !g.surveying() {
+	if g.advanceClaim(); !g.rejoining() {
 		return
 	}
-	s := &g.survey
-	s.reports[g.config.Self] = g.report()
-	complete := g.judge()
+	s := &g.rejoin
+	s.reports[g.options.Self] = g.report()
+	complete := g.reportsSuffice()
 	if complete && s.claim.boot == 0 && g.recoveryNeeded() {
 		if current := g.confirmCurrent(); !g.roundsAgree() {
 			s.resend.reset()
@@ -182,45 +182,45 @@ func (g *Group) tendSurvey() {
 	} else {
 		g.lookForGroup()
 	}
-	if !g.surveying() || !g.retryDue(&s.resend, g.farthest()) {
+	if !g.rejoining() || !g.retryDue(&s.resend, g.longestRTT()) {
 		return
 	}
 	if complete {
 		s.previous, s.reports = s.reports, map[id.Node]*report{}
 		s.round++
 	}
-	for _, to := range g.acquaintances() {
-		g.greet(to.node)
+	for _, to := range g.knownPeers() {
+		g.sendHello(to.node)
 	}
 }
 
 // judge reports whether this round's reports are enough to recover from, and
 // notes why not.
-func (g *Group) judge() bool {
-	s := &g.survey
-	if g.roster == nil {
+func (g *Group) reportsSuffice() bool {
+	s := &g.rejoin
+	if g.configuration == nil {
 		s.problem = "it has no record of the group, and no node that it can reach has one"
 		return false
 	}
-	if m := g.roster.On(g.config.Self); m == nil || !m.Voter {
+	if m := g.configuration.On(g.options.Self); m == nil || !m.Voter {
 		s.problem = "it is waiting for a leader to admit it"
 		return false
 	}
-	if g.roster.voters() <= g.roster.F {
-		s.problem = fmt.Sprintf("it crashed before the group had %d voters, so nobody can vouch for its disk", g.roster.F+1)
+	if g.configuration.voters() <= g.configuration.F {
+		s.problem = fmt.Sprintf("it crashed before the group had %d voters, so nobody can vouch for its disk", g.configuration.F+1)
 		return false
 	}
-	for _, r := range g.knownRosters() {
-		if s.problem = s.shortfall(r); s.problem != "" {
+	for _, r := range g.knownConfigurations() {
+		if s.problem = s.whyIncomplete(r); s.problem != "" {
 			return false
 		}
 	}
-	return g.due(s.began+hintPatience) ||
-		!slices.ContainsFunc(g.acquaintances(), func(c contact) bool { return s.reports[c.node] == nil })
+	return g.due(s.began+hintTimeout) ||
+		!slices.ContainsFunc(g.knownPeers(), func(c contact) bool { return s.reports[c.node] == nil })
 }
 
 // shortfall says why the reports may not cover all that was committed under r.
-func (s *survey) shortfall(r *Roster) string {
+func (s *rejoin) whyIncomplete(r *Configuration) string {
 	var silent, lost []string
 	for _, m := range r.Members {
 		switch report := s.reports[m.Node]; {
@@ -241,20 +241,20 @@ func (s *survey) shortfall(r *Roster) string {
 }
 
 func (g *Group) recoveryNeeded() bool {
-	s := &g.survey
+	s := &g.rejoin
 	for _, r := range s.reports {
 		if r.leads {
 			return false
 		}
 	}
-	return g.self != 0 || g.due(s.leaderSeen+electionPatience) || slices.ContainsFunc(g.knownRosters(), func(r *Roster) bool {
+	return g.self != 0 || g.due(s.leaderSeen+electionTimeout) || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool {
 		return !r.hasQuorum(func(m *Member) bool { return s.reports[m.Node].votes })
 	})
 }
 
 func (g *Group) roundsAgree() bool {
-	s := &g.survey
-	for _, r := range g.knownRosters() {
+	s := &g.rejoin
+	for _, r := range g.knownConfigurations() {
 		for _, m := range r.Members {
 			if before := s.previous[m.Node]; m.Voter && (before == nil || before.boot != s.reports[m.Node].boot) {
 				return false
@@ -264,16 +264,16 @@ func (g *Group) roundsAgree() bool {
 	return true
 }
 
-// recover resumes under the roster's ID, or lowers the bar if it has already.
+// recover resumes under the configuration's ID, or lowers the bar if it has already.
 func (g *Group) recover() {
-	term, bar := g.term, Position{}
-	for _, r := range g.knownRosters() {
+	term, minLog := g.term, Position{}
+	for _, r := range g.knownConfigurations() {
 		for _, m := range r.Members {
-			if report := g.survey.reports[m.Node]; m.Voter {
+			if report := g.rejoin.reports[m.Node]; m.Voter {
 				term = max(term, report.term)
-				// A voter to be has been in no quorum, or it would know (see countable).
-				if r == g.roster && bar.before(report.last) {
-					bar = report.last
+				// A voter to be has been in no quorum, or it would know (see countableIndex).
+				if r == g.configuration && minLog.before(report.last) {
+					minLog = report.last
 				}
 			}
 		}
@@ -281,11 +281,11 @@ func (g *Group) recover() {
 	if g.self == 0 {
 		g.prepareLog()
 		g.term, g.vote = max(g.term, term)+1, 0
-		g.assume(g.roster.On(g.config.Self).ID)
-		g.bar = bar
-		g.event("recovered", "%s has compared logs with all voters, and goes on from entry %d in term %d", g.config.Self, bar.Index, g.term)
-	} else if bar.before(g.bar) {
-		g.bar = bar
+		g.takeID(g.configuration.On(g.options.Self).ID)
+		g.minLog = minLog
+		g.event("recovered", "%s has compared logs with all voters, and goes on from entry %d in term %d", g.options.Self, minLog.Index, g.term)
+	} else if minLog.before(g.minLog) {
+		g.minLog = minLog
 	}
-	g.liftBar()
+	g.clearMinLog()
 }

@@ -11,20 +11,20 @@ import (
 // stuckAfter keeps an ordinary failover or recovery from being called stuck.
 const stuckAfter = 3 * time.Second
 
-// Standing is the part of a [Status] that changes rarely.
-type Standing struct {
+// Summary is the part of a [Status] that changes rarely.
+type Summary struct {
 	Leader id.Node // empty if none is known
 	Term   id.Term
 	Self   id.Member // zero while this run has no ID
-	Kind   Kind      // zero if this node is not in the roster
+	Kind   Kind      // zero if this node is not in the configuration
 	// Admitted says that this run has an ID and has caught up with a leader since
 	// it started. Until then it must answer nothing (I8, I10).
 	Admitted bool
 	HasCopy  bool
 	// Removed says that this node is not a member, and that its copy can go.
 	Removed bool
-	// Roster is the newest known to be committed, or nil. It must not be modified.
-	Roster *Roster
+	// Configuration is the newest known to be committed, or nil. It must not be modified.
+	Configuration *Configuration
 	// Absent counts the members whose nodes have said that they are not running.
 	Absent int
 	// Problem says why this node is not part of a working group.
@@ -36,7 +36,7 @@ type Standing struct {
 
 // Status is one node's view of its group.
 type Status struct {
-	Standing
+	Summary
 	Commit, Applied, Last id.Index
 	// LastTerm is that of entry Last. Of two logs, the one with the higher is the more complete.
 	LastTerm id.Term
@@ -54,11 +54,11 @@ type MemberStatus struct {
 	HasCopy, CaughtUp bool
 }
 
-// Standing is cheap enough to call after every input.
-func (g *Group) Standing() Standing {
-	s := Standing{
+// Summary is cheap enough to call after every input.
+func (g *Group) Summary() Summary {
+	s := Summary{
 		Leader: g.leader.node, Term: g.term, Self: g.self, Kind: g.kind(), Admitted: g.catchUp.admitted,
-		HasCopy: g.copy.present, Removed: g.removed, Roster: g.roster, Absent: len(g.absent),
+		HasCopy: g.copy.present, Removed: g.removed, Configuration: g.configuration, Absent: len(g.absent),
 	}
 	if g.err != nil {
 		s.Leader, s.Admitted = "", false
@@ -72,24 +72,24 @@ func (g *Group) problem() (problem string, stuck bool) {
 	switch {
 	case g.err != nil:
 		return "it has failed: " + g.err.Error(), false
-	case g.leaving != nil:
+	case g.stopping != nil:
 		return "it is stopping", false
 	case g.removed:
 		return "it is not a member", false
-	case g.self == 0 && (g.survey.problem == "" || g.survey.leaderSeen > max(g.survey.began, g.now-stuckAfter)):
+	case g.self == 0 && (g.rejoin.problem == "" || g.rejoin.leaderSeen > max(g.rejoin.began, g.now-stuckAfter)):
 		return "it is rejoining the group", false
 	case g.self == 0:
-		return g.survey.problem, lasting
-	case g.leader.id == 0 && !g.roster.hasQuorum(g.live):
-		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or crashed", g.roster.voters(), g.missingVoters()), lasting
-	case g.leader.id == 0 && g.barred() && g.survey.problem != "":
-		return g.survey.problem, lasting
+		return g.rejoin.problem, lasting
+	case g.leader.id == 0 && !g.configuration.hasQuorum(g.live):
+		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or crashed", g.configuration.voters(), g.missingVoters()), lasting
+	case g.leader.id == 0 && g.belowMinLog() && g.rejoin.problem != "":
+		return g.rejoin.problem, lasting
 	case g.leader.id == 0:
 		return "a leader is being elected", false
 	case g.lead != nil && g.blocked():
 		return "a change of voters is waiting for " + g.missingVoters(), false
 	case g.lead != nil && !g.copy.present:
-		if _, sites := g.keptThrough(0); sites == 0 {
+		if _, sites := g.checkpointedThrough(0); sites == 0 {
 			return "no member that can be reached has a full copy", true
 		}
 		return "the leader has no full copy, and is waiting to hand over", false
@@ -99,8 +99,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 
 func (g *Group) missingVoters() string {
 	var nodes []string
-	for i := range g.roster.Members {
-		if m := &g.roster.Members[i]; m.Voter && !g.live(m) {
+	for i := range g.configuration.Members {
+		if m := &g.configuration.Members[i]; m.Voter && !g.live(m) {
 			nodes = append(nodes, string(m.Node))
 		}
 	}
@@ -110,14 +110,14 @@ func (g *Group) missingVoters() string {
 // Status describes the group as this node sees it.
 func (g *Group) Status() Status {
 	s := Status{
-		Standing: g.Standing(), Commit: g.commit, Applied: g.copy.applied.Index,
+		Summary: g.Summary(), Commit: g.commit, Applied: g.copy.applied.Index,
 		Last: g.last().Index, LastTerm: g.last().Term, LogBytes: g.log.Bytes(g.log.First()),
 	}
-	if g.roster == nil {
+	if g.configuration == nil {
 		return s
 	}
-	s.Members = make([]MemberStatus, 0, len(g.roster.Members))
-	for _, m := range g.roster.Members {
+	s.Members = make([]MemberStatus, 0, len(g.configuration.Members))
+	for _, m := range g.configuration.Members {
 		member := MemberStatus{Member: m, Up: g.live(&m)}
 		if g.lead != nil && g.err == nil {
 			f := g.lead.followers[m.ID]
@@ -127,6 +127,14 @@ func (g *Group) Status() Status {
 		s.Members = append(s.Members, member)
 	}
 	return s
+}
+
+// ConfigurationIndex is where the Configuration stands in the log, or zero if there is none.
+func (s Summary) ConfigurationIndex() id.Index {
+	if s.Configuration == nil {
+		return 0
+	}
+	return s.Configuration.At.Index
 }
 
 // Nodes returns the members' nodes, in the order of the members.

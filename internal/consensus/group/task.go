@@ -63,7 +63,7 @@ func (g *Group) NextTask() (Task, bool) {
 	case Fetch:
 		c.fetching = true
 		if c.fetches++; c.fetches == 1 {
-			g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.config.Self)
+			g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.options.Self)
 		}
 	}
 	return task, task.Kind != 0
@@ -84,7 +84,7 @@ func (g *Group) nextTask() Task {
 		if sources := g.sources(); len(sources) > 0 && g.now >= c.fetchAt {
 			return Task{Kind: Fetch, Sources: sources}
 		}
-	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.successor == 0:
+	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.transferee == 0:
 		return Task{Kind: Lead, Term: g.term}
 	case next <= g.commit:
 		return Task{Kind: Apply, From: next, Through: g.commit}
@@ -103,7 +103,7 @@ func (g *Group) holdsEarlierTerms(next id.Index) bool {
 // another, in case the nearest has one that is too old.
 func (g *Group) sources() []id.Node {
 	var nodes []id.Node
-	for _, m := range g.roster.Members {
+	for _, m := range g.configuration.Members {
 		if m.Kind == Full && m.ID != g.self && g.alive(m.Node) {
 			nodes = append(nodes, m.Node)
 		}
@@ -111,7 +111,7 @@ func (g *Group) sources() []id.Node {
 	if len(nodes) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(g.config.Peers.RTT(a), g.config.Peers.RTT(b)) })
+	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(g.options.Peers.RTT(a), g.options.Peers.RTT(b)) })
 	first := g.copy.fetches % len(nodes)
 	return slices.Concat(nodes[first:], nodes[:first])
 }
@@ -167,8 +167,8 @@ func (g *Group) dropCopy() {
 	g.copy = localCopy{led: g.copy.led, fetches: g.copy.fetches, fetchAt: g.copy.fetchAt}
 }
 
-// tendCopy gives up a copy that the log does not continue.
-func (g *Group) tendCopy() {
+// advanceCopy gives up a copy that the log does not continue.
+func (g *Group) advanceCopy() {
 	c := &g.copy
 	if g.self != 0 && c.present && c.applied.Index <= g.commit {
 		if g.holds(c.applied) {
@@ -208,7 +208,7 @@ func ReadEntries(log *wal.Log, from, through id.Index) ([]Entry, error) {
 	entries := make([]Entry, len(stored))
 	for i, e := range stored {
 		entries[i] = Entry{Index: e.Index, Term: e.Term, Mark: Position{e.Index, e.Term}.Mark()}
-		if e.Type != entryRoster && len(e.Data) > 0 {
+		if e.Type != entryConfiguration && len(e.Data) > 0 {
 			entries[i].Data = e.Data
 		}
 	}

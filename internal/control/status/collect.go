@@ -30,7 +30,7 @@ type Reports struct {
 	Best id.Node
 }
 
-// Collect starts from the catalog's hints, and follows the rosters that it is shown.
+// Collect starts from the catalog's hints, and follows the configurations that it is shown.
 func Collect(ctx context.Context, peers *peer.Mesh, services Catalog, self id.Node, name string) (*Reports, error) {
 	record, ok := services.Service(name)
 	if !ok || record.State == catalog.Deleted {

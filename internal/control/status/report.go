@@ -71,8 +71,8 @@ func (r Report) knowsMoreThan(other Report) bool {
 	if leads := r.Role == RolePrimary; leads != (other.Role == RolePrimary) {
 		return leads
 	}
-	// A former member's term and log may be of any age, but its roster is older than the group's.
-	return cmp.Or(cmp.Compare(r.Group.Roster.At.Index, other.Group.Roster.At.Index), cmp.Compare(r.Group.Term, other.Group.Term), cmp.Compare(r.Group.Last, other.Group.Last)) > 0
+	// A former member's term and log may be of any age, but its configuration is older than the group's.
+	return cmp.Or(cmp.Compare(r.Group.ConfigurationIndex(), other.Group.ConfigurationIndex()), cmp.Compare(r.Group.Term, other.Group.Term), cmp.Compare(r.Group.Last, other.Group.Last)) > 0
 }
 
 // Ask returns one node's report.

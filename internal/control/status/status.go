@@ -141,7 +141,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 	r, lag := c.Reports[m.Node], c.Reports[c.Best].Lag[m.Node]
 	status := MemberStatus{
 		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
-		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Keeper)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
+		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

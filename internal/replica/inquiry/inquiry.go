@@ -74,11 +74,11 @@ type answer struct {
 	Nodes  []id.Node
 }
 
-// sighting is a committed roster that somebody knows of, and the nodes that may have it.
+// sighting is a committed configuration that somebody knows of, and the nodes that may have it.
 type sighting struct {
 	At    group.Position
 	Nodes []id.Node
-	Ended bool // the incarnation is over, which is later than any roster
+	Ended bool // the incarnation is over, which is later than any configuration
 }
 
 func later(a, b sighting) sighting {
@@ -121,8 +121,8 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 	for i, service := range q.Services {
 		seen := s.mirrored(service)
 		if _, found := slices.BinarySearch(names, service.String()); found {
-			if roster := group.SavedRoster(logs.Log(service.String()).State()); roster != nil {
-				seen = later(seen, sighting{At: roster.At, Nodes: append(roster.VoterNodes(), s.peers.Self())})
+			if configuration := group.SavedConfiguration(logs.Log(service.String()).State()); configuration != nil {
+				seen = later(seen, sighting{At: configuration.At, Nodes: append(configuration.VoterNodes(), s.peers.Self())})
 			}
 		}
 		if seen.At.Index != 0 || seen.Ended {

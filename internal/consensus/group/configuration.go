@@ -46,7 +46,7 @@ func (k Kind) String() string {
 // Boot names one run of a Group. It is random and never zero.
 type Boot uint64
 
-// Member is one line of a roster.
+// Member is one line of a configuration.
 type Member struct {
 	ID    id.Member
 	Node  id.Node
@@ -56,21 +56,21 @@ type Member struct {
 	// Returning marks a voter that crashed and was added anew. The leader
 	// promotes it once it has caught up.
 	Returning bool
-	// Keeper marks a copy that the floor may rest on.
-	Keeper bool
+	// Checkpointed marks a copy that the floor may rest on.
+	Checkpointed bool
 	// Boot is the run to which the ID was given. It is zero until the node has
 	// been heard from.
 	Boot Boot
 }
 
-// maxMembers bounds a roster, and with it all that is kept per member.
+// maxMembers bounds a configuration, and with it all that is kept per member.
 const maxMembers = 64
 
-// Roster is a group's whole configuration. Each change is a log entry that holds
-// a new one, in force from when it is known to be committed. A committed roster
+// Configuration is a group's whole configuration. Each change is a log entry that holds
+// a new one, in force from when it is known to be committed. A committed configuration
 // may be adopted from anyone, even ahead of the local log: whoever lacks its
-// entry cannot win an election under it. A Roster is never modified once shared.
-type Roster struct {
+// entry cannot win an election under it. A Configuration is never modified once shared.
+type Configuration struct {
 	At      Position // of its entry
 	F       int
 	Floor   Position // where a new log begins, and how far any may be truncated
@@ -79,7 +79,7 @@ type Roster struct {
 }
 
 // String lists the members, with a star on each voter.
-func (r *Roster) String() string {
+func (r *Configuration) String() string {
 	text := fmt.Sprintf("at %d, floor %d:", r.At.Index, r.Floor.Index)
 	for _, m := range r.Members {
 		text += fmt.Sprintf(" %s=%d/%s", m.Node, m.ID, m.Kind)
@@ -90,14 +90,14 @@ func (r *Roster) String() string {
 	return text
 }
 
-func (r *Roster) clone() *Roster {
+func (r *Configuration) clone() *Configuration {
 	c := *r
 	c.Members = slices.Clone(r.Members)
 	return &c
 }
 
 // On returns the member on a node, or nil.
-func (r *Roster) On(node id.Node) *Member {
+func (r *Configuration) On(node id.Node) *Member {
 	for i := range r.Members {
 		if r.Members[i].Node == node {
 			return &r.Members[i]
@@ -106,7 +106,7 @@ func (r *Roster) On(node id.Node) *Member {
 	return nil
 }
 
-func (r *Roster) member(member id.Member) *Member {
+func (r *Configuration) member(member id.Member) *Member {
 	for i := range r.Members {
 		if r.Members[i].ID == member {
 			return &r.Members[i]
@@ -116,16 +116,16 @@ func (r *Roster) member(member id.Member) *Member {
 }
 
 // retired reports whether an ID was in the group and has left it.
-func (r *Roster) retired(member id.Member) bool {
+func (r *Configuration) retired(member id.Member) bool {
 	return member < r.NextID && r.member(member) == nil
 }
 
-func (r *Roster) newID() id.Member {
+func (r *Configuration) newID() id.Member {
 	r.NextID++
 	return r.NextID - 1
 }
 
-func (r *Roster) countVoters(matches func(*Member) bool) int {
+func (r *Configuration) countVoters(matches func(*Member) bool) int {
 	n := 0
 	for i := range r.Members {
 		if m := &r.Members[i]; m.Voter && matches(m) {
@@ -135,26 +135,26 @@ func (r *Roster) countVoters(matches func(*Member) bool) int {
 	return n
 }
 
-func (r *Roster) voters() int { return r.countVoters(func(*Member) bool { return true }) }
+func (r *Configuration) voters() int { return r.countVoters(func(*Member) bool { return true }) }
 
-func (r *Roster) quorum() int { return r.voters()/2 + 1 }
+func (r *Configuration) quorum() int { return r.voters()/2 + 1 }
 
-func (r *Roster) hasQuorum(matches func(*Member) bool) bool {
+func (r *Configuration) hasQuorum(matches func(*Member) bool) bool {
 	return r.countVoters(matches) >= r.quorum()
 }
 
-func (r *Roster) isVoter(member id.Member) bool {
+func (r *Configuration) isVoter(member id.Member) bool {
 	m := r.member(member)
 	return m != nil && m.Voter
 }
 
-func (r *Roster) sameVoters(other *Roster) bool {
+func (r *Configuration) sameVoters(other *Configuration) bool {
 	shared := r.countVoters(func(m *Member) bool { return other.isVoter(m.ID) })
 	return shared == r.voters() && shared == other.voters()
 }
 
 // doubled counts the voters that share a site with an earlier one.
-func (r *Roster) doubled() int {
+func (r *Configuration) sharingSites() int {
 	seen := map[id.Site]bool{}
 	return r.countVoters(func(m *Member) bool {
 		again := seen[m.Site]
@@ -165,10 +165,10 @@ func (r *Roster) doubled() int {
 
 // spread is the least number of sites in a quorum, while at most one site has
 // two voters.
-func (r *Roster) spread() int { return r.quorum() - r.doubled() }
+func (r *Configuration) quorumSites() int { return r.quorum() - r.sharingSites() }
 
-// valid reports whether a roster from a peer or a disk is fit to hand to Raft.
-func (r *Roster) valid() bool {
+// valid reports whether a configuration from a peer or a disk is fit to hand to Raft.
+func (r *Configuration) valid() bool {
 	for i := range r.Members {
 		m := &r.Members[i]
 		if m.ID == 0 || m.ID >= r.NextID || r.member(m.ID) != m || r.On(m.Node) != m ||

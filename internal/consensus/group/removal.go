@@ -1,0 +1,53 @@
+package group
+
+// A removed member that missed the news would go on believing in its last leader,
+// and answering from a copy that no longer moves. So every member that sees a node
+// leave the configuration tells it, until it says that it has gone. One that is down is
+// told when it comes back, because a node that was paused may have noticed nothing.
+
+import (
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// maxRemovalNotices is about a minute's worth.
+const maxRemovalNotices = 30
+
+type removedNode struct {
+	node   id.Node
+	resend retry
+	told   int
+}
+
+func (g *Group) noteRemoved(old, next *Configuration) {
+	for _, m := range old.Members {
+		if next.On(m.Node) == nil {
+			g.toNotify = append(g.toNotify, &removedNode{node: m.Node})
+		}
+	}
+	g.toNotify = g.toNotify[max(len(g.toNotify)-maxMembers, 0):]
+}
+
+func (g *Group) advanceRemovalNotices() {
+	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool {
+		return d.told == maxRemovalNotices || g.configuration.On(d.node) != nil
+	})
+	for _, d := range g.toNotify {
+		if g.alive(d.node) && g.retryDue(&d.resend, g.options.Peers.RTT(d.node)) {
+			d.told++
+			g.send(contact{node: d.node}, &removalNotice{configurationNotice{g.configuration}})
+		}
+	}
+}
+
+func (g *Group) onRemovalNotice(d *removalNotice) {
+	if g.adopt(d.configuration); g.self == 0 {
+		g.send(g.sender, &absence{})
+	}
+}
+
+func (g *Group) onAbsence() {
+	g.markAbsent(g.sender.node)
+	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool { return d.node == g.sender.node })
+}
