@@ -146,6 +146,8 @@ func TestLifeOfAService(t *testing.T) {
 		t.Error("the service was not recovered")
 	}
 
+	host.Edit(func(s *admintest.State) { s.CopyUnreachable = true })
+	sh.run("verify shop --json", exitUnavailable, "not every copy")
 	host.Edit(func(s *admintest.State) { s.Differ, s.Failure = true, errors.New("a damaged block") })
 	sh.run("verify shop --json", exitFailed, "not identical")
 	sh.run("export shop $DIR/partial", exitFailed, "a damaged block")

@@ -82,8 +82,12 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !found.Identical {
+		if found.Differ {
 			return fmt.Errorf("the copies of %s are not identical at version %d; see `driftwell events %[1]s`", args[0], found.Version)
+		}
+		if !found.Identical {
+			return &admin.Error{Code: admin.Unavailable, Message: fmt.Sprintf(
+				"not every copy of %s could be read, and no difference was found among the others; see `driftwell status %[1]s`", args[0])}
 		}
 		note(cmd, "The copies are identical at version %d.", found.Version)
 		return nil

@@ -40,7 +40,9 @@ func (h *Host) digest(ctx context.Context, request operator.PinRequest) (operato
 	}
 	defer view.Close()
 	sum, err := view.Digest(ctx)
-	if err != nil {
+	if isDamage(err) {
+		return operator.DigestReply{Version: view.Version(), Damage: err.Error()}, nil
+	} else if err != nil {
 		return operator.DigestReply{}, err
 	}
 	return operator.DigestReply{Version: view.Version(), Digest: hex.EncodeToString(sum[:])}, nil

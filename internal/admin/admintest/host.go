@@ -35,6 +35,8 @@ type State struct {
 	Members   []id.Node
 	Differ    bool
 	Recovered bool
+	// CopyUnreachable keeps a verification from reading one copy.
+	CopyUnreachable bool
 }
 
 // Edit reads or changes the host's state.
@@ -114,7 +116,8 @@ func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
 
 // Verify finds what the state says.
 func (h *Host) Verify(context.Context, string) (operator.Verification, error) {
-	return operator.Verification{Identical: !h.State().Differ}, nil
+	state := h.State()
+	return operator.Verification{Identical: !state.Differ && !state.CopyUnreachable, Differ: state.Differ}, nil
 }
 
 // Logs returns a line that would clear a terminal.

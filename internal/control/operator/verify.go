@@ -14,8 +14,11 @@ import (
 type Verification struct {
 	Version id.Version `json:"version"`
 	// Identical is set if every copy could be read and all are the same.
-	Identical bool         `json:"identical"`
-	Copies    []CopyDigest `json:"copies"`
+	Identical bool `json:"identical"`
+	// Differ is set if two copies that were read are not the same, or one is damaged.
+	// Neither is set if some copy could not be read and the others agree.
+	Differ bool         `json:"differ"`
+	Copies []CopyDigest `json:"copies"`
 }
 
 // CopyDigest is one copy's part in a Verification.
@@ -37,6 +40,8 @@ type PinRequest struct {
 type DigestReply struct {
 	Version id.Version
 	Digest  string
+	// Damage says why the copy fails its own checksums, in which case it has no digest.
+	Damage string
 }
 
 // Verify compares all of a service's full copies. An entry in the log tells them
@@ -56,15 +61,25 @@ func (cl *Client) Verify(ctx context.Context, name string) (Verification, error)
 	for i, m := range holders {
 		nodes[i] = m.Node
 	}
-	v := Verification{Identical: true}
-	replies := peer.CallAll[DigestReply](ctx, cl.Peers, nodes, MethodDigest, request)
-	for i, r := range replies {
-		result := CopyDigest{Node: r.Node, Site: holders[i].Site, Digest: r.Value.Digest}
-		if r.Err != nil {
-			result.Error = r.Err.Error()
-		}
-		v.Copies, v.Version = append(v.Copies, result), max(v.Version, r.Value.Version)
-		v.Identical = v.Identical && r.Err == nil && r.Value == replies[0].Value
+	v := compare(peer.CallAll[DigestReply](ctx, cl.Peers, nodes, MethodDigest, request))
+	for i := range v.Copies {
+		v.Copies[i].Site = holders[i].Site
 	}
 	return v, nil
+}
+
+func compare(replies []peer.Result[DigestReply]) (v Verification) {
+	read, unread := map[DigestReply]bool{}, false
+	for _, r := range replies {
+		result := CopyDigest{Node: r.Node, Digest: r.Value.Digest, Error: r.Value.Damage}
+		if r.Err != nil {
+			result.Error, unread = r.Err.Error(), true
+		} else {
+			read[r.Value] = true
+		}
+		v.Copies, v.Version = append(v.Copies, result), max(v.Version, r.Value.Version)
+		v.Differ = v.Differ || len(read) > 1 || r.Value.Damage != ""
+	}
+	v.Identical = !v.Differ && !unread
+	return v
 }
