@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
@@ -35,6 +36,10 @@ func (m *machine) Fetch(ctx context.Context, from []id.Node) (mark []byte, err e
 	}
 	defer member.host.turns.fetches.Enter(ctx, member.wakefulness.Busyness)()
 	defer m.progress.Store(nil)
+	// The image comes first, because an image must leave more of the disk free than a copy.
+	if record, ok := member.host.Catalog.Service(member.id.Name); ok && record.ImageDigest != "" {
+		_, _ = member.image(ctx, record.ImageDigest, from...) // opening the copy tries again, and reports a failure
+	}
 	err = errors.New("no member with a full copy is reachable")
 	for _, source := range backupsFirst(from, m.stay.group().Status().Leader) {
 		var v *volume.Volume
@@ -72,10 +77,11 @@ func (m *machine) receive(ctx context.Context, source id.Node) (*volume.Volume, 
 	stalled.Stop() // until the old blocks have been read, and the source is asked
 	defer stalled.Stop()
 
+	voter := slices.ContainsFunc(m.stay.group().Status().Members, func(o driver.MemberStatus) bool { return o.Node == h.Self && o.Voter })
 	began := time.Now()
 	var last transfer.Progress
 	v, err := transfer.Receive(ctx, disk.OS{}, member.volumeDir(),
-		transfer.Options{Volume: member.volumeOptions(), Pace: h.paceFrom(source)},
+		transfer.Options{Volume: member.volumeOptions(), Pace: h.paceFrom(source, voter)},
 		func(ctx context.Context) (io.ReadWriteCloser, error) {
 			stream, err := h.Peers.StreamAbout(ctx, source, methodCopy, member.id.String())
 			return watchedStream{stream, stalled}, err
@@ -112,14 +118,18 @@ func (s watchedStream) Read(p []byte) (int, error) {
 }
 
 // paceFrom keeps a copy from filling either the link or the disk.
-func (h *Host) paceFrom(source id.Node) transfer.Pace {
+func (h *Host) paceFrom(source id.Node, voter bool) transfer.Pace {
+	reserveBytes := int64(diskspace.CopyReserveBytes)
+	if voter {
+		reserveBytes = diskspace.VoterCopyReserveBytes
+	}
 	pacer := pace.New(func() time.Duration {
 		h.Peers.Heed(source)
 		return h.Peers.LatestRTT(source)
 	})
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
-		if h.freeBytes() < diskspace.CopyReserveBytes {
-			if h.sweepSpares(spareReserveBytes); h.freeBytes() < diskspace.CopyReserveBytes {
+		if h.freeBytes() < reserveBytes {
+			if h.sweepSpares(spareReserveBytes); h.freeBytes() < reserveBytes {
 				return nil, diskspace.ErrDiskFull
 			}
 		}

@@ -49,6 +49,10 @@ func (r *releaser) rehearse(ctx context.Context, pending release.Release) (err e
 		}
 		err = started.Close()
 	}
+	if unhealthy == nil {
+		stateBytes, _, _ := view.Usage()
+		unhealthy = r.checkRoomForCut(ctx, min(int64(mount.Stats().BytesWritten), stateBytes))
+	}
 	if unhealthy != nil {
 		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(lastLogLines)}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 // Stats returns the figures of this node's members.
@@ -25,6 +26,7 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	if m := h.member(service); m != nil {
 		r = m.report()
 	}
+	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
 	r.FreeBytes, r.RoomBytes, r.RTTs = h.freeBytes(), h.roomFor(service), map[id.Node]time.Duration{}
 	for _, n := range h.Catalog.Nodes() {
 		r.RTTs[n.Name] = h.Peers.RTT(n.Name)

@@ -1,15 +1,21 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
@@ -54,6 +60,48 @@ func (s *stay) tendRoom(freeBytes int64) {
 	if s.room.Exhausted() {
 		s.fail(diskspace.ErrDiskFull)
 	}
+}
+
+// extendLog lets the log grow as far as every member's disk allows while a lost copy cannot be
+// replaced, and afterwards until the log has been truncated. The caller holds mu.
+func (s *steward) extendLog(ctx context.Context, g mover.Group) {
+	space, known := s.tenure.stay.room, s.cannotRepair
+	if s.cannotRepair = g.CannotRepair(); !s.cannotRepair && !space.PastUsualLimit() {
+		space.LimitLogTo(0)
+		return
+	}
+	if s.cannotRepair && !known {
+		s.member.record("copy-irreplaceable", "a full copy is lost, and no other node can take one; "+
+			"writes go on until the log fills a member's disk, so bring the copy back or add a node with room")
+	}
+	capacity := int64(math.MaxInt64 / 2)
+	for _, n := range g.Nodes {
+		if n.Member && n.Down == 0 {
+			r := s.surveyor.ask(ctx, n.Name)
+			if !r.Running {
+				return // the last extension stands
+			}
+			capacity = min(capacity, diskspace.LogCapacity(r.LogBytes, r.FreeBytes))
+		}
+	}
+	space.LimitLogTo(capacity)
+}
+
+// checkRoomForCut returns an error if some member's disk could not take a release's first cut.
+// The rehearsal's blocks are still on this node's disk, and the cut's will take their place.
+func (r *releaser) checkRoomForCut(ctx context.Context, cutBytes int64) error {
+	if !diskspace.IsLargeCut(cutBytes) {
+		return nil
+	}
+	members := r.tenure.stay.group().Status().Nodes()
+	for _, reply := range peer.CallAll[status.Report](ctx, r.host.Peers, members, status.Method, r.member.id) {
+		needed := diskspace.ForLargeCut(cutBytes, reply.Value.Group.HasCopy && reply.Node != r.host.Self)
+		if reply.Err == nil && reply.Value.FreeBytes < needed {
+			return fmt.Errorf("it wrote %d MiB before it was healthy, which must commit as a whole; for that %s needs %d MiB of free disk, and has %d MiB "+
+				"(make room there, or use --skip-rehearsal if the data compresses well)", cutBytes>>20, reply.Node, needed>>20, reply.Value.FreeBytes>>20)
+		}
+	}
+	return nil
 }
 
 // sweepSpares erases the spares that cannot be of use, and as many others as it

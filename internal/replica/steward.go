@@ -49,6 +49,8 @@ type steward struct {
 	// undrained counts the handovers in a row that running writes have foiled.
 	undrained   int
 	undrainedAt time.Time
+	// cannotRepair is the mover's last word on that, so that each change is recorded once.
+	cannotRepair bool
 	// published is set while the catalog's hints are known to be right.
 	published atomic.Bool
 }
@@ -101,6 +103,7 @@ func (s *steward) step(ctx context.Context) (mover.Action, error) {
 		g := s.survey()
 		step := mover.Next(g)
 		if !s.surveyor.refresh(ctx, g, step) {
+			s.extendLog(ctx, g)
 			return step.Action, s.take(ctx, step)
 		}
 	}

@@ -58,6 +58,7 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 	g := mover.Group{
 		F: spec.F, MaxCopies: spec.Copies, Primary: s.host.Self,
 		Plan: s.tenure.machine.plan(), Nodes: s.nodes(), Undrainable: undrainable, DataAtRisk: s.tenure.outsideState().String(),
+		LogFilling: s.tenure.stay.room.Filling(),
 	}
 	stats := s.tenure.store.volume.Stats()
 	neededBytes := diskspace.ForCopy(stats.StateBytes + stats.SystemBytes)
@@ -66,10 +67,12 @@ func (s *surveyor) survey(undrainable bool) mover.Group {
 		n.RTT = s.host.Peers.RTT(n.Name)
 		if r := s.reports[n.Name]; r.valid && time.Since(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < neededBytes
+			n.BarelyFits = n.Voter && diskspace.BarelyFits(stats.StateBytes+stats.SystemBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
 	s.describeHeir(&g)
 	g.LevelSites()
+	g.UseTightDisks()
 	return g
 }
 

@@ -17,6 +17,21 @@ func (g Group) repairCopy() (Node, bool) {
 	return g.first(func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] })
 }
 
+// CannotRepair reports whether the group has lost a copy that it needs, and no node can take another.
+func (g Group) CannotRepair() bool {
+	_, possible := g.repairCopy()
+	return !possible && len(g.sites(func(n Node) bool { return g.staying(n) || n.HasCopy && n.Down == 0 })) <= g.F
+}
+
+// UseTightDisks counts the nodes where a copy barely fits as having room, if no other repair is possible.
+func (g Group) UseTightDisks() {
+	if g.CannotRepair() {
+		for i, n := range g.Nodes {
+			g.Nodes[i].NoRoom = n.NoRoom && !n.BarelyFits
+		}
+	}
+}
+
 func (g Group) staying(n Node) bool { return n.Full && !g.leaving(n) }
 
 // sites returns where the nodes that fit are. Copies are counted by site, as I7 counts them.

@@ -68,6 +68,8 @@ type Node struct {
 	Down time.Duration
 	// Draining marks a node that is to hold nothing, and NoRoom one whose disk cannot take a copy.
 	Draining, NoRoom bool
+	// BarelyFits says that it could take one after all, with no room to grow. See [Group.UseTightDisks].
+	BarelyFits bool
 
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
@@ -90,6 +92,8 @@ type Group struct {
 	Undrainable bool
 	// DataAtRisk, unless it is empty, says why a handover would erase data that only the primary has.
 	DataAtRisk string
+	// LogFilling says that writes will soon be refused, unless f+1 copies take checkpoints (I7).
+	LogFilling bool
 }
 
 // Action is a kind of step.
@@ -209,7 +213,8 @@ func (n Node) unsettled() bool {
 
 // leaving reports whether n's copy, if it has one, is not to be counted on.
 func (g Group) leaving(n Node) bool {
-	return n.Draining || n.Name == g.Plan.Drop || n.Down >= ReplaceCopyAfter || n.NoRoom && !n.HasCopy
+	lost := n.Down >= ReplaceCopyAfter || g.LogFilling && n.Down >= ReplaceVoterAfter
+	return lost || n.Draining || n.Name == g.Plan.Drop || n.NoRoom && !n.HasCopy
 }
 
 func (n Node) sharesSite(other Node) bool { return n.Site == other.Site }

@@ -323,3 +323,24 @@ func TestAPrimaryWithDataAtRiskMovesOnlyByForce(t *testing.T) {
 		t.Errorf("a forced move left the group as %q", w.shape())
 	}
 }
+
+func TestAFillingLogHastensTheReplacementOfALostCopy(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1")
+	w.expect("a1:P b1:V c1:W")
+	w.at("b1").Down = ReplaceVoterAfter
+	w.expect("a1:P b1:V c1:W")
+
+	w.LogFilling, w.at("c1").NoRoom = true, true
+	if w.expect("a1:P b1:V c1:W"); !w.CannotRepair() {
+		t.Error("the group hopes for a copy that no disk has room for")
+	}
+	w.LogFilling, w.at("c1").BarelyFits = false, true
+	if w.UseTightDisks(); !w.at("c1").NoRoom {
+		t.Error("a tight disk is used before it is needed")
+	}
+	w.LogFilling = true
+	if w.UseTightDisks(); w.CannotRepair() {
+		t.Error("the group overlooks a disk where a copy barely fits")
+	}
+	w.expect("a1:P b1:V c1:V")
+}

@@ -64,7 +64,9 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 	if err != nil {
 		return status.Service{}, err
 	}
-	return c.Status(), nil
+	status := c.Status()
+	status.Warnings = append(status.Warnings, c.RoomWarnings(ctx, cl.Peers, cl.Catalog.Nodes())...)
+	return status, nil
 }
 
 // Retire commits a service's tombstone, after which its group answers nothing.

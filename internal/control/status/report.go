@@ -64,7 +64,9 @@ type Report struct {
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
-	RTTs                 map[id.Node]time.Duration
+	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
+	CopyNeedsBytes int64
+	RTTs           map[id.Node]time.Duration
 }
 
 func (r Report) knowsMoreThan(other Report) bool {

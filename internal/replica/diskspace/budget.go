@@ -7,6 +7,7 @@
 package diskspace
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// CopyReserveBytes is the free disk at which a copy stops, well before the
 	// node's log or its other members would feel the want of it.
 	CopyReserveBytes = WriteReserveBytes + 64<<20
+	// VoterCopyReserveBytes replaces that at a voter, whose copy may be the only repair that its group can make.
+	VoterCopyReserveBytes = FloorBytes + 32<<20
 	// Below FloorBytes no volume spills, no log grows and no member starts. What is
 	// left is for checkpoints, which are how space comes back.
 	FloorBytes = 128 << 20
@@ -65,13 +68,39 @@ type Budget struct {
 	overdrawnBytes atomic.Int64
 	// roomyBytes is the size of the state when there was last room for its writes.
 	roomyBytes atomic.Int64
+	// largeCutBytes is the size of a cut that was too large for the log's limit, until the log is within that again.
+	largeCutBytes atomic.Int64
+	// capacityBytes is what [Budget.LimitLogTo] was last given.
+	capacityBytes atomic.Int64
 	// refusingSince is when ForEntry began to refuse, or nil.
 	refusingSince atomic.Pointer[time.Time]
 }
 
 func (r *Budget) logBytes() int64 { return r.Log.Bytes(r.Log.First()) }
 
-func (r *Budget) fullLogBytes() int64 { return r.LimitBytes() + max(r.LimitBytes(), minLogSlackBytes) }
+func (r *Budget) usualLogBytes() int64 { return r.LimitBytes() + max(r.LimitBytes(), minLogSlackBytes) }
+
+// fullLogBytes is the size at which the log is full. Refusing writes lets slow copies
+// catch up. It is of no use against a large cut or a lost copy, so those change the size.
+func (r *Budget) fullLogBytes() int64 {
+	return cmp.Or(r.capacityBytes.Load(), r.usualLogBytes()+r.largeCutBytes.Load())
+}
+
+// Filling reports whether the log is past its limit, and half way to being full.
+func (r *Budget) Filling() bool { return r.logBytes() > (r.LimitBytes()+r.usualLogBytes())/2 }
+
+// LimitLogTo replaces the usual limit of the log with what the members' disks can hold. Zero undoes that.
+func (r *Budget) LimitLogTo(capacityBytes int64) { r.capacityBytes.Store(capacityBytes) }
+
+// PastUsualLimit reports whether [Budget.LimitLogTo] has let the log grow too large for the usual limit.
+func (r *Budget) PastUsualLimit() bool {
+	return r.capacityBytes.Load() > 0 && r.logBytes() > r.usualLogBytes()
+}
+
+// LogCapacity returns how large a member's log may grow, given its size and its node's free disk.
+func LogCapacity(logBytes, freeBytes int64) int64 {
+	return max(1, logBytes+freeBytes-WriteReserveBytes)
+}
 
 // RetainBytes is how much log is worth keeping for members that are away.
 func (r *Budget) RetainBytes(freeBytes int64) int64 {
@@ -111,8 +140,15 @@ func (r *Budget) ForDelete() error {
 	return nil
 }
 
-// ForProposal is ForEntry at a primary, which alone can stop a log from growing.
-func (r *Budget) ForProposal(entryBytes int) error {
+// ForProposal is ForEntry at a primary, which alone can stop a log from growing. cutBytes is
+// the size of the entry's cut up to and including it. A log cannot be truncated inside a cut,
+// so one that is very large, such as a migration's, does not count towards the limit.
+func (r *Budget) ForProposal(entryBytes int, cutBytes int64) error {
+	if IsLargeCut(cutBytes) {
+		r.largeCutBytes.Store(max(r.largeCutBytes.Load(), cutBytes))
+	} else if r.largeCutBytes.Load() > 0 && r.logBytes() <= r.usualLogBytes() {
+		r.largeCutBytes.Store(0)
+	}
 	if r.logBytes() > r.fullLogBytes()+runningBytes {
 		return errLogFull
 	}
@@ -141,3 +177,20 @@ func (r *Budget) Exhausted() bool {
 
 // ForCopy returns the free disk that a node needs to be given a copy of a state.
 func ForCopy(stateBytes int64) int64 { return stateBytes*5/4 + CopyReserveBytes }
+
+// BarelyFits reports whether a copy could be made with so much room, and would leave the
+// reserve for writes once the member's log has been truncated.
+func BarelyFits(stateBytes, roomBytes, logBytes int64) bool {
+	return roomBytes >= stateBytes+VoterCopyReserveBytes && roomBytes+logBytes >= stateBytes+WriteReserveBytes
+}
+
+// IsLargeCut reports whether a cut is more than the reserves of the log and the disk allow for.
+func IsLargeCut(cutBytes int64) bool { return cutBytes > runningBytes }
+
+// ForLargeCut returns the free disk that a node needs to log such a cut, and perhaps to apply it too.
+func ForLargeCut(cutBytes int64, applies bool) int64 {
+	if applies {
+		cutBytes *= 2
+	}
+	return cutBytes + WriteReserveBytes
+}

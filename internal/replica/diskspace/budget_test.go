@@ -64,3 +64,33 @@ func TestOnlyTheAppThatFillsADiskIsToldThatItIsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeCutOrAnExtensionRaisesTheLimitOfTheLog(t *testing.T) {
+	logs, err := wal.Open(crashdisk.New(1), "log", wal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const partBytes = 8 << 20
+	r := &Budget{FreeBytes: func() int64 { return 1 << 40 }, Log: logs.Log("s"), LimitBytes: func() int64 { return 0 }}
+	part := make([]byte, partBytes)
+	propose := func(cutBytes int64) bool {
+		return r.ForProposal(partBytes, cutBytes) == nil && r.Log.Append([]wal.Entry{{Index: r.Log.Last() + 1, Term: 1, Data: part}}) == nil
+	}
+	const largeBytes = minLogSlackBytes + runningBytes + 2*partBytes
+	for cutBytes := int64(partBytes); cutBytes <= largeBytes; cutBytes += partBytes {
+		if !propose(cutBytes) {
+			t.Fatalf("a cut was stopped at %d MiB, where no checkpoint can help it", cutBytes>>20)
+		}
+	}
+	if r.ForProposal(partBytes, partBytes) != nil || r.ForWrite(0) != nil {
+		t.Error("the writes after a large cut are refused")
+	}
+	for r.ForWrite(0) == nil {
+		if !propose(partBytes) || r.logBytes() > largeBytes+minLogSlackBytes+2*partBytes {
+			t.Fatalf("writes are still taken with %d MiB of log", r.logBytes()>>20)
+		}
+	}
+	if r.LimitLogTo(2 * r.logBytes()); r.ForWrite(0) != nil || !r.PastUsualLimit() {
+		t.Error("an extension has no effect")
+	}
+}

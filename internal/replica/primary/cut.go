@@ -229,18 +229,20 @@ func (p *Primary) shipLoop(sealed <-chan sealedCut) {
 
 func (p *Primary) ship(s sealedCut) error {
 	if s.cut == nil {
-		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment})
+		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment}, new(int64))
 	}
+	var cutBytes int64
 	return p.cfg.Encoder.Encode(s.cut, func(part []byte, last bool) error {
 		e := entry.Entry{Kind: entry.Part, Payload: part}
 		if last {
 			e.Moment = s.moment
 		}
-		return p.propose(e)
+		return p.propose(e, &cutBytes)
 	})
 }
 
-func (p *Primary) propose(e entry.Entry) error {
+// propose adds the size of the entry to cutBytes.
+func (p *Primary) propose(e entry.Entry, cutBytes *int64) error {
 	if err := context.Cause(p.ctx); err != nil {
 		return err
 	}
@@ -248,16 +250,17 @@ func (p *Primary) propose(e entry.Entry) error {
 	if err := p.batches.reserve(p.ctx, len(data)); err != nil {
 		return err
 	}
-	if err := p.waitForRoom(len(data)); err != nil {
+	*cutBytes += int64(len(data))
+	if err := p.waitForRoom(len(data), *cutBytes); err != nil {
 		return err
 	}
 	p.bytesShipped.Add(uint64(len(data)))
 	return p.cfg.Group.Propose(data)
 }
 
-func (p *Primary) waitForRoom(entryBytes int) error {
+func (p *Primary) waitForRoom(entryBytes int, cutBytes int64) error {
 	for began := time.Now(); ; {
-		err := p.cfg.RoomForEntry(entryBytes)
+		err := p.cfg.RoomForEntry(entryBytes, cutBytes)
 		if err == nil || time.Since(began) >= roomPatience {
 			return err
 		}

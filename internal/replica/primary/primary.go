@@ -97,9 +97,9 @@ type Config struct {
 	// and Proven has returned. If it fails first, the Primary ends with an [UnprovenError].
 	Proven func() error
 	// RoomForWrite returns why the member cannot take a write, and
-	// RoomForEntry why its log cannot take such an entry now. They must be cheap.
+	// RoomForEntry why its log cannot take such an entry now, which brings its cut to cutBytes. They must be cheap.
 	RoomForWrite func(req *exchange.Request, stateBytes int64) error
-	RoomForEntry func(entryBytes int) error
+	RoomForEntry func(entryBytes int, cutBytes int64) error
 	// Report tells the tenant of something that the primary did by itself.
 	Report func(kind, message string)
 }

@@ -81,7 +81,7 @@ func (r *rig) failOver() {
 			r.launches.Add(1)
 			return &counter{view: head, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
 		},
-		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int) error { return nil },
+		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		Report: func(string, string) {},
 	})
 	if err != nil {
