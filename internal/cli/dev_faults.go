@@ -58,6 +58,8 @@ func newDevDiskCommands() []*cobra.Command {
 		fill,
 		newFaultCommand("free-disk", "Give back the space that fill-disk took", (*devCluster).FreeDisk),
 		newFaultCommand("fail-disk", "Make a node's syncs and writes fail until it is restarted", (*devCluster).FailDisk),
+		newFaultCommand("hang-disk", "Make every write to a node's disk wait", (*devCluster).HangDisk),
+		newFaultCommand("thaw-disk", "Let the writes to a hung disk go on", (*devCluster).ThawDisk),
 		newFaultCommand("save-disk", "Keep a copy of a node's disk as it is now", (*devCluster).SaveDisk),
 		newFaultCommand("restore-disk", "Kill a node and put its saved disk back; it stays down until started", (*devCluster).RestoreDisk),
 	}

@@ -160,6 +160,17 @@ func (c *Cluster) FailDisk(ctx context.Context, target string) error {
 	return c.do(ctx, request{Verb: verbFailDisk, Target: target})
 }
 
+// HangDisk makes every write to a node's disk wait, until [Cluster.ThawDisk]. Ending the
+// node, starting it, or doing anything else to its disk also thaws it.
+func (c *Cluster) HangDisk(ctx context.Context, target string) error {
+	return c.do(ctx, request{Verb: verbHangDisk, Target: target})
+}
+
+// ThawDisk undoes [Cluster.HangDisk].
+func (c *Cluster) ThawDisk(ctx context.Context, target string) error {
+	return c.do(ctx, request{Verb: verbThawDisk, Target: target})
+}
+
 // SaveDisk keeps a copy of a node's disk. The node may be running; its writes wait meanwhile.
 func (c *Cluster) SaveDisk(ctx context.Context, target string) error {
 	return c.do(ctx, request{Verb: verbSaveDisk, Target: target})
@@ -204,6 +215,8 @@ const (
 	verbFillDisk    verb = "fill-disk"
 	verbFreeDisk    verb = "free-disk"
 	verbFailDisk    verb = "fail-disk"
+	verbHangDisk    verb = "hang-disk"
+	verbThawDisk    verb = "thaw-disk"
 	verbSaveDisk    verb = "save-disk"
 	verbRestoreDisk verb = "restore-disk"
 	verbIsolate     verb = "isolate"

@@ -244,6 +244,10 @@ func TestFaultsOfDisks(t *testing.T) {
 	}
 	check(t, errors.Join(c.FreeDisk(ctx, "a-1"), c.Resume(ctx, "a-1"), c.write("a-1", "freed", true)))
 
+	for _, end := range []func(context.Context, string) error{c.ThawDisk, c.Kill, c.PowerOff, c.Stop} {
+		check(t, errors.Join(c.HangDisk(ctx, "a-1"), end(ctx, "a-1"), c.Start(ctx, "a-1"), c.write("a-1", "thawed", true)))
+	}
+
 	check(t, c.FailDisk(ctx, "a-1"))
 	if c.write("a-1", "failed", true) == nil {
 		t.Error("a failed disk synced")

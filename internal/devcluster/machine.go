@@ -129,7 +129,12 @@ func (m *machine) perform(ctx context.Context, req request) error {
 }
 
 func (m *machine) performOnDisk(req request) error {
+	m.thawDisk()
 	switch req.Verb {
+	case verbHangDisk:
+		return m.disk.Freeze()
+	case verbThawDisk:
+		return nil
 	case verbFillDisk:
 		return m.disk.Fill(req.LeaveBytes)
 	case verbFreeDisk:
@@ -148,6 +153,13 @@ func (m *machine) performOnDisk(req request) error {
 		return m.replaceDisk(m.disk.Restore)
 	}
 	return errors.New("the supervisor does not know this request")
+}
+
+// thawDisk comes before any wait for the node to end, since a process that waits for a hung disk cannot.
+func (m *machine) thawDisk() {
+	if m.isNode() {
+		m.disk.Thaw()
+	}
 }
 
 func (m *machine) replaceDisk(replace func() error) error {
@@ -261,6 +273,7 @@ func (m *machine) halt() error {
 		return nil
 	}
 	_ = r.process.Kill() // first, so that it never sees a container die; it may have ended already
+	m.thawDisk()
 	if err := m.cgroup.Destroy(killTimeout); err != nil {
 		return err
 	}
@@ -288,7 +301,7 @@ func (m *machine) powerOff() error {
 	if err := m.pause(); err != nil && !errors.Is(err, errDown) {
 		return err
 	}
-	if m.isNode() {
+	if m.thawDisk(); m.isNode() {
 		m.diskFailed = true
 		if err := m.disk.CutPower(); err != nil {
 			return errors.Join(err, m.kill())
@@ -302,6 +315,7 @@ func (m *machine) stop(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
+	m.thawDisk()
 	if err := errors.Join(m.resume(), r.process.Signal(unix.SIGTERM)); err != nil {
 		return err
 	}

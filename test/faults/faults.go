@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/rig"
 )
 
 // harm is the worst that a fault may do to the node that it strikes.
@@ -104,10 +105,15 @@ func blackout(b *Blow) (mend func()) {
 	return func() { Together(b.cluster, b.cluster.Start, targets...) }
 }
 
-func (b *Blow) signalApps(signal syscall.Signal) {
-	for _, pid := range b.machine(b.node).ContainerPids {
+func (b *Blow) signalApps(signal syscall.Signal) { SignalApps(b.cluster, b.node, signal) }
+
+// SignalApps signals every process in a node's containers.
+func SignalApps(c *rig.Cluster, node string, signal syscall.Signal) {
+	status, err := c.Status(c.T.Context())
+	c.Must(err)
+	for _, pid := range status.Node(node).ContainerPids {
 		if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
-			b.cluster.Must(fmt.Errorf("signal process %d: %w", pid, err))
+			c.Must(fmt.Errorf("signal process %d: %w", pid, err))
 		}
 	}
 }

@@ -18,7 +18,21 @@ const (
 // It returns how many faults it struck, not counting operations.
 func (n *Nemesis) Storm(faults []Fault) (struck int) {
 	n.cluster.T.Helper()
+	return n.storm(n.service.AwaitRedundant(), faults)
+}
+
+// StormAfter is [Nemesis.Storm], begun when a first fault has bitten and still lasts.
+func (n *Nemesis) StormAfter(first Fault, faults []Fault) (struck int) {
+	n.cluster.T.Helper()
 	status := n.service.AwaitRedundant()
+	if n.Strike(first, n.aim(&status)).AwaitBite(); n.survivable() {
+		n.awaitWrites()
+	}
+	return 1 + n.storm(status, faults)
+}
+
+func (n *Nemesis) storm(status status.Service, faults []Fault) (struck int) {
+	n.cluster.T.Helper()
 	for range 1 + n.random.IntN(maxBlowsPerStorm) {
 		fault, node := pick(n, faults), n.aim(&status)
 		if !n.allows(fault, node) {

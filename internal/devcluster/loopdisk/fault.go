@@ -100,17 +100,21 @@ func (d Disk) Free() error {
 
 // Save keeps a copy of the disk as it is at one instant. Writers wait meanwhile.
 func (d Disk) Save() error {
+	if err := d.Freeze(); err != nil {
+		return err
+	}
+	defer d.Thaw()
+	return copySparse(d.saved(), d.image())
+}
+
+// Freeze makes every write wait until [Disk.Thaw]. Those who wait cannot even be killed.
+func (d Disk) Freeze() error {
 	return d.withRoot(func(fd int) error {
-		if err := unix.IoctlSetInt(fd, ioctlFreeze, 0); err != nil {
-			return os.NewSyscallError("freeze filesystem", err)
-		}
-		defer d.Thaw()
-		return copySparse(d.saved(), d.image())
+		return os.NewSyscallError("freeze filesystem", unix.IoctlSetInt(fd, ioctlFreeze, 0))
 	})
 }
 
-// Thaw releases the writers of a [Disk.Save] whose process was killed. Until
-// then they cannot be killed either.
+// Thaw undoes [Disk.Freeze], or a [Disk.Save] whose process was killed.
 func (d Disk) Thaw() {
 	_ = d.withRoot(func(fd int) error { return unix.IoctlSetInt(fd, ioctlThaw, 0) }) // fails if it is not frozen
 }
