@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/node/logqueue"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/threads"
 )
@@ -48,13 +50,19 @@ func newNodeCommand() *cobra.Command {
 			if err := requireHost("a node"); err != nil {
 				return err
 			}
+			if f.DiskTimeout < time.Second {
+				return usagef("--disk-timeout must be at least a second")
+			}
 			if err := f.complete(cmd); err != nil {
 				return err
 			}
 			if err := container.Isolate(); err != nil {
 				return err
 			}
-			f.Logger = f.log.logger(cmd)
+			// The log may end on the node's own disk, which must be able to hang without stopping those who log.
+			queue := logqueue.New(cmd.ErrOrStderr(), func(lines int64) { slog.Warn("the log could not keep up", "lines_dropped", lines) })
+			defer queue.Close()
+			f.Logger = f.log.logger(queue)
 			defer tuneCollector()()
 			defer threads.Fit()()
 			f.Version = buildInfo().Version
@@ -81,6 +89,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&f.Domain, "domain", "localhost", "the cluster's `domain`: a service answers to NAME.domain")
 	addOutboundFlags(cmd, &f.Outbound)
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; all of it adds to a failover")
+	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", 20*time.Second, "how long the gateway tries to get a request answered")
 	flags.DurationVar(&f.Drain, "drain", time.Second, "how long a stopping node fails its health check and still takes requests")
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
@@ -169,7 +178,7 @@ func newCatalogCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Credentials, config.Logger = issued, log.logger(cmd)
+			config.Credentials, config.Logger = issued, log.logger(cmd.ErrOrStderr())
 			config.Name = cmp.Or(config.Name, issued.Identity().Name)
 			for name, addr := range config.Cluster {
 				config.Cluster[name] = withPort(addr, catalogPeerPort)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -24,11 +25,11 @@ func (f *logFlags) register(cmd *cobra.Command) {
 }
 
 // logger also takes over the standard logger, to which some libraries write.
-func (f *logFlags) logger(cmd *cobra.Command) *slog.Logger {
+func (f *logFlags) logger(out io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.level}
-	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+	logger := slog.New(slog.NewTextHandler(out, options))
 	if f.asJSON {
-		logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		logger = slog.New(slog.NewJSONHandler(out, options))
 	}
 	slog.SetDefault(logger)
 	return logger

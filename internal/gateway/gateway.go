@@ -138,6 +138,7 @@ type Observation struct {
 type Gateway struct {
 	cfg      Config
 	draining atomic.Bool
+	diskHung atomic.Bool
 	requests *fair.Pool
 
 	mu      sync.RWMutex

@@ -16,10 +16,15 @@ func isHealthCheck(r *http.Request) bool {
 	return r.URL.Path == HealthPath && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
+// SetDiskHung makes the health check fail, or lets it pass again.
+func (g *Gateway) SetDiskHung(hung bool) { g.diskHung.Store(hung) }
+
 func (g *Gateway) serveHealth(w http.ResponseWriter) {
 	switch {
 	case g.draining.Load() || g.cfg.Directory.Draining():
 		refusal(codeDraining, "This node is draining.").write(w)
+	case g.diskHung.Load():
+		refusal(codeDiskHung, "This node's disk has stopped taking writes.").write(w)
 	case !g.inTouch():
 		refusal(codeIsolated, "This node is not in touch with any other site.").write(w)
 	default:

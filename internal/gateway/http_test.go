@@ -222,6 +222,9 @@ func TestHealth(t *testing.T) {
 	w.down["c"] = true
 	expect(t, check(), 503, codeIsolated)
 	w.down["c"] = false
+	w.SetDiskHung(true)
+	expect(t, check(), 503, codeDiskHung)
+	w.SetDiskHung(false)
 	w.draining = true
 	expect(t, check(), 503, codeDraining)
 	w.draining = false

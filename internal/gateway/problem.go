@@ -21,6 +21,7 @@ const (
 	codeClientLeft     exchange.Code = "client-left"
 	codeDraining       exchange.Code = "draining"
 	codeIsolated       exchange.Code = "isolated"
+	codeDiskHung       exchange.Code = "disk-hung"
 )
 
 // problem is one of Driftwell's own errors, in the form of RFC 9457.

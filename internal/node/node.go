@@ -84,6 +84,8 @@ type Config struct {
 	Outbound outbound.Rules
 	// PeerTimeout is how long a peer may be silent before it counts as down.
 	PeerTimeout time.Duration
+	// DiskTimeout is how long a write to Dir may take before this node counts itself as down.
+	DiskTimeout time.Duration
 	// RequestDeadline is how long the gateway tries to get a request answered.
 	RequestDeadline time.Duration
 	// Drain is how long a stopping node fails its health check, and still takes
@@ -260,6 +262,7 @@ func (n *node) serve(stop context.Context) error {
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
+	parts.Go(func() error { n.watchDisk(cluster); return nil })
 	parts.Go(func() error { n.desk.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
 	parts.Go(func() error { n.demand.Run(members); return nil })

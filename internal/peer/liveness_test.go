@@ -55,6 +55,23 @@ func TestOneWayPartitionIsDownAtBothEnds(t *testing.T) {
 	c.Await("b", "a", true)
 }
 
+func TestANodeThatHasWithdrawnIsDownAtBothEndsUntilItReturns(t *testing.T) {
+	t.Parallel()
+	c := peertest.New(t, "a", "b", "c")
+	c.Mesh("a").Withdraw(errors.New("a test"))
+	c.Await("a", "b", false)
+	c.Await("b", "a", false)
+	// Noticing a real loss takes as long as several attempts to reconnect.
+	c.Isolate("c")
+	c.Await("b", "c", false)
+	if c.Mesh("a").Alive("b") || c.Mesh("b").Alive("a") {
+		t.Error("the node came back by itself")
+	}
+	c.Mesh("a").Return()
+	c.Await("a", "b", true)
+	c.Await("b", "a", true)
+}
+
 func TestAStalledHeartbeatIsMadeUpForByThePeersOwn(t *testing.T) {
 	t.Parallel()
 	c := peertest.New(t, "a", "b", "c")

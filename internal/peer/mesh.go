@@ -12,6 +12,7 @@
 //     directions. When it stops, the session and all that is in flight on it end
 //     at once, without waiting for TCP. No session outlives the peer's process,
 //     so every restart is seen as down and then up.
+//   - A node that has withdrawn is down for all its peers ([Mesh.Withdraw]).
 //   - Nothing is ever resent. A call that fails with [ErrNotSent] was not
 //     handled; after any other failure it may have been.
 //   - Messages of one topic arrive in order, or not at all.
@@ -69,6 +70,7 @@ type Mesh struct {
 	server      *server
 
 	started   time.Time
+	presence  atomic.Pointer[presence]
 	alarmedAt atomic.Int64  // on the clock that began then
 	sessions  atomic.Uint64 // numbers this process's sessions, in order
 	ctx       context.Context
@@ -108,6 +110,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.server = newServer(listener, cfg.Credentials, m.answerHeartbeats, m.log)
+	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
 	m.running.Go(m.server.serve)
 	cfg.Credentials.OnRevoke(func(name string) {

@@ -98,6 +98,11 @@ func (r *remote) redialTime() time.Duration { return max(redialInterval, r.mesh.
 func (r *remote) runSession(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	present := r.mesh.presence.Load().ctx
+	if err := context.Cause(present); err != nil {
+		return err
+	}
+	defer context.AfterFunc(present, func() { end(context.Cause(present)) })()
 	heartbeats := r.dialer.dial(ctx, heartbeatProtocol, r.redialTime())
 	if heartbeats.err != nil {
 		return heartbeats.err

@@ -136,6 +136,8 @@ type inbound struct {
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
 	closed bool
+	// only, if set, is the one node whose connections are accepted.
+	only id.Node
 }
 
 func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -167,7 +169,7 @@ func (in *inbound) track(conn net.Conn, from id.Node) {
 	defer in.mu.Unlock()
 	in.conns[conn] = from
 	// A revocation may have come since the handshake looked.
-	if in.closed || in.refuses(string(from)) != nil {
+	if in.closed || in.excludes(from) || in.refuses(string(from)) != nil {
 		_ = conn.Close()
 	}
 }
@@ -187,6 +189,21 @@ func (in *inbound) closeFrom(node id.Node) {
 		}
 	}
 }
+
+// acceptOnly closes and refuses the connections of all other nodes. An empty name lifts that.
+func (in *inbound) acceptOnly(node id.Node) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.only = node
+	for conn, from := range in.conns {
+		if in.excludes(from) {
+			_ = conn.Close()
+		}
+	}
+}
+
+// excludes lets a handshake finish, since only that tells who is calling. The caller holds mu.
+func (in *inbound) excludes(from id.Node) bool { return in.only != "" && from != "" && from != in.only }
 
 func (in *inbound) closeAll() {
 	in.mu.Lock()

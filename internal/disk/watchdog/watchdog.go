@@ -1,0 +1,82 @@
+// Package watchdog tells a disk that has stopped from one that is busy.
+//
+// A disk that hangs returns no error: whoever touches it waits, perhaps for ever. So the
+// watchdog writes and syncs one block now and then, and times that from another goroutine.
+// A write that fails is no hang, since every other user of the disk is told of such errors too.
+//
+// [Run] owns both goroutines.
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk"
+)
+
+// ticksUntilHung divides [Config.Timeout] into the time between probes.
+const ticksUntilHung = 5
+
+// Config says what to watch.
+type Config struct {
+	// Path names a file of the watchdog's own.
+	FS   disk.FS
+	Path string
+	// Timeout is how long one write may take. All of it is added to the failover
+	// from a hung disk; too little takes a busy disk for a hung one.
+	Timeout time.Duration
+	// OnChange is called when the disk hangs, and when it works again. It must not touch the disk.
+	OnChange func(hung bool)
+	Logger   *slog.Logger
+}
+
+// Run watches until ctx has ended and the last probe has returned.
+//
+// A hung disk counts as working again only after a probe that was prompt, so one that
+// finishes a write now and then does not come and go. Waits are counted in ticks, which a
+// paused process misses, so the disk is not blamed for a pause.
+func Run(ctx context.Context, config Config) {
+	ticker := time.NewTicker(config.Timeout / ticksUntilHung)
+	defer ticker.Stop()
+	for hung := false; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		began, ticks, done := time.Now(), 0, make(chan error, 1)
+		go func() { done <- probe(config.FS, config.Path) }()
+		for waiting := true; waiting; {
+			select {
+			case <-ticker.C:
+				if ticks++; ticks == ticksUntilHung && !hung {
+					hung = true
+					config.OnChange(hung)
+				}
+			case err := <-done:
+				if waiting = false; ticks > 0 {
+					config.Logger.Warn("the disk is slow", "write_took", time.Since(began).Round(time.Millisecond), "error", err)
+				} else if hung {
+					hung = false
+					config.OnChange(hung)
+				}
+			}
+		}
+	}
+}
+
+// block is a whole one, so that writing it needs no read.
+var block [4096]byte
+
+func probe(fs disk.FS, path string) error {
+	f, err := fs.Create(path)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(block[:], 0); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
