@@ -13,7 +13,7 @@ import (
 func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	m := h.member(req.Service)
 	if m == nil {
-		return nil, &exchange.Refused{Code: exchange.NotMember, Reason: "this node holds no part of the service"}
+		return nil, &exchange.Refused{Code: exchange.NotMember, Reason: "this node holds no part of the service", Members: h.inquiries.LastVoters(req.Service)}
 	}
 	m.pace.Work()
 	defer m.engage()()

@@ -99,6 +99,17 @@ func (w *WAL) Log(name string) *Log {
 	return w.logs[name]
 }
 
+// State is like [Log.State], but does not make a log that is not there.
+func (w *WAL) State(name string) []byte {
+	w.mu.Lock()
+	l := w.logs[name]
+	w.mu.Unlock()
+	if l == nil {
+		return nil
+	}
+	return l.State()
+}
+
 // Names returns the sorted names of the logs that have been written.
 func (w *WAL) Names() []string {
 	w.mu.Lock()

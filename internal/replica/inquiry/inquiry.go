@@ -111,19 +111,28 @@ func (s *Service) Inquire(service id.Service, done func(group.Findings)) {
 	s.worker.Raise()
 }
 
+// LastVoters returns the voters that this node's log last heard of, even if the node has
+// left the group. They lead a gateway or an operator on when the catalog's record is old.
+func (s *Service) LastVoters(service id.Service) []id.Node {
+	if logs, err := s.logs(); err == nil {
+		if saved := group.SavedConfiguration(logs.State(service.String())); saved != nil {
+			return saved.VoterNodes()
+		}
+	}
+	return nil
+}
+
 // answer fails if the log cannot be read, so that the node counts as silent and not as knowing nothing.
 func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, error) {
 	logs, err := s.logs()
 	if err != nil {
 		return answer{}, err
 	}
-	a, names := answer{Latest: map[int]sighting{}}, logs.Names()
+	a := answer{Latest: map[int]sighting{}}
 	for i, service := range q.Services {
 		seen := s.mirrored(service)
-		if _, found := slices.BinarySearch(names, service.String()); found {
-			if configuration := group.SavedConfiguration(logs.Log(service.String()).State()); configuration != nil {
-				seen = later(seen, sighting{At: configuration.At, Nodes: append(configuration.VoterNodes(), s.peers.Self())})
-			}
+		if saved := group.SavedConfiguration(logs.State(service.String())); saved != nil {
+			seen = later(seen, sighting{At: saved.At, Nodes: append(saved.VoterNodes(), s.peers.Self())})
 		}
 		if seen.At.Index != 0 || seen.Ended {
 			a.Latest[i] = seen
