@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/backup/backuptest"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -68,8 +70,31 @@ func TestNoDamagedByteIsHandedOut(t *testing.T) {
 
 func FuzzReader(f *testing.F) {
 	f.Add(slices.Concat(pack(f, []byte("state"))...))
-	f.Fuzz(func(t *testing.T, packed []byte) {
-		if _, err := unpack(packed); err != nil && !errors.Is(err, ErrDamaged) {
+	f.Add(slices.Concat(pack(f, make([]byte, 64*frameBytes))...))
+	f.Fuzz(readWithinBounds)
+}
+
+// FuzzForgedFrame gets past the checksums, as a forger would.
+func FuzzForgedFrame(f *testing.F) {
+	f.Add(encoder().EncodeAll([]byte("state"), nil))
+	f.Add(encoder().EncodeAll(make([]byte, 256*frameBytes), nil))
+	f.Fuzz(func(t *testing.T, compressed []byte) {
+		frame := append(binary.LittleEndian.AppendUint32(nil, uint32(len(compressed))), compressed...)
+		var sum chain
+		sum.add(frame)
+		readWithinBounds(t, slices.Concat([]byte(magic), frame, sum[:]))
+	})
+}
+
+// readWithinBounds allows a fixed amount of memory, and time for each frame that could be there.
+func readWithinBounds(t *testing.T, packed []byte) {
+	frames := time.Duration(len(packed) / len(chain{}))
+	testkit.Cost{CPU: time.Second + frames*50*time.Millisecond, AllocatedBytes: 32 * frameBytes}.Bound(t, func() {
+		r, err := NewReader(bytes.NewReader(packed))
+		if err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Error(err)
 		}
 	})
