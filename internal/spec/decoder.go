@@ -11,13 +11,21 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
+// These bound what it costs to read a spec, however it is written.
+const (
+	maxItems        = 1000 // of one list or mapping
+	maxDepth        = 32
+	maxMistakes     = 100
+	maxMessageBytes = 600
+)
+
 // Mistake is one thing wrong with a spec.
 type Mistake struct {
 	Line    int    `json:"line"`
 	Message string `json:"message"`
 }
 
-// Mistakes is all that is wrong with one spec, in the order of its lines.
+// Mistakes is all that is wrong with one spec, up to a hundred things, in the order of its lines.
 type Mistakes struct {
 	File string
 	List []Mistake
@@ -44,9 +52,15 @@ type value struct {
 type fields map[string]func(value)
 
 func (v value) failf(format string, args ...any) {
+	if len(v.mistakes.List) == maxMistakes {
+		return
+	}
 	message := fmt.Sprintf(format, args...)
 	if v.key != "" {
 		message = v.key + ": " + message
+	}
+	if len(message) > maxMessageBytes { // it quotes something long
+		message = strings.ToValidUTF8(message[:maxMessageBytes/2]+"…"+message[len(message)-maxMessageBytes/2:], "")
 	}
 	v.mistakes.List = append(v.mistakes.List, Mistake{max(v.node.Line, 1), message})
 }
@@ -66,6 +80,10 @@ func (v value) pairs(visit func(key, val value)) {
 		if !v.isNull() {
 			v.failf("expected keys and values, such as \"key: value\"")
 		}
+		return
+	}
+	if len(v.node.Content) > 2*maxItems {
+		v.failf("there may be at most %d keys", maxItems)
 		return
 	}
 	lines := make(map[string]int)
@@ -108,9 +126,36 @@ func (v value) items(visit func(value)) {
 		}
 		return
 	}
+	if len(v.node.Content) > maxItems {
+		v.failf("a list may have at most %d items", maxItems)
+		return
+	}
 	for _, item := range v.node.Content {
 		visit(v.at(item, v.key))
 	}
+}
+
+// atMost returns a reader of a list that must be shorter than most may be.
+func atMost(count int, read func(value)) func(value) {
+	return func(v value) {
+		if v.node.Kind == yaml.SequenceNode && len(v.node.Content) > count {
+			v.failf("a service may have at most %d", count)
+		} else {
+			read(v)
+		}
+	}
+}
+
+// fits reports whether a node would take no more than the bytes that are left if
+// each alias in it were written out, and subtracts them.
+func fits(node *yaml.Node, depth int, leftBytes *int) bool {
+	if node.Kind == yaml.AliasNode && node.Alias != nil {
+		node = node.Alias
+	}
+	if *leftBytes -= 1 + len(node.Value); *leftBytes < 0 || depth > maxDepth {
+		return false
+	}
+	return !slices.ContainsFunc(node.Content, func(child *yaml.Node) bool { return !fits(child, depth+1, leftBytes) })
 }
 
 // scalar returns a reader that stores in into what parse makes of one value.

@@ -27,9 +27,11 @@ const (
 	// MaxFileBytes bounds a spec, which every node keeps in memory.
 	MaxFileBytes = 256 << 10
 	// maxHosts keeps a service's claims within one etcd transaction.
-	maxHosts  = 50
-	maxF      = 2
-	maxCopies = 64
+	maxHosts = 50
+	// Each scratch directory is a mount, and each caller is looked for in every write.
+	maxScratch, maxCallers = 64, 32
+	maxF                   = 2
+	maxCopies              = 64
 )
 
 const label = `[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?`
@@ -72,6 +74,9 @@ func parseYAML(data []byte) (*yaml.Node, Mistake) {
 	if len(document.Content) != 1 || document.Content[0].Kind != yaml.MappingNode {
 		return nil, Mistake{1, "a spec needs at least the keys name, image, port and state"}
 	}
+	if !fits(document.Content[0], 0, new(MaxFileBytes)) {
+		return nil, Mistake{1, fmt.Sprintf("with its aliases written out, a spec may not be larger than %s or more than %d levels deep", FormatSize(MaxFileBytes), maxDepth)}
+	}
 	return document.Content[0], Mistake{}
 }
 
@@ -90,12 +95,12 @@ func (s *Spec) read(root value) {
 		"readers":     scalar(&s.Readers, parseReaders),
 		"disposable":  set(&s.Disposable, parseFileName),
 		"staleness":   duration(&s.Staleness),
-		"scratch":     list(&s.Scratch, s.parseScratch),
+		"scratch":     atMost(maxScratch, list(&s.Scratch, s.parseScratch)),
 		"command":     list(&s.Command, anyText),
 		"env":         s.readEnv,
 		"health":      scalar(&s.Health, parseHealth),
 		"outbound":    scalar(&s.Outbound, parseBool),
-		"hosts":       set(&s.Hosts, parseHost),
+		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
 		"sleep":       scalar(&s.Sleep, parseSleep),
@@ -119,9 +124,6 @@ func (s *Spec) read(root value) {
 	}
 	if len(s.Sites) > 0 && len(s.Sites) < s.Voters() {
 		given["sites"].failf("f: %d needs %d sites; list more, or lower f", s.F, s.Voters())
-	}
-	if len(s.Hosts) > maxHosts {
-		given["hosts"].failf("a service may have at most %d", maxHosts)
 	}
 }
 
@@ -172,7 +174,7 @@ func (l *Limits) read(v value) {
 
 func (i *Idempotency) read(v value) {
 	var caller []string
-	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": list(&caller, parseCaller)})
+	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": atMost(maxCallers, list(&caller, parseCaller))})
 	if _, ok := given["caller"]; ok {
 		i.Caller = caller
 	}

@@ -160,8 +160,13 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(minimal))
 	f.Add([]byte(complete))
 	f.Add([]byte(minimal + "env: &e {A: *e}\nreads: &r [*r]"))
+	for _, text := range costlySpecs() {
+		f.Add([]byte(text))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s, err := spec.Parse("f.yaml", data)
+		var s spec.Spec
+		var err error
+		parseCost.Bound(t, func() { s, err = spec.Parse("f.yaml", data) })
 		if err != nil {
 			return
 		}

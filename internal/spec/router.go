@@ -2,13 +2,13 @@ package spec
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/consistency"
@@ -31,13 +31,13 @@ type Router struct {
 	fallback Route
 }
 
-// Router compiles the spec's patterns. It cannot fail on a spec from [Parse].
+// Router compiles the spec's patterns. It cannot fail on a spec from [Parse]. Every
+// node does this for every service, so it leaves the costly search for conflicts to Parse.
 func (s Spec) Router() (*Router, error) {
 	router := &Router{fallback: Route{Write: true, Level: s.Consistency}}
-	var patterns patternSet
 	add := func(pattern string, route Route) error {
-		if err := patterns.add(pattern); err != nil {
-			return err
+		if !strings.Contains(pattern, "/") {
+			return fmt.Errorf("the pattern %q has no path", pattern)
 		}
 		router.rules = append(router.rules, newRule(pattern, route))
 		return nil
@@ -154,12 +154,21 @@ func newRule(pattern string, route Route) rule {
 // same request and do not conflict agree on that in method and in path, so it
 // does not matter which of the two is looked at first.
 func compareRules(a, b rule) int {
-	methodRank := map[string]int{http.MethodGet: 1, "": 2} // GET also matches HEAD
 	return cmp.Or(
 		cmp.Compare(b.host, a.host),
-		cmp.Compare(methodRank[a.method], methodRank[b.method]),
+		cmp.Compare(a.methodRank(), b.methodRank()),
 		slices.CompareFunc(a.segments, b.segments, func(a, b segment) int { return cmp.Compare(a.kind, b.kind) }),
 	)
+}
+
+func (r *rule) methodRank() int {
+	switch r.method {
+	case "":
+		return 2
+	case http.MethodGet: // which also matches HEAD
+		return 1
+	}
+	return 0
 }
 
 func (r *rule) matches(method, host, escapedPath string) bool {
@@ -176,11 +185,16 @@ func (r *rule) matches(method, host, escapedPath string) bool {
 		}
 		var text string
 		text, rest, more = strings.Cut(rest, "/")
-		if want.kind == anySegment && text == "" || want.kind == literal && unescape(text) != want.text {
+		if want.kind == anySegment && text == "" || want.kind == literal && !spells(text, want.text) {
 			return false
 		}
 	}
 	return !more
+}
+
+// spells reports whether escaped stands for plain. It spends little on a long one.
+func spells(escaped, plain string) bool {
+	return len(escaped) <= len("%00")*len(plain) && unescape(escaped) == plain
 }
 
 func unescape(text string) string {
@@ -192,11 +206,20 @@ func unescape(text string) string {
 
 // patternSet holds patterns that are well formed and free of conflicts.
 type patternSet struct {
-	mux      http.ServeMux
-	patterns []string
+	mux   http.ServeMux
+	count int
 }
 
+// Each pattern is compared with every other, and then with each request.
+const maxPatterns, maxPatternBytes = 500, 256
+
 func (s *patternSet) add(pattern string) error {
+	if s.count++; s.count > maxPatterns {
+		return fmt.Errorf("a spec may have at most %d patterns in reads and writes together", maxPatterns)
+	}
+	if len(pattern) > maxPatternBytes {
+		return fmt.Errorf("a pattern may have at most %d bytes", maxPatternBytes)
+	}
 	if err := register(new(http.ServeMux), pattern); err != nil {
 		reason := strings.TrimPrefix(err.Error(), fmt.Sprintf("parsing %q: ", pattern))
 		return fmt.Errorf("%q is not a pattern such as \"GET /items/{id}\": %s", pattern, reason)
@@ -204,16 +227,14 @@ func (s *patternSet) add(pattern string) error {
 	if method := newRule(pattern, Route{}).method; method != strings.ToUpper(method) {
 		return fmt.Errorf("the method in %q must be in capitals", pattern)
 	}
-	if register(&s.mux, pattern) == nil {
-		s.patterns = append(s.patterns, pattern)
+	err := register(&s.mux, pattern)
+	if err == nil {
 		return nil
 	}
-	// ServeMux's own message points into Go source, so find the culprit again.
-	i := slices.IndexFunc(s.patterns, func(earlier string) bool {
-		var pair http.ServeMux
-		return errors.Join(register(&pair, earlier), register(&pair, pattern)) != nil
-	})
-	return fmt.Errorf("%q conflicts with %q: some request matches both, and neither is more specific", pattern, s.patterns[max(i, 0)])
+	// ServeMux's own message points into Go source, so take only the other pattern from it.
+	_, rest, _ := strings.Cut(err.Error(), ") conflicts with pattern ")
+	other, _ := strconv.QuotedPrefix(rest)
+	return fmt.Errorf("%q conflicts with %s: some request matches both, and neither is more specific", pattern, cmp.Or(other, "an earlier pattern"))
 }
 
 // register turns the panic with which ServeMux refuses a pattern into an error.

@@ -74,10 +74,11 @@ func TestRouterAgreesWithServeMux(t *testing.T) {
 			} else {
 				next.Reads = append(next.Reads, spec.Read{Match: pattern})
 			}
-			if _, err := next.Router(); err == nil {
-				s = next
+			func() {
+				defer func() { _ = recover() }() // which is how ServeMux refuses a conflict
 				mux.Handle(pattern, routeHandler{write: write})
-			}
+				s = next
+			}()
 		}
 		router, err := s.Router()
 		if err != nil {

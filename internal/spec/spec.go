@@ -123,6 +123,9 @@ type Idempotency struct {
 	Caller []string `json:"caller,omitempty"`
 }
 
+// NameServersLabel holds the name servers' own names, as NODE.ns.DOMAIN. No tenant may claim those.
+const NameServersLabel = "ns"
+
 // CookiePrefix marks a cookie's name in [Idempotency.Caller].
 const CookiePrefix = "cookie:"
 

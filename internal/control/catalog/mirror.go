@@ -86,6 +86,14 @@ func (m *Mirror) Service(name string) (Service, bool) {
 	return m.desk.use(record), record != nil
 }
 
+// Owner returns the tenant that has a name, if any, without unpacking its record.
+func (m *Mirror) Owner(name string) id.Tenant {
+	if record := m.record(name); record != nil {
+		return record.Tenant
+	}
+	return ""
+}
+
 func (m *Mirror) record(name string) *packed {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -93,10 +101,14 @@ func (m *Mirror) record(name string) *packed {
 }
 
 // Services returns all records, tombstones included, by name. It unpacks each.
-func (m *Mirror) Services() []Service {
+func (m *Mirror) Services() []Service { return m.Select(func(Brief) bool { return true }) }
+
+// Select is [Mirror.Services] for the records that are wanted.
+func (m *Mirror) Select(wanted func(Brief) bool) []Service {
 	m.mu.RLock()
 	records := slices.Collect(maps.Values(m.services))
 	m.mu.RUnlock()
+	records = slices.DeleteFunc(records, func(p *packed) bool { return !wanted(p.Brief) })
 	slices.SortFunc(records, func(a, b *packed) int { return cmp.Compare(a.ID.Name, b.ID.Name) })
 	services := make([]Service, len(records))
 	for i, record := range records {
@@ -199,7 +211,9 @@ func (m *Mirror) claims(s Service) []string {
 // putService takes a record unless it has a later one, and reports which.
 func (m *Mirror) putService(s Service) (bool, error) {
 	name := s.ID.Name
-	if known, _ := m.Service(name); !s.newerThan(known) {
+	earlier := m.record(name)
+	known := earlier.service()
+	if !s.newerThan(known) {
 		return false, nil
 	}
 	s, err := s.compiled()
@@ -211,8 +225,14 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		return false, err
 	}
 	m.mu.Lock()
+	// Unpacking a large record takes time, and every request needs this lock.
+	for m.services[name] != earlier {
+		earlier = m.services[name]
+		m.mu.Unlock()
+		known = earlier.service()
+		m.mu.Lock()
+	}
 	defer m.mu.Unlock()
-	known := m.services[name].service()
 	if !s.newerThan(known) {
 		return false, nil
 	}

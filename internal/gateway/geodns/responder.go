@@ -27,11 +27,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 const (
 	// serversLabel holds the name servers' own names, as NODE.ns.DOMAIN.
-	serversLabel = "ns"
+	serversLabel = spec.NameServersLabel
 	serversTTL   = time.Hour
 	// maxAddresses keeps an answer small, and so of little use in a flood.
 	maxAddresses = 8
