@@ -17,6 +17,8 @@
 // each run of data. No goroutine outlives the call that started it.
 package archive
 
+import "errors"
+
 // PAX records of the extension for files with holes.
 const (
 	sizeRecord   = "DRIFTWELL.size"
@@ -27,3 +29,15 @@ const (
 	rootPath    = "."
 	bufferBytes = 256 << 10
 )
+
+// pathBudget bounds the whole paths that a stream makes us remember. A quota counts
+// only the last element of each.
+type pathBudget struct{ excessBytes int }
+
+func (b *pathBudget) charge(path string) error {
+	const usualBytes, maxExcessBytes = 256, 16 << 20
+	if b.excessBytes += len(path) - usualBytes; b.excessBytes > maxExcessBytes {
+		return errors.New("too many directories or hard links have very long paths")
+	}
+	return nil
+}

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -156,6 +155,7 @@ func hostileStreams(outside string) map[string][]byte {
 		"negative size":            stream(withRecord(file("a"), sizeRecord, "-1")),
 		"cut inside a file":        whole[:513],
 		"cut between files":        whole[:1024],
+		"endless zeros":            endlessZeros(),
 		"nothing":                  nil,
 	}
 }
@@ -225,11 +225,10 @@ func FuzzImport(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		// A GNU sparse entry of a few bytes can stand for terabytes of zeros.
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
 		first, second := newView(volume.Options{}), newView(volume.Options{})
-		if Import(ctx, first, bytes.NewReader(data), Options{}) != nil {
+		var err error
+		importCost(data).Bound(t, func() { err = Import(t.Context(), first, bytes.NewReader(data), Options{}) })
+		if err != nil {
 			return
 		}
 		var once, twice bytes.Buffer

@@ -38,6 +38,7 @@ type contents interface {
 type packer struct {
 	out       *tar.Writer
 	firstName map[[2]uint64]string
+	paths     pathBudget
 	buffer    []byte
 }
 
@@ -57,6 +58,9 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	first, seen := p.firstName[e.identity]
 	if !seen && e.identity != [2]uint64{} {
 		p.firstName[e.identity] = e.path
+		if err := p.paths.charge(e.path); err != nil {
+			return err
+		}
 	}
 	switch {
 	case seen:

@@ -17,6 +17,8 @@ import (
 var (
 	errDevice  = errors.New("only files, directories, links and named pipes can be replicated")
 	errEscapes = errors.New("the path leads outside the archive")
+	// Package tar shows a hole only as zeros, so a few bytes could stand for hours of reading.
+	errGNUSparse = errors.New("GNU tar's sparse files are not supported")
 )
 
 // tree is where a stream is unpacked. Every path is clean and local, and leads
@@ -37,17 +39,24 @@ type unpacker struct {
 	skip   []string
 	buffer []byte
 
-	isDir map[string]bool
+	source *countingReader
+
 	// Attributes are set last, because filling a file or a directory would change
-	// its time, and its mode may forbid that.
-	dirs    []entry
-	current entry // a regular file that may get more data
+	// its time, and its mode may forbid that. A directory that the stream does not
+	// list has a zero mode here.
+	dirs     []entry
+	dirIndex map[string]int // by path
+	paths    pathBudget
+	current  entry // a regular file that may get more data
 }
 
 // unpack fills a tree from a stream, leaving out the skipped directories.
 func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
-	u := unpacker{tree: t, skip: skip, buffer: make([]byte, bufferBytes), isDir: map[string]bool{rootPath: true}}
 	source := &countingReader{r: r}
+	u := unpacker{
+		tree: t, skip: skip, buffer: make([]byte, bufferBytes), source: source,
+		dirs: []entry{{path: rootPath}}, dirIndex: map[string]int{rootPath: 0},
+	}
 	in := tar.NewReader(source)
 	for ctx.Err() == nil {
 		before := source.bytes
@@ -63,7 +72,7 @@ func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 			return err
 		}
 		if err := u.add(ctx, h, in); err != nil {
-			return fmt.Errorf("%s: %w", h.Name, err)
+			return fmt.Errorf("%.4096s: %w", h.Name, err)
 		}
 	}
 	return ctx.Err()
@@ -128,8 +137,13 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 		return err
 	}
 	if e.is(syscall.S_IFDIR) {
-		u.dirs = append(u.dirs, e)
-		return u.makeDir(name)
+		if err := u.makeDir(name); err != nil {
+			return err
+		}
+		dir := &u.dirs[u.dirIndex[name]]
+		e.path = dir.path
+		*dir = e
+		return nil
 	}
 	if err := u.tree.create(e); err != nil {
 		return err
@@ -166,7 +180,7 @@ func describe(name string, h *tar.Header) (e entry, err error) {
 
 // makeDir makes a directory and its parents, which a stream need not list.
 func (u *unpacker) makeDir(name string) error {
-	if u.isDir[name] {
+	if u.isDir(name) {
 		return nil
 	}
 	if err := u.makeDir(path.Dir(name)); err != nil {
@@ -175,8 +189,14 @@ func (u *unpacker) makeDir(name string) error {
 	if err := u.tree.create(entry{path: name, mode: syscall.S_IFDIR | 0o755}); err != nil {
 		return fmt.Errorf("make directory %s: %w", name, err)
 	}
-	u.isDir[name] = true
-	return nil
+	name = strings.Clone(name) // or it would keep its whole header in memory
+	u.dirIndex[name], u.dirs = len(u.dirs), append(u.dirs, entry{path: name})
+	return u.paths.charge(name)
+}
+
+func (u *unpacker) isDir(name string) bool {
+	_, ok := u.dirIndex[name]
+	return ok
 }
 
 func (u *unpacker) addLink(target, name string) error {
@@ -184,7 +204,7 @@ func (u *unpacker) addLink(target, name string) error {
 	if err != nil {
 		return err
 	}
-	if !u.isDir[path.Dir(target)] || u.skips(target) {
+	if !u.isDir(path.Dir(target)) || u.skips(target) {
 		return fmt.Errorf("it is a hard link to %s, which is left out or not in the archive", target)
 	}
 	return u.tree.link(target, name)
@@ -214,8 +234,12 @@ func (u *unpacker) read(ctx context.Context, length int64, data io.Reader, use f
 			return err
 		}
 		part := u.buffer[:min(length-done, bufferBytes)]
+		before := u.source.bytes
 		if _, err := io.ReadFull(data, part); err != nil {
 			return err
+		}
+		if u.source.bytes-before < int64(len(part)) {
+			return errGNUSparse
 		}
 		if err := use(part, done); err != nil {
 			return err
@@ -245,6 +269,9 @@ func (u *unpacker) finish() error {
 		return err
 	}
 	for _, e := range slices.Backward(u.dirs) {
+		if e.mode == 0 {
+			continue
+		}
 		if err := u.setAttrs(e); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -74,9 +75,13 @@ func (t *volumeTree) lookup(name string) (volume.Attr, error) {
 	return t.view.Lookup(t.dirs[path.Dir(name)], path.Base(name))
 }
 
+// ownBase copies a path's last element for the volume to keep. A string from a tar
+// header shares its memory with the whole header, which may have a megabyte.
+func ownBase(name string) string { return strings.Clone(path.Base(name)) }
+
 func (t *volumeTree) create(e entry) error {
-	spec := volume.NewFile{Mode: e.mode, Target: e.target}
-	attr, err := t.view.Create(t.dirs[path.Dir(e.path)], path.Base(e.path), spec, t.now)
+	spec := volume.NewFile{Mode: e.mode, Target: strings.Clone(e.target)}
+	attr, err := t.view.Create(t.dirs[path.Dir(e.path)], ownBase(e.path), spec, t.now)
 	if errors.Is(err, syscall.EEXIST) && e.is(syscall.S_IFDIR) {
 		if attr, err = t.lookup(e.path); err == nil && !attr.IsDir() {
 			err = syscall.ENOTDIR
@@ -86,7 +91,7 @@ func (t *volumeTree) create(e entry) error {
 	case err != nil:
 		return err
 	case attr.IsDir():
-		t.dirs[e.path] = attr.Inode
+		t.dirs[strings.Clone(e.path)] = attr.Inode
 	case attr.IsRegular():
 		t.current = attr.Inode
 		return t.view.Truncate(attr.Inode, e.size, 0)
@@ -102,7 +107,7 @@ func (t *volumeTree) writeAt(p []byte, offset int64) error {
 func (t *volumeTree) link(oldPath, newPath string) error {
 	attr, err := t.lookup(oldPath)
 	if err == nil {
-		_, err = t.view.Link(attr.Inode, t.dirs[path.Dir(newPath)], path.Base(newPath), t.now)
+		_, err = t.view.Link(attr.Inode, t.dirs[path.Dir(newPath)], ownBase(newPath), t.now)
 	}
 	return err
 }

@@ -89,7 +89,7 @@ func (d *draft) setBlock(ino Inode, n int64, r ref) (changed bool) {
 		return false
 	}
 	f := d.edit(ino)
-	f.blocks.set(d.owner, uint64(n), r)
+	d.trieBytes[ino.tree()] += f.blocks.setAndMeasure(d.owner, uint64(n), r)
 	d.terms += blockTerm(ino, n, r) - blockTerm(ino, n, old)
 
 	grown, written := int64(0), int64(BlockSize)

@@ -82,6 +82,8 @@ type state struct {
 	terms      Sum    // the terms of all files, entries and blocks, added up
 
 	fileCount, blockCount, metaBytes [2]int64 // by Inode.tree
+	// trieBytes is the memory that locates files' blocks. It may differ a little between copies.
+	trieBytes [2]int64
 	// writtenBytes grows with every change. It is local to this process, and
 	// only the difference between two states means anything.
 	writtenBytes int64
@@ -112,7 +114,15 @@ func (s *state) block(ino Inode, n int64) ref { return s.file(ino).blocks.get(ui
 
 // usedBytes returns the size of the tree under root.
 func (s *state) usedBytes(root Inode) int64 {
-	return s.blockCount[root.tree()]*BlockSize + s.metaBytes[root.tree()]
+	return s.blockCount[root.tree()]*BlockSize + s.metaBytes[root.tree()] + s.scatterBytes(root.tree())
+}
+
+// scatterBytes is the charge for blocks that lie far apart in their files. Each of
+// those takes up to a hundred times the memory of one that has neighbours. It is
+// zero for ordinary files, and otherwise keeps that memory to a tenth of the quota.
+func (s *state) scatterBytes(tree int) int64 {
+	const usualPerBlock, usualPerFile, weight = 64, 128, 10
+	return weight * max(0, s.trieBytes[tree]-usualPerBlock*s.blockCount[tree]-usualPerFile*s.fileCount[tree])
 }
 
 // locate fills refs with those of a file's blocks from first on.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 // owner marks the nodes that one draft made and nothing else can see yet. The
@@ -88,6 +89,33 @@ func (t *trie[V]) set(o owner, key uint64, value V) {
 		*t = t.taller()
 	}
 	t.root = t.root.with(o, t.height, key, value)
+}
+
+// setAndMeasure is set, and returns by how much the trie's memory has grown.
+func (t *trie[V]) setAndMeasure(o owner, key uint64, value V) (grownBytes int64) {
+	for !t.reaches(key) {
+		*t = t.taller()
+		grownBytes += t.root.bytes()
+	}
+	grownBytes -= t.pathBytes(key)
+	t.set(o, key, value)
+	return grownBytes + t.pathBytes(key)
+}
+
+// pathBytes returns the memory of the nodes that lead to key, the only ones that setting it changes.
+func (t trie[V]) pathBytes(key uint64) (total int64) {
+	for n, height := t.root, t.height; n != nil; height-- {
+		total += n.bytes()
+		n = at(n.kids, digit(key, height))
+	}
+	return total
+}
+
+func (n *trieNode[V]) bytes() int64 {
+	if n == nil {
+		return 0
+	}
+	return int64(unsafe.Sizeof(*n)) + int64(cap(n.kids))*int64(unsafe.Sizeof(n)) + int64(cap(n.values))*int64(unsafe.Sizeof(n.values[0]))
 }
 
 func (n *trieNode[V]) with(o owner, height int, key uint64, value V) *trieNode[V] {
