@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // sections makes a pack of arbitrary content.
@@ -23,22 +27,29 @@ func sections(t testing.TB, contents ...[]byte) []byte {
 	return out.Bytes()
 }
 
-var fuzzLimits = Limits{MaxBytes: 1 << 20, MaxFiles: 100}
+var fuzzLimits = Limits{MaxBytes: 1 << 20, MaxFiles: 100, strict: true}
+
+// fuzzCost holds for any image within fuzzLimits. Most of the memory is for parsing a configuration.
+var fuzzCost = testkit.Cost{CPU: 5 * time.Second, AllocatedBytes: 256 << 20}
 
 func FuzzPack(f *testing.F) {
 	digest, pack := packOf(f, imageOf(f, v1.Config{}, tarOf(f, file("app", "hello"))))
 	f.Add(pack)
+	f.Add(sections(f, make([]byte, 64<<20)))
 	f.Fuzz(func(t *testing.T, pack []byte) {
 		root := t.TempDir()
-		if _, err := readPack(bytes.NewReader(pack), digest, fuzzLimits, (&unpacker{root: root, left: fuzzLimits}).addLayer); err == nil {
-			wantFiles(t, root, map[string]string{"app": "hello"})
-		}
+		fuzzCost.Bound(t, func() {
+			if _, err := readPack(bytes.NewReader(pack), digest, fuzzLimits, (&unpacker{root: root, left: fuzzLimits}).addLayer); err == nil {
+				wantFiles(t, root, map[string]string{"app": "hello"})
+			}
+		})
 	})
 }
 
 // FuzzLayer mutates names rather than bytes, which would rarely get past a tar header's checksum.
 func FuzzLayer(f *testing.F) {
 	f.Add("out", "..", "out/secret", "out/secret")
+	f.Add("l", strings.Repeat("a/", 1000)+strings.Repeat("../", 690)+"/l", strings.Repeat("l/", 200)+"f", "l/f")
 	f.Add("a/b", "../../secret", "a/b", "a/b")
 	f.Add("out", "..", "out/.wh.secret", "out")
 	f.Fuzz(func(t *testing.T, link, target, name, linked string) {
@@ -46,10 +57,13 @@ func FuzzLayer(f *testing.F) {
 		root := filepath.Join(outside, "root")
 		check(t, os.Mkdir(root, 0o755))
 		check(t, os.WriteFile(filepath.Join(outside, "secret"), []byte("secret"), 0o600))
-		tree := &unpacker{root: root, left: fuzzLimits, written: map[string]bool{root: true}}
-		for _, e := range []entry{symlink(link, target), file(name, "owned"), hardlink("twin", linked)} {
-			_ = tree.add(&e.Header, bytes.NewReader([]byte(e.content))) // refusing is fine
-		}
+		tree := &unpacker{root: root, left: fuzzLimits}
+		tree.beginLayer()
+		testkit.Cost{CPU: time.Second, AllocatedBytes: 8<<20 + 4*len(link+target+name+linked)}.Bound(t, func() {
+			for _, e := range []entry{symlink(link, target), file(name, "owned"), hardlink("twin", linked)} {
+				_ = tree.add(&e.Header, bytes.NewReader([]byte(e.content))) // refusing is fine
+			}
+		})
 		if files(t, root)["twin"] == "secret" {
 			t.Error("a hard link reached the outside")
 		}

@@ -10,8 +10,6 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // A pack is one zstd stream of sections: the configuration, then each layer as
@@ -157,14 +155,14 @@ func (b *budget) Read(p []byte) (int, error) {
 
 // sparing is a reader of what is to be written in dir. It fails before that disk is full.
 type sparing struct {
-	r            io.Reader
-	dir          string
-	reserveBytes int64
+	r      io.Reader
+	dir    string
+	limits Limits
 }
 
 func (s sparing) Read(p []byte) (int, error) {
-	if free, err := (disk.OS{}).Free(s.dir); err == nil && free < s.reserveBytes {
-		return 0, errors.New("the node's disk has no room for the image")
+	if err := s.limits.checkRoom(s.dir); err != nil {
+		return 0, err
 	}
 	return s.r.Read(p)
 }
@@ -181,14 +179,14 @@ func checkLayer(r io.Reader, want v1.Hash) error {
 // readPack checks the pack in r against digest, gives each layer to takeLayer
 // with the hash that it must have, and returns the configuration.
 func readPack(r io.Reader, digest string, limits Limits, takeLayer func(io.Reader, v1.Hash) error) ([]byte, error) {
-	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
+	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(limits.windowBytes()))
 	if err != nil {
 		return nil, err
 	}
 	defer plain.Close()
 	stream := &budget{left: limits.MaxBytes, r: plain}
 	var raw bytes.Buffer
-	got, _, err := v1.SHA256(io.TeeReader(&budget{left: maxConfigBytes, r: &section{r: stream}}, &raw))
+	got, _, err := v1.SHA256(io.TeeReader(&budget{left: limits.configBytes(), r: &section{r: stream}}, &raw))
 	if err != nil {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}

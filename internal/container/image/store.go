@@ -26,20 +26,6 @@ const (
 	stagingName = "staging" // beside the images: those being made or removed
 )
 
-const (
-	defaultMaxBytes = 32 << 30
-	defaultMaxFiles = 1 << 20
-)
-
-// Limits bounds what one image may unpack to, over all its layers. Too low
-// refuses honest images; too high lets a small pack fill the disk.
-type Limits struct {
-	MaxBytes int64 // zero means 32 GiB
-	MaxFiles int64 // zero means about a million
-	// ReserveBytes of the disk are left free, whatever the others allow.
-	ReserveBytes int64
-}
-
 // Store holds a node's images. It is safe for concurrent use, and work on one
 // image never waits for another.
 type Store struct {
@@ -55,6 +41,7 @@ type slot struct {
 	sync.Mutex
 	digest, dir string
 	verified    *Image // nil until the files have been read back by this process
+	users       int    // guarded by the store's lock
 }
 
 // OpenStore opens or creates the store in dir and drops unfinished work.
@@ -77,32 +64,45 @@ func OpenStore(dir string, limits Limits) (*Store, error) {
 	return &Store{dir: dir, limits: limits, slots: map[string]*slot{}}, nil
 }
 
+// slot returns an image's slot, which the caller must release.
 func (s *Store) slot(digest string) (*slot, error) {
 	hash, err := v1.NewHash(digest)
 	if err != nil || hash.Algorithm != "sha256" {
-		return nil, invalid("%q is not a SHA-256 digest", digest)
+		return nil, invalid("%.80q is not a SHA-256 digest", digest)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.slots[digest] == nil {
 		s.slots[digest] = &slot{digest: digest, dir: filepath.Join(s.dir, hash.Hex)}
 	}
+	s.slots[digest].users++
 	return s.slots[digest], nil
+}
+
+// release forgets the slot of an image that is not there, since a tenant can name any number of those.
+func (s *Store) release(slot *slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slot.users--; slot.users == 0 && slot.verified == nil {
+		delete(s.slots, slot.digest)
+	}
 }
 
 // Put verifies and unpacks the pack in r. The image is durable when it returns.
 func (s *Store) Put(digest string, r io.Reader) error { return s.PutWithin(digest, r, 0) }
 
-// PutWithin is [Store.Put] with a limit of its own, where that is lower and not zero.
+// PutWithin is [Store.Put] for a tenant, unless maxBytes is zero. It adds that limit
+// on the size, and others on the time and memory that unpacking takes.
 func (s *Store) PutWithin(digest string, r io.Reader, maxBytes int64) error {
 	limits := s.limits
 	if maxBytes > 0 {
-		limits.MaxBytes = min(limits.MaxBytes, maxBytes)
+		limits.MaxBytes, limits.strict = min(limits.MaxBytes, maxBytes), true
 	}
 	slot, err := s.slot(digest)
 	if err != nil {
 		return err
 	}
+	defer s.release(slot)
 	if s.Has(digest) {
 		// Knowing an image's digest must not be enough to run it, for it may be another tenant's.
 		if _, err := readPack(&budget{left: limits.MaxBytes, r: r}, digest, limits, checkLayer); err != nil {
@@ -136,6 +136,7 @@ func (s *Store) Get(digest string) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.release(slot)
 	slot.Lock()
 	defer slot.Unlock()
 	if slot.verified != nil {
@@ -159,6 +160,7 @@ func (s *Store) Doubt(digest string) (damaged bool) {
 	if err != nil {
 		return false
 	}
+	defer s.release(slot)
 	slot.Lock()
 	defer slot.Unlock()
 	if damaged = !slot.intact(); damaged {
@@ -188,6 +190,7 @@ func (s *Store) Remove(digest string) error {
 	if err != nil {
 		return err
 	}
+	defer s.release(slot)
 	slot.Lock()
 	defer slot.Unlock()
 	return s.discard(slot)
@@ -225,7 +228,7 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	}
 	defer func() { _ = pack.Close() }() // syncfs below reports write errors
 	tree := &unpacker{root: root, left: limits}
-	config, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits.ReserveBytes}, pack), digest, limits, tree.addLayer)
+	config, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits}, pack), digest, limits, tree.addLayer)
 	if err != nil {
 		return err
 	}

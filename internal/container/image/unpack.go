@@ -15,6 +15,7 @@ import (
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,13 +31,31 @@ const (
 // root is touched. Devices and extended attributes are dropped: either could
 // give orders to the overlay that is mounted on top.
 type unpacker struct {
-	root    string
-	left    Limits
-	written map[string]bool // by the current layer, with their parents; its whiteouts spare them
+	root      string
+	left      Limits
+	nameBytes int
+	// written has the current layer's paths and their parents, which its whiteouts
+	// spare. swept has the directories in which it has left nothing of earlier layers.
+	written, swept pathSet
+}
+
+// pathSet keeps hashes, so that a long path takes no more memory than a short one.
+type pathSet map[xxh3.Uint128]struct{}
+
+func (s pathSet) add(path string) { s[xxh3.HashString128(path)] = struct{}{} }
+
+func (s pathSet) has(path string) bool {
+	_, ok := s[xxh3.HashString128(path)]
+	return ok
+}
+
+func (u *unpacker) beginLayer() {
+	u.written, u.swept = pathSet{}, pathSet{}
+	u.written.add(u.root)
 }
 
 func (u *unpacker) addLayer(r io.Reader, want v1.Hash) error {
-	u.written = map[string]bool{u.root: true}
+	u.beginLayer()
 	hash := sha256.New()
 	archive := tar.NewReader(io.TeeReader(r, hash))
 	for {
@@ -47,7 +66,7 @@ func (u *unpacker) addLayer(r io.Reader, want v1.Hash) error {
 			return err
 		}
 		if err := u.add(header, archive); err != nil {
-			return fmt.Errorf("%q: %w", header.Name, err)
+			return fmt.Errorf("%.200q: %w", header.Name, err)
 		}
 	}
 	if _, err := io.Copy(hash, r); err != nil { // the padding after the last entry
@@ -61,26 +80,37 @@ func (u *unpacker) addLayer(r io.Reader, want v1.Hash) error {
 
 // resolve returns where an entry's name leads, and its last element.
 func (u *unpacker) resolve(name string) (path, base string, err error) {
+	if len(name) > unix.PathMax {
+		return "", "", invalid("the name has over %d bytes", unix.PathMax)
+	}
 	if slices.Contains(strings.Split(name, "/"), "..") {
 		return "", "", invalid("the name %q has a \"..\" element", name)
 	}
 	dir, base := filepath.Split(filepath.Clean("/" + name))
-	parent, err := securejoin.SecureJoin(u.root, dir)
+	var files securejoin.VFS // nil is the system's own
+	if u.left.strict {
+		files = &meteredFS{root: u.root}
+	}
+	parent, err := securejoin.SecureJoinVFS(u.root, dir, files)
 	return filepath.Join(parent, base), base, err
 }
 
-// charge counts sizes as declared, since a sparse entry is small in the stream.
-func (u *unpacker) charge(files, bytes int64) error {
-	if files > u.left.MaxFiles || bytes > u.left.MaxBytes {
+// charge counts one entry, by its declared size, since a sparse one is small in the stream.
+func (u *unpacker) charge(name string, bytes int64) error {
+	if u.left.strict {
+		bytes = max(bytes, strictEntryBytes)
+		u.nameBytes += len(filepath.Base(name))
+	}
+	if u.left.MaxFiles < 1 || bytes > u.left.MaxBytes || u.nameBytes > strictNameBytes {
 		return invalid("it unpacks to more files or bytes than the limit")
 	}
-	u.left.MaxFiles -= files
+	u.left.MaxFiles--
 	u.left.MaxBytes -= max(bytes, 0)
-	return nil
+	return u.left.checkRoom(u.root)
 }
 
 func (u *unpacker) add(header *tar.Header, content io.Reader) error {
-	if err := u.charge(1, header.Size); err != nil {
+	if err := u.charge(header.Name, header.Size); err != nil {
 		return err
 	}
 	if header.Typeflag == tar.TypeXGlobalHeader {
@@ -109,34 +139,34 @@ func (u *unpacker) add(header *tar.Header, content io.Reader) error {
 		}
 		return u.hide(filepath.Join(parent, hidden))
 	}
-	u.written[path] = true
+	u.written.add(path)
 	return u.create(path, header, content)
 }
 
 // makeParent makes the directories that an archive may leave unlisted.
 func (u *unpacker) makeParent(dir string) error {
 	if info, err := os.Lstat(dir); err == nil && info.IsDir() {
-		for ; !u.written[dir]; dir = filepath.Dir(dir) {
-			u.written[dir] = true
+		for ; !u.written.has(dir); dir = filepath.Dir(dir) {
+			u.written.add(dir)
 		}
 		return nil
 	}
 	if err := u.makeParent(filepath.Dir(dir)); err != nil {
 		return err
 	}
-	if err := u.charge(1, 0); err != nil {
+	if err := u.charge(dir, 0); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
-	u.written[dir] = true
+	u.written.add(dir)
 	return os.Chmod(dir, 0o755) // whatever the umask
 }
 
 // hide removes what earlier layers left at path and beneath it.
 func (u *unpacker) hide(path string) error {
-	if !u.written[path] {
+	if !u.written.has(path) {
 		return os.RemoveAll(path)
 	}
 	if info, err := os.Lstat(path); err != nil || !info.IsDir() {
@@ -146,6 +176,10 @@ func (u *unpacker) hide(path string) error {
 }
 
 func (u *unpacker) hideChildren(dir string) error {
+	if u.swept.has(dir) {
+		return nil
+	}
+	u.swept.add(dir)
 	children, err := os.ReadDir(dir)
 	if err != nil {
 		return err
@@ -172,7 +206,7 @@ func (u *unpacker) create(path string, header *tar.Header, content io.Reader) er
 	case tar.TypeDir:
 		err = os.Mkdir(path, 0o700)
 	case tar.TypeReg, tar.TypeGNUSparse:
-		err = createFile(path, sparing{content, u.root, u.left.ReserveBytes})
+		err = createFile(path, sparing{content, u.root, u.left})
 	case tar.TypeSymlink:
 		err = os.Symlink(header.Linkname, path)
 	case tar.TypeFifo:

@@ -1,0 +1,92 @@
+package image
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultMaxBytes = 32 << 30
+	defaultMaxFiles = 1 << 20
+)
+
+// Limits bounds what one image may unpack to, over all its layers. Too low
+// refuses honest images; too high lets a small pack fill the disk.
+type Limits struct {
+	MaxBytes int64 // zero means 32 GiB
+	MaxFiles int64 // zero means about a million
+	// ReserveBytes of the disk are left free, whatever the others allow. If it is
+	// not zero, so are a twentieth of the disk's inodes.
+	ReserveBytes int64
+
+	// strict adds the limits below. They apply when a tenant first sends an image, so
+	// one that a cluster already has can always be repaired and passed between nodes.
+	strict bool
+}
+
+// What an image from a tenant may cost, apart from its size.
+const (
+	strictConfigBytes = 1 << 20
+	strictWindowBytes = 8 << 20
+	// strictEntryBytes is the least that each entry counts for, since it takes an inode and perhaps a block.
+	strictEntryBytes = 4096
+	// strictNameBytes is for the last elements of all names. A directory is listed in memory.
+	strictNameBytes = 32 << 20
+	// strictLookupBytes is for all the paths and links that are read to resolve one
+	// name. A name of 400 bytes in 40 elements takes half of it.
+	strictLookupBytes = 16 << 10
+)
+
+func (l Limits) configBytes() int64 {
+	if l.strict {
+		return strictConfigBytes
+	}
+	return maxConfigBytes
+}
+
+func (l Limits) windowBytes() uint64 {
+	if l.strict {
+		return strictWindowBytes
+	}
+	return maxWindowBytes
+}
+
+// checkRoom returns an error if the disk that holds dir is down to its reserve.
+func (l Limits) checkRoom(dir string) error {
+	var stat unix.Statfs_t
+	if l.ReserveBytes > 0 && unix.Statfs(dir, &stat) == nil && (int64(stat.Bavail)*stat.Bsize < l.ReserveBytes || stat.Ffree < stat.Files/20) {
+		return errors.New("the node's disk has no room for the image")
+	}
+	return nil
+}
+
+// meteredFS resolves one name under a root, and fails past strictLookupBytes.
+type meteredFS struct {
+	root      string
+	usedBytes int
+}
+
+func (m *meteredFS) Lstat(path string) (fs.FileInfo, error) {
+	if err := m.charge(len(path) - len(m.root)); err != nil {
+		return nil, err
+	}
+	return os.Lstat(path)
+}
+
+func (m *meteredFS) Readlink(path string) (string, error) {
+	target, err := os.Readlink(path)
+	if err != nil {
+		return "", err
+	}
+	return target, m.charge(len(target))
+}
+
+func (m *meteredFS) charge(bytes int) error {
+	if m.usedBytes += bytes; m.usedBytes > strictLookupBytes {
+		return invalid("the path is too long or too deep, with the symbolic links in it")
+	}
+	return nil
+}

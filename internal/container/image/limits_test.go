@@ -1,0 +1,48 @@
+package image
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func numbered(count int, pattern string) (entries []entry) {
+	for i := range count {
+		entries = append(entries, file(fmt.Sprintf(pattern, i), ""))
+	}
+	return entries
+}
+
+func TestATenantsCostlyImageIsRefusedAndAStoredOneIsNot(t *testing.T) {
+	long := strings.Repeat(strings.Repeat("d", 250)+"/", 14)
+	for kind, img := range map[string]v1.Image{
+		"a long link":   imageOf(t, v1.Config{}, tarOf(t, append([]entry{symlink("l", long)}, numbered(10, "l/%d")...)...)),
+		"a deep path":   imageOf(t, v1.Config{}, tarOf(t, file(strings.Repeat("d/", 200)+"f", ""))),
+		"empty files":   imageOf(t, v1.Config{}, tarOf(t, numbered(1100, "%d")...)),
+		"a long config": imageOf(t, v1.Config{Env: []string{strings.Repeat("x", strictConfigBytes)}}),
+	} {
+		store := openStore(t, t.TempDir(), Limits{})
+		digest, pack := packOf(t, img)
+		if err := store.PutWithin(digest, bytes.NewReader(pack), 4<<20); !errors.Is(err, ErrInvalid) || len(store.slots) > 0 {
+			t.Errorf("%s gave %v, and left %d slots", kind, err, len(store.slots))
+		}
+		check(t, store.Put(digest, bytes.NewReader(pack)))
+	}
+}
+
+func TestRepeatedWhiteoutsCostNoMoreThanOne(t *testing.T) {
+	layer := tarOf(t, append(numbered(1000, "d/%d"), slices.Repeat([]entry{file("d/"+opaqueWhiteout, ""), file(".wh.d", "")}, 500)...)...)
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, layer))
+	store := openStore(t, t.TempDir(), Limits{})
+	testkit.Cost{CPU: 10 * time.Second, AllocatedBytes: 128 << 20}.Bound(t, func() {
+		check(t, store.PutWithin(digest, bytes.NewReader(pack), 1<<30))
+	})
+}
