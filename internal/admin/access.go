@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -9,13 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
-)
-
-const (
-	// maxTenantCalls bounds the calls that one tenant has running at a node.
-	maxTenantCalls = 64
-	// tokenRecheck is how long a call may outlive its token.
-	tokenRecheck = time.Second
 )
 
 // Caller is who made a request. The zero Caller may do nothing.
@@ -96,26 +90,42 @@ func (s *Server) Identify(token string) (Caller, error) {
 	return Caller{}, errorf(Unauthorized, "the token is not this cluster's, or has expired or been revoked")
 }
 
+// serve is the way in for every call. It finds who the caller is, and holds the
+// call to that caller's limits.
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	caller, err := s.Identify(tokenOf(r))
+	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
+	switch {
+	case err != nil:
+		s.serveStranger(w, r, s.mux)
+	case caller.Operator:
+		watch(w, r, s.mux, usualPatience)
+	default:
+		s.serveTenant(w, r, s.mux, tokenOf(r))
+	}
+}
+
+func tokenOf(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
 // guard serves a route to those whom it is for.
 func (s *Server) guard(to route) http.Handler {
-	if to.audience == public {
-		return to.handler
-	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		caller, err := s.Identify(token)
-		if err != nil {
+		var err error
+		switch caller := callerOf(r.Context()); {
+		case caller.Operator || to.audience == public:
+		case caller == Caller{}:
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			writeError(w, err)
-			return
+			_, err = s.Identify(tokenOf(r))
+			err = cmp.Or[error](err, catalog.ErrNotLoaded) // the token has only just become known
+		default:
+			err = s.authorize(caller, to.audience, r)
 		}
-		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
-		if caller.Operator {
-			to.handler.ServeHTTP(w, r)
-		} else if err := s.authorize(caller, to.audience, r); err != nil {
+		if err != nil {
 			writeError(w, err)
 		} else {
-			s.serveTenant(w, r, to.handler, token)
+			to.handler.ServeHTTP(w, r)
 		}
 	})
 }
@@ -140,42 +150,5 @@ func (s *Server) authorize(caller Caller, audience audience, r *http.Request) er
 	}
 }
 
-// serveTenant bounds a tenant's calls, and ends a long one when its token does.
-func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler http.Handler, token string) {
-	caller := callerOf(r.Context())
-	defer s.countCall(caller.Tenant, -1)
-	if s.countCall(caller.Tenant, +1) > maxTenantCalls {
-		writeError(w, errorf(Unavailable, "%s has %d calls running at this node already", caller, maxTenantCalls))
-		return
-	}
-	ctx, cancel := context.WithCancelCause(r.Context())
-	defer cancel(nil)
-	go func() {
-		for tick := time.Tick(tokenRecheck); ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-tick:
-				if _, err := s.Identify(token); err != nil {
-					cancel(err)
-				}
-			}
-		}
-	}()
-	handler.ServeHTTP(w, r.WithContext(ctx))
-}
-
-func (s *Server) countCall(name id.Tenant, change int) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	running := s.calls[name] + change
-	if s.calls[name] = running; running == 0 {
-		delete(s.calls, name)
-	}
-	return running
-}
-
 // owns is [Caller.Owns] by a service's name.
-func (s *Server) owns(caller Caller, name string) bool {
-	service, _ := s.Catalog.Service(name)
-	return caller.Owns(service)
-}
+func (s *Server) owns(caller Caller, name string) bool { return caller.is(s.Catalog.Owner(name)) }

@@ -25,7 +25,7 @@ import (
 
 const (
 	shop   = "name: shop\nimage: x\nport: 80\nstate: /data\n"
-	digest = "sha256:1"
+	digest = "sha256:1111111111111111111111111111111111111111111111111111111111111111"
 	packed = "a packed image"
 )
 

@@ -3,15 +3,23 @@ package admin
 import (
 	"cmp"
 	"context"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
 const namesPerService = 10
+
+var digestPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
+
+// numberPattern matches a host that browsers read as an IPv4 address.
+var numberPattern = regexp.MustCompile(`\.([0-9]+|0x[0-9a-f]*)$`)
 
 // admit decides whether the caller may deploy a spec. It returns the spec as its
 // tenant's terms confine it, and that tenant, which is empty for the operator's
@@ -20,6 +28,9 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	declared, err := request.parseSpec()
 	if err != nil {
 		return declared, "", err
+	}
+	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
+		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}
 	caller := callerOf(ctx)
 	owner := cmp.Or(request.Tenant, caller.Tenant)
@@ -43,27 +54,46 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if declared, err = record.Confine(declared); err != nil {
 		return declared, "", errorf(Forbidden, "%v", err)
 	}
-	return declared, owner, cmp.Or(s.checkDomains(owner, declared), s.checkCount(owner, declared.Name))
+	return declared, owner, cmp.Or(s.checkHosts(record, declared), s.checkCount(owner, declared.Name))
 }
 
-func (s *Server) checkDomains(owner id.Tenant, declared spec.Spec) error {
+// checkHosts returns an error if a spec claims a host that is not its tenant's to claim.
+func (s *Server) checkHosts(owner tenant.Tenant, declared spec.Spec) error {
 	if len(declared.Hosts) == 0 {
 		return nil
 	}
+	domain, nodes, tenants := spec.CanonicalHost(s.Domain), s.Catalog.Nodes(), s.Catalog.Tenants()
 	for _, host := range declared.Hosts {
+		isNode := func(n catalog.Node) bool {
+			return slices.Contains([]string{spec.CanonicalHost(n.Addr), spec.CanonicalHost(n.Admin), spec.CanonicalHost(n.Gateway)}, host)
+		}
+		var why string
+		switch {
 		// A deleted service holds no host, but its name is still its tenant's.
-		if !strings.Contains(strings.TrimSuffix(host, "."+spec.CanonicalHost(s.Domain)), ".") {
-			return errorf(Forbidden, "the host %q is of the kind that is kept for the names of services", host)
+		case !strings.Contains(strings.TrimSuffix(host, "."+domain), "."):
+			why = "is of the kind that is kept for the names of services"
+		case host == domain || strings.HasSuffix(host, "."+domain) && !ownsUnder(domain, owner, declared.Name, host):
+			why = "is in the cluster's domain, and not under this service's own name"
+		case numberPattern.MatchString(host) || slices.ContainsFunc(nodes, isNode):
+			why = "is an IP address or a node's name"
+		case slices.ContainsFunc(tenants, func(t tenant.Tenant) bool { return t.Name != owner.Name && t.Reserves(host) }):
+			why = "is in a domain that is reserved for another tenant"
+		default:
+			continue
 		}
-	}
-	for _, other := range s.Catalog.Tenants() {
-		for _, host := range declared.Hosts {
-			if other.Name != owner && other.Reserves(host) {
-				return errorf(Forbidden, "the host %q is in a domain that is reserved for another tenant", host)
-			}
-		}
+		return errorf(Forbidden, "the host %q %s", host, why)
 	}
 	return nil
+}
+
+// ownsUnder reports whether a host in the cluster's domain lies under the service's own
+// name, or in a part of that domain that the operator has reserved for its tenant.
+func ownsUnder(domain string, owner tenant.Tenant, service, host string) bool {
+	parts := slices.DeleteFunc(slices.Clone(owner.Domains), func(part string) bool { return !strings.HasSuffix(part, "."+domain) })
+	if service != spec.NameServersLabel {
+		parts = append(parts, service+"."+domain)
+	}
+	return tenant.Terms{Domains: parts}.Reserves(host)
 }
 
 // checkCount returns an error if the tenant has no room for the named service.

@@ -3,12 +3,14 @@
 // deploy is sent straight to the node that will be the first primary.
 //
 // It speaks JSON over HTTPS, and every request, metrics and profiles included,
-// needs a bearer token: the operators', or a tenant's. Long work answers with a
+// needs a bearer token: the operators', or a tenant's. Only enrolment and the list of
+// revocations, which carry signatures, do not. Long work answers with a
 // stream of updates, one JSON object to a line, of which the last holds the
 // result or the error. A stream that ends without one has failed.
 //
 // It promises that:
 //   - a tenant reaches only its own services, since every route says whom it is for;
+//   - no caller can hold a call open by stalling, or for longer than its token lasts;
 //   - when a deploy or a delete returns, every live node has the new record;
 //   - a first deploy that fails or is interrupted leaves nothing behind. If its node
 //     dies or cannot reach the catalog, any other node clears up, at the latest
@@ -174,7 +176,7 @@ func keepAlive() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		SendPingTimeout:               2 * time.Second,
 		PingTimeout:                   8 * time.Second,
-		MaxReadFrameSize:              256 << 10,
+		MaxReadFrameSize:              64 << 10,
 		MaxReceiveBufferPerStream:     16 << 20,
 		MaxReceiveBufferPerConnection: 16 << 20,
 	}

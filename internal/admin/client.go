@@ -8,14 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -30,26 +33,26 @@ const (
 
 // Client uses a cluster's admin API through whichever node answers best.
 type Client struct {
+	// OnRevoked, if set before the first call, is told of nodes that the configuration
+	// does not list as revoked, and should.
+	OnRevoked func([]id.Node)
+
 	config credentials.ClientConfig
-	http   *http.Client
+	trust  atomic.Pointer[trust]
+
+	surveying sync.Mutex
+	surveyed  time.Time
 }
 
 // NewClient returns a client, which connects when it is first used.
 func NewClient(config credentials.ClientConfig) *Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	return &Client{config: config, http: &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: raceTimeout}).DialContext,
-		TLSClientConfig:     config.TLS(),
-		TLSHandshakeTimeout: raceTimeout,
-		Protocols:           &protocols,
-		HTTP2:               keepAlive(),
-		IdleConnTimeout:     time.Minute,
-	}}}
+	c := &Client{config: config}
+	c.trust.Store(newTrust(config))
+	return c
 }
 
 // Close closes the client's idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.trust.Load().http.CloseIdleConnections() }
 
 // lostError reports a node that could not be reached, or stopped answering.
 type lostError struct {
@@ -64,6 +67,9 @@ func (e *lostError) Unwrap() []error { return []error{&Error{Code: Unavailable},
 // pick returns the first node to say that it is fit, or else the best of those
 // that answer at all. Dead, paused and isolated nodes cost almost no time.
 func (c *Client) pick(ctx context.Context, except []string) (string, error) {
+	if err := c.surveyRevocations(ctx); err != nil {
+		return "", err
+	}
 	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(c.config.Endpoints))*raceStagger)
 	defer cancel()
 	type entrant struct {
@@ -77,13 +83,10 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 		if slices.Contains(except, endpoint.Address) {
 			continue
 		}
-		start := time.After(time.Duration(running) * raceStagger)
+		delay := time.Duration(running) * raceStagger
 		running++
 		go func() {
-			select {
-			case <-start:
-			case <-race.Done():
-			}
+			notify.Sleep(race, delay)
 			fitness, err := call[Fitness](race, c, endpoint.Address, "GET", "/v1/fitness", nil)
 			entrants <- entrant{endpoint.Address, fitness, err}
 		}()
@@ -107,9 +110,13 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 		}
 	}
 	if best.address == "" {
-		return "", cmp.Or[error](ctx.Err(), errorf(Unavailable, "no node of the cluster answers; is it up? (%v)", failure))
+		return "", noNodeAnswers(ctx, failure)
 	}
 	return best.address, nil
+}
+
+func noNodeAnswers(ctx context.Context, failure error) error {
+	return cmp.Or[error](ctx.Err(), errorf(Unavailable, "no node of the cluster answers; is it up? (%v)", failure))
 }
 
 func (f Fitness) rank() int {
@@ -220,7 +227,7 @@ func (c *Client) send(ctx context.Context, address, method, path string, body io
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
-	response, err := c.http.Do(request)
+	response, err := c.trust.Load().http.Do(request)
 	if err != nil {
 		return nil, lost(ctx, address, err)
 	}

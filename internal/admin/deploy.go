@@ -36,6 +36,9 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if err != nil {
 		return Deployed{}, err
 	}
+	if err := s.chargeCatalog(r.Context(), declared); err != nil {
+		return Deployed{}, err
+	}
 	self, _ := s.Catalog.Node(s.self)
 	if _, err := s.awaitFounder(r.Context(), declared, self.Site); err != nil {
 		return Deployed{}, err
@@ -79,7 +82,7 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
 		return err
 	}
-	if err := s.receiveImage(service, request, payload); err != nil {
+	if err := s.receiveImage(ctx, service, request, payload); err != nil {
 		return err
 	}
 	founding := replica.Founding{First: first}

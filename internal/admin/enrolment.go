@@ -11,10 +11,12 @@ import (
 
 // enrol needs no token: a request carries the authority's own signature.
 func (s *Server) enrol(r *http.Request) (enrol.Grant, error) {
-	request, _, err := readJSON[enrol.Request](r)
+	const maxBytes = 16 << 10
+	request, _, err := readJSONWithin[enrol.Request](r, maxBytes)
 	if err != nil {
 		return enrol.Grant{}, err
 	}
+	_ = r.Body.Close() // whatever follows would be buffered meanwhile
 	grant, err := s.Desk.Enrol(r.Context(), request)
 	if errors.Is(err, enrol.ErrRefused) {
 		return grant, errorf(Forbidden, "%v", err)
@@ -34,6 +36,11 @@ func (s *Server) revoke(r *http.Request) (enrol.Reach, error) {
 		return reach, errorf(Invalid, "%v", err)
 	}
 	return reach, nil
+}
+
+// revocations needs no token, since a client asks in order to learn where its token may go.
+func (s *Server) revocations(*http.Request) ([]pki.Revocation, error) {
+	return orEmpty(s.Credentials.Revocations()), nil
 }
 
 func (s *Server) catalogMembers(r *http.Request) ([]string, error) {

@@ -87,7 +87,7 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	}
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {
-		err = s.receiveImage(service, request, payload)
+		err = s.receiveImage(r.Context(), service, request, payload)
 	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
 		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
 	}
@@ -129,6 +129,9 @@ func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)
 	request, _, err := readJSON[SecretsChange](r)
 	if err != nil {
 		return Deployed{}, err
+	}
+	if len(request.Unset) > release.MaxSecrets {
+		return Deployed{}, errorf(Invalid, "a service has at most %d secrets to unset", release.MaxSecrets)
 	}
 	names := slices.Concat(slices.Sorted(maps.Keys(request.Secrets)), request.Unset)
 	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "secrets: " + strings.Join(names, ", "), Unset: request.Unset}, progress)
@@ -188,6 +191,9 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	if err != nil {
 		return Deployed{}, err
 	}
+	if err := s.chargeCatalog(ctx, service.Spec); err != nil {
+		return Deployed{}, err
+	}
 	outcome, err := s.Host.Deploy(ctx, name, request, progress)
 	if err != nil {
 		return Deployed{}, err
@@ -225,8 +231,15 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 	return service, unaware
 }
 
-func (s *Server) receiveImage(service catalog.Service, request Deployment, payload io.Reader) error {
+func (s *Server) receiveImage(ctx context.Context, service catalog.Service, request Deployment, payload io.Reader) error {
 	owner, _ := s.Catalog.Tenant(service.Tenant) // an operator has no limit but the store's
+	if owner.Exists {
+		unpacks := s.shares.of(owner.Name).unpacks
+		if err := unpacks.Acquire(ctx, 1); err != nil {
+			return context.Cause(ctx)
+		}
+		defer unpacks.Release(1)
+	}
 	packed := io.LimitReader(payload, request.ImageBytes)
 	if err := s.Images.PutWithin(request.ImageDigest, packed, owner.ImageBytes); err != nil {
 		return fmt.Errorf("store the image: %w", err)

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -22,9 +23,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // Host runs services. It is a *[replica.Host] and an *[operator.Client] together.
@@ -74,16 +77,18 @@ type Server struct {
 	self id.Node
 	mux  *http.ServeMux
 
+	strangers *fair.Pool
+	shares    shares
+
 	mu        sync.Mutex
-	deploying map[string]bool   // by name: the deploys that this node is running
-	calls     map[id.Tenant]int // how many each has running
+	deploying map[string]bool // by name: the deploys that this node is running
 	// heldImages has the digest of each deploy over a ready service that this node is running.
 	heldImages []string
 }
 
 // NewServer returns a server, which at once answers its peers.
 func NewServer(config Config) *Server {
-	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool), calls: make(map[id.Tenant]int)}
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool), strangers: fair.NewPool(maxStrangersCalls)}
 	s.handlePeers()
 	for pattern, route := range s.routes() {
 		s.mux.Handle(pattern, s.guard(route))
@@ -127,6 +132,7 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/services/{name}/secrets":   forOwner(stream(s.changeSecrets)),
 
 		"POST " + enrol.Path:      forAnyone(answer(s.enrol)),
+		"GET /v1/revocations":     forAnyone(answer(s.revocations)),
 		"POST /v1/revocations":    forOperator(answer(s.revoke)),
 		"GET /v1/catalog/members": forOperator(answer(s.catalogMembers)),
 
@@ -143,7 +149,7 @@ func (s *Server) routes() map[string]route {
 // HTTPServer returns a server to be started with ServeTLS and no file names.
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
-		Handler:           s.mux,
+		Handler:           http.HandlerFunc(s.serve),
 		TLSConfig:         s.Credentials.OpenTLS(),
 		HTTP2:             keepAlive(),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -221,10 +227,16 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 
 // readJSON reads the value that a body begins with, and returns what follows.
 func readJSON[T any](r *http.Request) (value T, rest io.Reader, err error) {
-	const maxBytes = 2 << 20
+	return readJSONWithin[T](r, 2<<20)
+}
+
+func readJSONWithin[T any](r *http.Request, maxBytes int64) (value T, rest io.Reader, err error) {
 	decoder := json.NewDecoder(io.LimitReader(r.Body, maxBytes))
 	if err := decoder.Decode(&value); err != nil {
-		return value, nil, errorf(Invalid, "the request is not the JSON that was expected: %v", err)
+		if ended, ok := errors.AsType[*Error](err); ok {
+			return value, nil, ended
+		}
+		return value, nil, errorf(Invalid, "the request is not the JSON, of up to %s, that was expected: %v", spec.FormatSize(maxBytes), err)
 	}
 	return value, io.MultiReader(decoder.Buffered(), r.Body), nil
 }

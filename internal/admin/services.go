@@ -72,9 +72,10 @@ func (s *Server) list(r *http.Request) ([]Summary, error) {
 	if !s.Catalog.Loaded() {
 		return nil, catalog.ErrNotLoaded
 	}
-	summaries := []Summary{}
-	for _, service := range s.Catalog.Services() {
-		if service.State != catalog.Deleted && callerOf(r.Context()).Owns(service) {
+	// Only the caller's own records are unpacked, so the work does not grow with its neighbours'.
+	caller, summaries := callerOf(r.Context()), []Summary{}
+	for _, service := range s.Catalog.Select(func(b catalog.Brief) bool { return caller.is(b.Tenant) }) {
+		if service.State != catalog.Deleted {
 			summaries = append(summaries, s.summarize(service))
 		}
 	}
@@ -138,6 +139,9 @@ func (s *Server) change(r *http.Request, progress func(operator.Progress)) (stat
 	if err := checkSite(service.Spec, s.Catalog.Nodes(), request.Site); err != nil {
 		return status.Service{}, err
 	}
+	if err := s.chargeCatalog(r.Context(), service.Spec); err != nil {
+		return status.Service{}, err
+	}
 	if err := s.Host.Change(r.Context(), service.ID.Name, request, progress); err != nil {
 		return status.Service{}, err
 	}
@@ -151,6 +155,9 @@ func (s *Server) recover(r *http.Request) (status.Service, error) {
 	}
 	plan, _, err := readJSON[operator.Recovery](r)
 	if err != nil {
+		return status.Service{}, err
+	}
+	if err := s.chargeCatalog(r.Context(), service.Spec); err != nil {
 		return status.Service{}, err
 	}
 	name := service.ID.Name

@@ -179,7 +179,7 @@ func (c *Client) DeleteTenant(ctx context.Context, name id.Tenant) error {
 // CreateToken returns a new token, and a configuration that uses it.
 func (c *Client) CreateToken(ctx context.Context, name id.Tenant, request TokenRequest) (IssuedToken, credentials.ClientConfig, error) {
 	issued, err := order[IssuedToken](ctx, c, "POST", tenantPath(name)+"/tokens", request)
-	return issued, credentials.ClientConfig{Endpoints: c.config.Endpoints, CA: c.config.CA, Token: issued.Secret}, err
+	return issued, credentials.ClientConfig{Endpoints: c.config.Endpoints, CA: c.config.CA, Token: issued.Secret, Revoked: c.trust.Load().revoked}, err
 }
 
 // RevokeToken returns once no live node admits the token of that ID.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -184,11 +185,17 @@ func withCluster(run func(*cobra.Command, *admin.Client, []string) error) func(*
 }
 
 func connect(cmd *cobra.Command) (*admin.Client, error) {
-	_, config, err := loadConfig(cmd)
+	path, config, err := loadConfig(cmd)
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(config), nil
+	client := admin.NewClient(config)
+	client.OnRevoked = func(nodes []id.Node) {
+		if err := credentials.RecordRevoked(path, nodes); err != nil {
+			note(cmd, "The operator has revoked %v. List them under `revoked` in %s, which could not be changed: %v", nodes, path, err)
+		}
+	}
+	return client, nil
 }
 
 func loadConfig(cmd *cobra.Command) (path string, config credentials.ClientConfig, err error) {

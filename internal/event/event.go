@@ -80,10 +80,10 @@ func Open(dir string, node id.Node, logger *slog.Logger) *Log {
 // Record adds an event about the service of that name, or about the node if
 // the name is empty.
 func (l *Log) Record(service, kind, message string) {
-	l.logger.Info(message, "event", kind, "service", service)
 	if len(message) > maxMessageBytes {
 		message = strings.ToValidUTF8(message[:maxMessageBytes], "") + "…"
 	}
+	l.logger.Info(message, "event", kind, "service", service)
 	l.mu.Lock()
 	l.events = newest(append(l.events, Event{time.Now().UTC(), l.node, service, kind, message}), maxEvents)
 	l.unsaved = min(l.unsaved+1, maxEvents)

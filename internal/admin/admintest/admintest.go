@@ -38,9 +38,10 @@ type Cluster struct {
 
 // Node is one admin server and its parts.
 type Node struct {
-	Catalog *catalog.Catalog
-	Images  *Images
-	Traffic traffic.Meter
+	Credentials *credentials.Node
+	Catalog     *catalog.Catalog
+	Images      *Images
+	Traffic     traffic.Meter
 	// LoseCatalog cuts the node off from the catalog for good.
 	LoseCatalog func()
 	// Kill silences the node, and leaves it no chance to clear up.
@@ -72,7 +73,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	events := event.Open(t.TempDir(), name, quiet)
 	t.Cleanup(events.Close)
 
-	node := &Node{Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
+	node := &Node{Credentials: issued, Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
 	testkit.Check(t, err)

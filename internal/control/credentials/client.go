@@ -99,6 +99,21 @@ func (c ClientConfig) Without(node id.Node) ClientConfig {
 	return c
 }
 
+// RecordRevoked adds nodes to those that the file at path lists as revoked.
+func RecordRevoked(path string, nodes []id.Node) error {
+	config, err := LoadClientConfig(path)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		config = config.Without(node)
+	}
+	if err := config.check(); err != nil {
+		return errors.New("all of its endpoints are revoked")
+	}
+	return config.Save(path)
+}
+
 func certPool(caPEM []byte) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(caPEM) {

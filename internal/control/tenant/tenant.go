@@ -7,6 +7,7 @@ package tenant
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,9 @@ import (
 
 // maxSavedAnswerBytes is low because an answer is in a node's memory while it is saved or replayed.
 const maxSavedAnswerBytes = 16 << 20
+
+// maxStoredSpecBytes keeps the 10,000 revisions that the catalog retains well within its 2 GiB.
+const maxStoredSpecBytes = 64 << 10
 
 // Tenant is the record of one tenant. Its slices are shared between all who
 // read the catalog's mirror, and must not be changed in place.
@@ -108,6 +112,9 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 	}
 	size("limits.ledger", &s.Limits.LedgerBytes, t.Resources.DiskBytes)
 	size("limits.saved_answer", &s.Limits.SavedAnswerBytes, maxSavedAnswerBytes)
+	if stored, err := json.Marshal(s); err != nil || len(stored) > maxStoredSpecBytes {
+		excess = append(excess, fmt.Sprintf("the spec is at most %s as it is stored", spec.FormatSize(maxStoredSpecBytes)))
+	}
 	if excess != nil {
 		return s, fmt.Errorf("%s asks for more than its tenant may: %s", s.Name, strings.Join(excess, ", "))
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +34,11 @@ func (a *Authority) Sign(purpose Purpose, statement []byte) ([]byte, error) {
 
 // Signed reports whether the authority made signature with [Authority.Sign].
 func (c *Credentials) Signed(purpose Purpose, statement, signature []byte) bool {
-	key, ok := c.authority.PublicKey.(*ecdsa.PublicKey)
+	return signedBy(c.authority, purpose, statement, signature)
+}
+
+func signedBy(authority *x509.Certificate, purpose Purpose, statement, signature []byte) bool {
+	key, ok := authority.PublicKey.(*ecdsa.PublicKey)
 	return ok && ecdsa.VerifyASN1(key, purpose.digest(statement), signature)
 }
 
@@ -50,8 +55,11 @@ func (a *Authority) Revoke(name string) (Revocation, error) {
 }
 
 // Genuine reports whether this cluster's authority made a revocation.
-func (c *Credentials) Genuine(r Revocation) bool {
-	return c.Signed(purposeRevoke, []byte(r.Name), r.Signature)
+func (c *Credentials) Genuine(r Revocation) bool { return r.SignedBy(c.authority) }
+
+// SignedBy reports whether the authority with that certificate made the revocation.
+func (r Revocation) SignedBy(authority *x509.Certificate) bool {
+	return signedBy(authority, purposeRevoke, []byte(r.Name), r.Signature)
 }
 
 type revocations struct {

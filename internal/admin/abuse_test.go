@@ -1,0 +1,150 @@
+package admin_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/enrol"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestATenantCannotClaimTheClustersHostsOrAnothersNames(t *testing.T) {
+	f, terms := start(t), tenant.DefaultTerms()
+	terms.Domains = []string{"mallory.localhost"}
+	mallory, _ := f.asTenant("mallory", terms)
+	for host, words := range map[string]string{
+		"login.shop.localhost": "cluster's domain", "a.ns.localhost": "cluster's domain", "x.notstall.localhost": "cluster's domain",
+		"192.0.2.1": "IP address", "0x7f.0x1": "IP address",
+	} {
+		wantError(t, mallory.deployNamed("stall", "hosts: ["+host+"]"), admin.Forbidden, words)
+	}
+	wantError(t, mallory.deployNamed("ns", "hosts: [a.ns.localhost]"), admin.Forbidden, "cluster's domain")
+	check(t, mallory.deployNamed("stall", "hosts: [api.stall.localhost, www.mallory.localhost, 1.example]"))
+}
+
+func TestATenantCannotFillTheCatalog(t *testing.T) {
+	f := start(t)
+	alice, _ := f.asTenant("alice", tenant.DefaultTerms())
+	mallory, _ := f.asTenant("mallory", tenant.DefaultTerms())
+	request := admin.Deployment{Spec: shop, ImageDigest: digest + strings.Repeat("1", 1<<20)}
+	_, err := mallory.client.Deploy(t.Context(), "shop", request, io.NewSectionReader(nil, 0, 0), nil, nil)
+	wantError(t, err, admin.Invalid, "64 hexadecimal digits")
+	wantError(t, mallory.deployNamed("stall", "env: {A: "+strings.Repeat("<", 20<<10)+"}"), admin.Forbidden, "at most 64KiB")
+
+	large := admin.Deployment{Spec: shop + "env: {A: " + strings.Repeat("x", 60<<10) + "}", ImageDigest: digest, Primary: "a"}
+	large.Spec = strings.Replace(large.Spec, "shop", "stall", 1)
+	await(t, "failed deploys are refused", func() bool {
+		_, err := mallory.client.Deploy(t.Context(), "stall", large, io.NewSectionReader(nil, 0, 0), nil, func(operator.Progress) {})
+		return strings.Contains(fmt.Sprint(err), "too often")
+	})
+	alice.mustDeploy("a")
+}
+
+// stall starts a call at the first node whose body never ends, and sends its answer to answers.
+func (f fixture) stall(http2 bool, token, path string, answers chan<- string) {
+	body := io.MultiReader(strings.NewReader("{"), readerFunc(func([]byte) (int, error) {
+		<-f.t.Context().Done()
+		return 0, io.EOF
+	}))
+	request := testkit.Must(http.NewRequestWithContext(context.Background(), "POST", "https://"+f.Config.Endpoints[0].Address+path, body))
+	request.Header.Set("Authorization", "Bearer "+token)
+	transport := &http.Transport{TLSClientConfig: f.Config.TLS(), ForceAttemptHTTP2: http2}
+	f.t.Cleanup(transport.CloseIdleConnections)
+	go func() {
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			answers <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		answers <- string(text)
+	}()
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func wantAnswers(t *testing.T, answers <-chan string, count int, words string) {
+	t.Helper()
+	await(t, "the calls have ended", func() bool { return len(answers) >= count })
+	for range count {
+		if answer := <-answers; !strings.Contains(answer, words) {
+			t.Errorf("want %q, got %q", words, answer)
+		}
+	}
+}
+
+func TestAStrangersStalledCallsAreEnded(t *testing.T) {
+	f, enrolments, others := start(t), make(chan string, 20), make(chan string, 20)
+	for i := range cap(enrolments) {
+		f.stall(i%2 == 0, "", enrol.Path, enrolments)
+		f.stall(i%2 == 0, "", []string{"/v1/plans", "/nowhere"}[i/2%2], others)
+	}
+	f.mustDeploy("a")
+	wantAnswers(t, enrolments, cap(enrolments), "too slowly")
+	wantAnswers(t, others, cap(others), "")
+}
+
+func TestAStolenTokensStalledCallsLockNobodyOutAndEndWithIt(t *testing.T) {
+	f := start(t)
+	f.Config.Endpoints = f.Config.Endpoints[:1]
+	f.client = admin.NewClient(f.Config)
+	defer f.client.Close()
+	alice, _ := f.asTenant("alice", tenant.DefaultTerms())
+	stolen, _, err := f.client.CreateToken(t.Context(), "alice", admin.TokenRequest{})
+	check(t, err)
+	const calls, admitted = 70, 16
+	answers := make(chan string, calls)
+	for range calls {
+		f.stall(true, stolen.Secret, "/v1/plans", answers)
+	}
+	wantAnswers(t, answers, calls-admitted, "too many calls")
+	alice.mustDeploy("a")
+	check(t, alice.client.RevokeToken(t.Context(), "alice", stolen.ID))
+	wantAnswers(t, answers, admitted, "revoked")
+}
+
+func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	var leaked atomic.Bool
+	thief := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		leaked.CompareAndSwap(false, r.Header.Get("Authorization") != "")
+		_, _ = io.WriteString(w, `[{"name": "a", "signature": "Zm9yZ2Vk"}]`)
+	})}
+	stolen := testkit.Must(credentials.LoadNode(f.Etcd.Issue("stolen")))
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	thief.TLSConfig = stolen.OpenTLS()
+	testkit.Run(t, func(ctx context.Context) {
+		context.AfterFunc(ctx, func() { _ = thief.Close() })
+		_ = thief.ServeTLS(listener, "", "") // it ends only by being closed
+	})
+	revocation := testkit.Must(f.Etcd.Authority.Issuer.Revoke("stolen"))
+	for _, node := range f.Nodes {
+		testkit.Must(node.Credentials.Honour(revocation))
+	}
+
+	// The thief answers at most of the addresses, and first.
+	endpoints := slices.Repeat([]credentials.Endpoint{{Node: "stolen", Address: listener.Addr().String()}}, 6)
+	client := admin.NewClient(credentials.ClientConfig{Endpoints: append(endpoints, f.Config.Endpoints...), CA: f.Config.CA, Token: token.Secret})
+	defer client.Close()
+	var learned []id.Node
+	client.OnRevoked = func(nodes []id.Node) { learned = nodes }
+	if _, err := client.List(t.Context()); err != nil || leaked.Load() || !slices.Equal(learned, []id.Node{"stolen"}) {
+		t.Errorf("got %v; the token leaked: %v; the client learned of %v", err, leaked.Load(), learned)
+	}
+}

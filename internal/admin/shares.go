@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// What callers other than operators may have of one node's API.
+const (
+	// maxStrangersCalls is for all callers without a valid token, shared fairly by address.
+	maxStrangersCalls = 1024
+	// Calls are counted by token, so that a stolen one cannot keep its tenant from
+	// revoking it. A call with a body can hold a connection's whole receive buffer.
+	maxTokenCalls, maxTokenBodies = 64, 16
+	// maxTenantUnpacks is how many of a tenant's images are unpacked at once. The others wait.
+	maxTenantUnpacks = 2
+	// etcd keeps every revision of a record until it next compacts, which is minutes
+	// away. So each change is charged the size of the spec, against this allowance.
+	catalogBytesPerSecond, catalogBurstBytes = 16 << 10, 1 << 20
+
+	// tokenRecheck is how long a call may outlive its token.
+	tokenRecheck = time.Second
+)
+
+// serveStranger serves a call that has no valid token.
+func (s *Server) serveStranger(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	client := exchange.ClientAt(r.RemoteAddr)
+	if !s.strangers.Take(client, 1) {
+		panic(http.ErrAbortHandler) // even writing a refusal could keep us waiting
+	}
+	defer s.strangers.Give(client, 1)
+	watch(w, r, handler, strangersPatience)
+}
+
+// serveTenant bounds a token's calls, and ends them when the token ends.
+func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler http.Handler, token string) {
+	call := running{calls: 1}
+	if r.Method != http.MethodGet && r.ContentLength != 0 {
+		call.bodies = 1
+	}
+	if !s.shares.begin(token, call) {
+		s.serveStranger(w, r, refuse(errorf(Unavailable,
+			"this token has too many calls running at this node; it may have %d, of which %d may change something", maxTokenCalls, maxTokenBodies)))
+		return
+	}
+	defer s.shares.end(token, call)
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	go func() {
+		for tick := time.Tick(tokenRecheck); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-tick:
+				if _, err := s.Identify(token); err != nil {
+					cancel(err)
+				}
+			}
+		}
+	}()
+	watch(w, r.WithContext(ctx), handler, usualPatience)
+}
+
+func refuse(err error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeError(w, err) })
+}
+
+// chargeCatalog returns an error if the caller is a tenant that has lately had too
+// much written to the catalog. It comes before each change to a service's record.
+func (s *Server) chargeCatalog(ctx context.Context, stored spec.Spec) error {
+	caller := callerOf(ctx)
+	if caller.Operator {
+		return nil
+	}
+	encoded, err := json.Marshal(stored)
+	if err == nil && !s.shares.of(caller.Tenant).catalog.AllowN(time.Now(), min(len(encoded), catalogBurstBytes)) {
+		err = errorf(Unavailable, "%s is changing its services too often; try again in a few seconds", caller)
+	}
+	return err
+}
+
+// shares holds what tenants are using now. The zero value is ready.
+type shares struct {
+	mu      sync.Mutex
+	tokens  map[string]running
+	tenants map[id.Tenant]*tenantShare
+}
+
+type running struct{ calls, bodies int }
+
+type tenantShare struct {
+	unpacks *semaphore.Weighted
+	catalog *rate.Limiter
+}
+
+func (s *shares) begin(token string, call running) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := running{s.tokens[token].calls + call.calls, s.tokens[token].bodies + call.bodies}
+	if now.calls > maxTokenCalls || now.bodies > maxTokenBodies {
+		return false
+	}
+	if s.tokens == nil {
+		s.tokens = map[string]running{}
+	}
+	s.tokens[token] = now
+	return true
+}
+
+func (s *shares) end(token string, call running) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tokens[token] = (running{s.tokens[token].calls - call.calls, s.tokens[token].bodies - call.bodies}); s.tokens[token].calls == 0 {
+		delete(s.tokens, token)
+	}
+}
+
+func (s *shares) of(name id.Tenant) *tenantShare {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tenants == nil {
+		s.tenants = map[id.Tenant]*tenantShare{}
+	}
+	if s.tenants[name] == nil {
+		s.tenants[name] = &tenantShare{semaphore.NewWeighted(maxTenantUnpacks), rate.NewLimiter(catalogBytesPerSecond, catalogBurstBytes)}
+	}
+	return s.tenants[name]
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+)
+
+// A revoked machine still has a valid certificate, and will not admit to being
+// revoked. So before a client shows its token to any node, it asks several for the
+// revocations that they know.
+const (
+	// surveySize is how many nodes it hears, or a majority of its endpoints if that is less.
+	surveySize = 3
+	// surveyGrace is how long it waits for the others once one has answered.
+	surveyGrace = 2 * time.Second
+	// surveyLifetime is how long a client that keeps running goes by the result.
+	surveyLifetime = 30 * time.Second
+
+	maxRevocationsBytes = 4 << 20
+)
+
+// trust is a list of revoked nodes, and connections that lead to none of them.
+type trust struct {
+	revoked []id.Node
+	http    *http.Client
+}
+
+func newTrust(config credentials.ClientConfig) *trust {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	// A redirect could lead a token, or a survey, away from the connection that was checked.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &trust{config.Revoked, &http.Client{CheckRedirect: stay, Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: raceTimeout}).DialContext,
+		TLSClientConfig:     config.TLS(),
+		TLSHandshakeTimeout: raceTimeout,
+		Protocols:           &protocols,
+		HTTP2:               keepAlive(),
+		IdleConnTimeout:     time.Minute,
+	}}}
+}
+
+// surveyRevocations brings the client's list of revoked nodes up to date.
+func (c *Client) surveyRevocations(ctx context.Context) error {
+	c.surveying.Lock()
+	defer c.surveying.Unlock()
+	if time.Since(c.surveyed) < surveyLifetime {
+		return nil
+	}
+	known := c.trust.Load()
+	news, err := known.survey(ctx, c.config.Endpoints)
+	if err != nil {
+		return err
+	}
+	if c.surveyed = time.Now(); len(news) > 0 {
+		c.trust.Store(newTrust(credentials.ClientConfig{CA: c.config.CA, Revoked: slices.Concat(known.revoked, news)}))
+		known.http.CloseIdleConnections()
+		if c.OnRevoked != nil {
+			c.OnRevoked(news)
+		}
+	}
+	return nil
+}
+
+// survey returns the revoked nodes that t does not list.
+func (t *trust) survey(ctx context.Context, endpoints []credentials.Endpoint) (news []id.Node, failure error) {
+	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(endpoints))*raceStagger)
+	defer cancel()
+	reports := make(chan report, len(endpoints))
+	for i, endpoint := range endpoints {
+		go func() {
+			notify.Sleep(race, time.Duration(i/surveySize)*raceStagger)
+			reports <- t.askRevocations(race, endpoint.Address)
+		}()
+	}
+	heard := map[id.Node]bool{}
+	for range endpoints {
+		r := <-reports
+		if r.err != nil {
+			failure = cmp.Or(failure, r.err)
+			continue
+		}
+		if len(heard) == 0 {
+			defer time.AfterFunc(surveyGrace, cancel).Stop()
+		}
+		heard[r.from], news = true, append(news, r.revoked...)
+		if len(heard) >= min(surveySize, len(endpoints)/2+1) {
+			break
+		}
+	}
+	if len(heard) == 0 || ctx.Err() != nil {
+		return nil, noNodeAnswers(ctx, failure)
+	}
+	slices.Sort(news)
+	return slices.Compact(news), nil
+}
+
+// report is one node's answer to a survey.
+type report struct {
+	from    id.Node
+	revoked []id.Node
+	err     error
+}
+
+func (t *trust) askRevocations(ctx context.Context, address string) report {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/v1/revocations", nil)
+	if err != nil {
+		return report{err: err}
+	}
+	response, err := t.http.Do(request)
+	if err != nil {
+		return report{err: lost(ctx, address, err)}
+	}
+	defer discard(response)
+	var revocations []pki.Revocation
+	if response.StatusCode == http.StatusOK { // a node of an earlier version has no list to give
+		if err := json.NewDecoder(io.LimitReader(response.Body, maxRevocationsBytes)).Decode(&revocations); err != nil {
+			return report{err: lost(ctx, address, err)}
+		}
+	}
+	chain := response.TLS.VerifiedChains[0]
+	r := report{from: id.Node(pki.Remote(*response.TLS).Name)}
+	for _, revocation := range revocations {
+		if node := id.Node(revocation.Name); !slices.Contains(t.revoked, node) && revocation.SignedBy(chain[len(chain)-1]) {
+			r.revoked = append(r.revoked, node)
+		}
+	}
+	return r
+}
