@@ -44,6 +44,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |
+| [Abuse](abuse.md) | What bounds the time and memory that an input causes? |
 | [Real apps](real-apps.md) | What did other people's apps trip over? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |

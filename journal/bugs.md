@@ -499,3 +499,6 @@ Regression test: `TestWritesThatTheAppNeverAnswersCostOtherClientsNothing`.
 ## reader: answers came from the reader's own stores through mmap
 
 See [tampering.md](tampering.md). **Tests:** `TestEveryChangeByAReaderIsFound`, `TestReadersShowNoCommitOfTheirOwn`.
+
+**Inputs whose size was bounded and whose cost was not**, and other ways to harm a neighbour, have [a page of their own](abuse.md).
+Regression tests: `TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn`, and those in `internal/admin/abuse_test.go`.

@@ -11,6 +11,15 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Security
 
+- **Some things are bounded and not shared fairly:** the disk that a tenant's images take, the bandwidth of exports and `verify`, the ring of
+  events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
+  lists them. To try: a term for all of a tenant's images, and a `fair.Pool` for each of the rest.
+- A service's files and names can take as much of each copy's node's heap as `resources.disk`, up to 1 GiB. No cgroup counts it.
+- An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection with a 400
+  or 501, once for each connection that is open when its container first does so. No hidden request runs.
+- The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
+- A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
+
 ## Overload
 
 ## Failovers and moves

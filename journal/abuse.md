@@ -1,0 +1,31 @@
+# Bounding what an input costs
+
+A review found thirteen ways for a tenant, a stranger or a revoked machine to harm others. Most were one mistake: an input's size
+had a bound, and the work or memory that it caused had none. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
+now lists every input, and `testkit.Cost` lets a fuzz test bound CPU time and allocation for each one.
+
+Making that list showed more of the kind. A name from a tar header kept the whole header, up to a megabyte, alive in the volume. A GNU
+sparse entry stood for a terabyte of reading. Repeated whiteouts made an unpack quadratic. Empty directories took disk and inodes that
+no limit counted. Valid specs of 256 KiB could fill etcd as well as a long digest could. `list` and `/metrics` unpacked other tenants' records.
+
+These choices were made by reasoning, and the options were not timed against each other.
+
+**A body that the app leaves unread.** Closing the connection afterwards is too late, since the app has by then run the hidden request.
+It must be told `Connection: close` beforehand. Saying so with every body is the simplest, but costs each write a new connection.
+Keeping connections by client address does the same once there are many clients. So it is said when the body could hold a request line, and
+always once an app has failed to parse the request after a body. An app that closes with bytes unread makes the kernel reset the connection
+and drop the end of the answer. That counted as an unfinished write, which kills the app, so it now counts as an answer that was not kept.
+
+**The ledger.** Dropping the oldest answers keeps writes going, but lets one client wipe everybody's. Refusing to save a heavy client's answers
+hurts an honest one, whose newest answers are the ones that a failover needs. So a client's answers past a quarter of the budget go to a second
+series of segments, which is dropped first. A ledger that has never used it has the header that it always had.
+
+**Scattered blocks.** A separate limit on the trie's memory would refuse writes that the kernel has already accepted, which fails the mount.
+Counting the excess against the quota uses the path that already says `ENOSPC` in time. Ordinary files are charged nothing more.
+
+**Revocations.** A tenant's token went to whichever node answered first. Short-lived certificates would bound the exposure, but would make
+the cluster depend on wall clocks and on a signer being up. Clients ask several nodes first instead, without a token. It costs one round trip
+for each command, and two seconds when most of the endpoints are silent.
+
+**Old data.** The new limits are in `spec.Parse`, admission and `Store.PutWithin`, which only new input passes. Stored specs, and images that
+pass between nodes, do not meet them. A rollback or a restore is new input.
