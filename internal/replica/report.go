@@ -25,6 +25,8 @@ func (h *Host) Stats() []status.MemberStats {
 func (h *Host) report(_ context.Context, service id.Service) (r status.Report, err error) {
 	if m := h.member(service); m != nil {
 		r = m.report()
+	} else {
+		r.LastVoters = h.inquiries.LastVoters(service)
 	}
 	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
 	r.FreeBytes, r.RoomBytes, r.RTTs = h.freeBytes(), h.roomFor(service), map[id.Node]time.Duration{}

@@ -60,6 +60,8 @@ type Report struct {
 	Warnings, UnreplicatedFiles []string
 	Serving                     bool
 	CopiedBytes, TotalBytes     int64
+	// LastVoters are whom to ask instead, if the node has left the group.
+	LastVoters []id.Node
 	// Indexing is set while a copy is on its way, or its delta index is being built.
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
