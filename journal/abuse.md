@@ -14,7 +14,7 @@ These choices were made by reasoning, and the options were not timed against eac
 It must be told `Connection: close` beforehand. Saying so with every body is the simplest, but costs each write a new connection.
 Keeping connections by client address does the same once there are many clients. So it is said when the body could hold a request line, and
 always once an app has failed to parse the request after a body. An app that closes with bytes unread makes the kernel reset the connection
-and drop the end of the answer. That counted as an unfinished write, which kills the app, so it now counts as an answer that was not kept.
+and drop the end of the answer. Such a write ends in doubt, and the app goes on.
 
 **The ledger.** Dropping the oldest answers keeps writes going, but lets one client wipe everybody's. Refusing to save a heavy client's answers
 hurts an honest one, whose newest answers are the ones that a failover needs. So a client's answers past a quarter of the budget go to a second

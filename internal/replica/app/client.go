@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -31,8 +30,6 @@ var (
 	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
-
-	errCutShort = errors.New("the body of the app's answer was cut short")
 )
 
 const (
@@ -90,9 +87,8 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 	if err == nil && cn.hadBody && !reusable && failedToParse(answer) {
 		c.misreadsBodies.Store(true)
 	}
-	var sendErr error
 	select {
-	case sendErr = <-sent:
+	case sendErr := <-sent:
 		if reusable && sendErr == nil && !last && leavesInStep(req, answer) {
 			cn.hadBody = req.Body.Len() > 0
 			c.put(cn)
@@ -101,21 +97,12 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 		}
 	default:
 		_ = cn.Close()
-		sendErr = <-sent
+		<-sent //nolint:errcheck // the answer, or the lack of one, is what counts
 	}
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = ErrTimeout
-	case errors.Is(err, errCutShort) && req.Body.Len() > 0 && wasReset(errors.Join(err, sendErr)) && !c.died():
-		// The app answered and closed the connection with the body unread. The kernel
-		// then resets it, and drops what it had yet to send of the answer.
-		err = fmt.Errorf("%w: %w", ErrAnswerDropped, err)
 	}
 	return answer, err
-}
-
-func wasReset(err error) bool {
-	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 func (cn *conn) send(req *exchange.Request, last bool) error {
@@ -181,7 +168,7 @@ func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Respons
 	case req.Write && errors.Is(source.err, os.ErrDeadlineExceeded):
 		return nil, ErrEndless
 	case source.err != nil:
-		return nil, fmt.Errorf("%w: %w", errCutShort, source.err)
+		return nil, fmt.Errorf("read the app's answer: %w", source.err)
 	}
 	return nil, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
 }

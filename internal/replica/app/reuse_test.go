@@ -1,7 +1,6 @@
 package app
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -69,13 +68,5 @@ func TestOrdinaryWritesKeepTheirConnection(t *testing.T) {
 		if got, err := post(c, []byte(body)); got != "200 ok" {
 			t.Errorf("%q: got %q, %v", body, got, err)
 		}
-	}
-}
-
-// Otherwise the write would count as unfinished, and a stranger could have the app killed.
-func TestAnAnswerLostToAnUnreadBodyCountsAsFinished(t *testing.T) {
-	c := serve(t, func(*http.Request) (string, bool) { return ok[:len(ok)-1], true })
-	if _, err := post(c, make([]byte, maxInlineBytes)); !errors.Is(err, ErrAnswerDropped) {
-		t.Errorf("got %v", err)
 	}
 }
