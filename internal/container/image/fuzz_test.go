@@ -2,6 +2,8 @@ package image
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,5 +71,19 @@ func FuzzLayer(f *testing.F) {
 		}
 		check(t, os.RemoveAll(root))
 		wantFiles(t, outside, map[string]string{"secret": "secret"})
+	})
+}
+
+// FuzzImage sends each image under its true digest, as a tenant would.
+func FuzzImage(f *testing.F) {
+	const layers = `"rootfs": {"diff_ids": ["sha256:0000000000000000000000000000000000000000000000000000000000000000"]}`
+	f.Add([]byte("{"+layers+"}"), tarOf(f, dir("a"), symlink("l", "a"), file("l/b", "hello"), file("a/"+opaqueWhiteout, "")))
+	f.Add([]byte(`{"history": [`+strings.Repeat("{},", 300_000)+"{}]}"), []byte{})
+	f.Fuzz(func(t *testing.T, config, layer []byte) {
+		pack, tree := sections(t, config, layer), &unpacker{root: t.TempDir(), left: fuzzLimits}
+		fuzzCost.Bound(t, func() {
+			// A layer is unpacked before its hash is known, and refusing it is fine.
+			_, _ = readPack(bytes.NewReader(pack), fmt.Sprintf("sha256:%x", sha256.Sum256(config)), fuzzLimits, tree.addLayer)
+		})
 	})
 }
