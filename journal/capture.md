@@ -86,17 +86,33 @@ the earlier figures are from reading the code). A release follows each, in the b
 |---|---|---|
 | cold, on either kind of mount | 4: lookup, open, read, flush | 1.05: open |
 | warm, on a reader's | 2: open, flush | 1: open |
-| warm, on a primary's | 3: open, getattr, flush | 2: open, getattr |
+| warm, on a primary's | 3: open, getattr, flush | 1.03: open |
 
 - **Lookups.** After eight first lookups in a directory, the flusher lists it, and is answered with the attributes of the next 512 entries.
   Answering the app's own listings in that way would not have helped, because this app never lists.
+- **Getattrs.** Under the writeback cache every close makes the kernel forget the file's count of blocks, so the next `fstat` asks again.
+  Eight of those in a directory bring on the same listing.
 - **Reads.** A file of up to 32 KiB is stored in the page cache before its first open is answered.
 - **Flushes** served only to tell whether the holder of an `flock` had closed its file. A lock is now refused once the mount has been idle for
   an instant, which shows that no release is on its way.
 
-**What is left.** Under the writeback cache every close makes the kernel forget the file's count of blocks, so the next `fstat` asks again, whatever
-the server says. Opens could be left to the kernel altogether, but only for a whole mount, and a cut needs them: they say which files can have dirty pages.
-`syncfs` is no substitute, because it does not wait on FUSE. A live reader needs them too, to know what its app has open.
+With one round trip for a cold file and two for a warm one, seed 2386459530 still failed once, on two cores of a machine with a load of 46 on 32.
+So the one that is left had to stop waiting for other processes' time slices. Microseconds for each cold file on a reader's mount, in five or six runs
+on a quiet machine (the same benchmark with 4,000 files, under `taskset`, beside three busy loops for each core):
+
+| How the server waits for the next request | 2 cores, idle | 2 cores, crowded | 8 cores, crowded |
+|---|---|---|---|
+| in the runtime's poller, as before | 96–129 | 312–1,192 | 335–2,197 |
+| blocked in `poll` | 75–89 | 275–5,359 | 226–1,361 |
+| the same, locked to its thread | 101–117 | 231–3,403 | 252–856 |
+| that thread at nice -10 | 109–125 | 438–5,664 | 213–647 |
+| that thread real-time | 108–159 | 105–578 | 113–440 |
+| that thread with a time slice of 0.1 ms (**kept**, while opens come one after another) | 94–118 | 197–441 | 174–501 |
+
+Real-time scheduling was not chosen because a tenant could then take a core from its neighbours. The short slice gives no larger share.
+
+**What is left.** Opens could be left to the kernel altogether, but only for a whole mount, and a cut needs them: they say which files can have dirty
+pages. `syncfs` is no substitute, because it does not wait on FUSE. A reader needs them too, to find its app's stores through mmap, and `flock` needs the release.
 
 ## Errors
 

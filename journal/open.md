@@ -26,6 +26,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Cost of a request
 
+- **A small file costs some 90 µs to read, even when warm,** which is about ten times as much as on a plain directory, against a target of three. All of it is
+  the one round trip for the open ([why it is still made](capture.md#round-trips-for-a-small-file)). To try: leave opens to the kernel, and learn of
+  dirty files from the `writeback` tracepoints.
+
 ## Placement and the main job
 
 ## Apps that are not supported yet

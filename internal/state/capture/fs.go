@@ -193,6 +193,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if !status.Ok() {
 		return status
 	}
+	fs.noteGetAttr(volume.Inode(in.NodeId))
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
 	if fs.opts.Follow && errors.Is(err, syscall.ENOENT) {
 		return errLookAgain

@@ -39,6 +39,9 @@ func (fs *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.flocks.Release(in.NodeId, in.Fh)
 	fs.nodes.release(in.Fh)
+	if !fs.opts.Follow {
+		fs.nodes.withNode(volume.Inode(in.NodeId), func(n *node) { n.staleAttrs = true })
+	}
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {

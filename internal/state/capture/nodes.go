@@ -38,6 +38,7 @@ type node struct {
 	displaced bool         // an advance has taken a name from it since
 
 	everOpened bool      // by the app, so the kernel may have pages that the view lacks
+	staleAttrs bool      // it has been closed since the kernel was last told them
 	cursor     dirCursor // of a directory
 }
 
@@ -136,6 +137,13 @@ func (t *nodeTable) path(inode volume.Inode) string {
 		found = path.Join(n.name, found)
 	}
 	return found
+}
+
+// refresh notes that the kernel is being told a file's attributes. It reports whether
+// they were stale, and where the file was last found.
+func (t *nodeTable) refresh(inode volume.Inode) (dir volume.Inode, wasStale bool) {
+	t.withNode(inode, func(n *node) { dir, wasStale, n.staleAttrs = n.dir, n.staleAttrs, false })
+	return dir, wasStale
 }
 
 // withNode calls use on a node that the kernel knows.

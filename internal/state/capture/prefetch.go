@@ -11,12 +11,13 @@ import (
 )
 
 // The first read of a small file would cost the app three round trips: a lookup, an
-// open and a read. Prefetching leaves only the open.
+// open and a read. A later one would cost an open and a getattr, because under the writeback
+// cache the kernel forgets an attribute at each close. Prefetching leaves only the open.
 const (
-	// After lookupsPerBatch files of one directory have been looked up for the first
-	// time, the kernel is given the next batchEntries of its entries. Their ratio bounds
-	// the work and memory that are wasted on an app which wanted no more.
-	lookupsPerBatch, batchEntries = 8, 512
+	// After the kernel has asked about missesPerBatch files of one directory, it is given
+	// whatever it lacks of the next batchEntries. Their ratio bounds the work and memory that
+	// are wasted on an app which wanted no more. Fewer than minOffered are not worth a listing.
+	missesPerBatch, batchEntries, minOffered = 8, 512, 16
 	// A file of up to maxSmallFileBytes is put in the page cache when it is first opened.
 	maxSmallFileBytes = 32 << 10
 	// An open that took slowOpen had to wait for the disk, so the next one gets a goroutine.
@@ -35,20 +36,30 @@ type prefetcher struct {
 
 // dirCursor is how far a directory has been prefetched.
 type dirCursor struct {
-	lookups int
-	after   string
+	misses int
+	after  string
 }
 
 // noteLookup counts a lookup in dir, if the kernel did not have the file.
 func (fs *fileSystem) noteLookup(dir, file volume.Inode) {
-	if _, known := fs.nodes.get(file); known {
-		return
+	if _, known := fs.nodes.get(file); !known {
+		fs.noteMiss(dir)
 	}
+}
+
+// noteGetAttr counts a getattr, if a close made it necessary.
+func (fs *fileSystem) noteGetAttr(file volume.Inode) {
+	if dir, stale := fs.nodes.refresh(file); stale {
+		fs.noteMiss(dir)
+	}
+}
+
+func (fs *fileSystem) noteMiss(dir volume.Inode) {
 	fs.nodes.withNode(dir, func(n *node) {
-		if n.cursor.lookups++; n.cursor.lookups%lookupsPerBatch == 0 {
+		if n.cursor.misses++; n.cursor.misses%missesPerBatch == 0 {
 			select {
 			case fs.prefetch.due <- dir:
-			default: // later lookups will ask again
+			default: // later misses will ask again
 			}
 		}
 	})
@@ -61,16 +72,14 @@ func (m *Mount) prefetchNames() {
 		case <-m.closing:
 			return
 		case dir := <-m.fs.prefetch.due:
-			m.flushMu.Lock() // which keeps an advance from overtaking the listing
-			if err := m.offer(dir, m.fs.nextBatch(dir)); err != nil {
-				m.fs.opts.Logger.Debug("prefetching a directory", "error", err) // the next pass meets whatever is wrong
+			if batch := m.fs.nextBatch(dir); len(batch) >= minOffered {
+				m.offer(dir, batch)
 			}
-			m.flushMu.Unlock()
 		}
 	}
 }
 
-// nextBatch moves a directory's cursor on, and returns the entries passed that the kernel lacks.
+// nextBatch moves a directory's cursor on, and returns the entries passed that the kernel lacks or has stale.
 func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
 	n, _ := fs.nodes.get(dir)
 	entries, _ := fs.view.ReadDir(dir, n.cursor.after, batchEntries) // a directory that is gone has none
@@ -80,24 +89,24 @@ func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
 	}
 	fs.nodes.withNode(dir, func(n *node) { n.cursor.after = next })
 	for _, e := range entries {
-		if _, known := fs.nodes.get(e.Inode); !known {
+		if n, known := fs.nodes.get(e.Inode); !known || n.staleAttrs && n.handles == 0 {
 			batch = append(batch, e)
 		}
 	}
 	return batch
 }
 
-// offer makes the kernel cache some entries of a directory that it knows, with their
-// attributes. The caller holds flushMu.
-func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) error {
-	if len(entries) == 0 {
-		return nil
-	}
+// offer makes the kernel cache some entries of a directory that it knows, with their attributes.
+func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) {
+	m.flushMu.Lock() // which keeps an advance from overtaking the listing
+	defer m.flushMu.Unlock()
 	p := &m.fs.prefetch
 	p.mu.Lock()
 	p.offered = entries
 	p.mu.Unlock()
-	return m.link.List(uint64(dir))
+	if err := m.link.List(uint64(dir)); err != nil {
+		m.fs.opts.Logger.Debug("prefetching a directory", "error", err) // the next pass meets whatever is wrong
+	}
 }
 
 // listOffered answers the flusher's listing. The app may have changed the directory since
@@ -119,6 +128,7 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 		if err := fs.enter(attr, dir, name, entry); err != nil {
 			return fs.status(err)
 		}
+		fs.nodes.refresh(attr.Inode)
 		entry.SetAttrTimeout(cacheTime) // no advance can overtake this answer
 	}
 	return fuse.OK

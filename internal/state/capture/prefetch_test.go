@@ -39,29 +39,34 @@ func requestsDuring(m *Mount, do func()) map[string]uint64 {
 
 var kindsOfMount = map[string]Options{"primary": {Locks: true}, "reader": {Locks: true, Follow: true}}
 
-func TestAColdSmallFileCostsOneRoundTrip(t *testing.T) {
+// startOn mounts the committed version of v, with a puppet in it that has finished starting.
+func startOn(t testing.TB, v *volume.Volume, opts Options) (*Mount, *app) {
+	view := v.View()
+	t.Cleanup(view.Close)
+	m := mountView(t, view, opts)
+	if opts.Follow {
+		_, err := m.Settle()
+		check(t, err)
+	}
+	return m, startApp(t, "puppet", m.Dir())
+}
+
+func TestReadingASmallFileCostsOneRoundTrip(t *testing.T) {
 	const files = 5000
 	v := volumeOfSmallFiles(t, files)
 	for name, opts := range kindsOfMount {
 		t.Run(name, func(t *testing.T) {
-			view := v.View()
-			t.Cleanup(view.Close)
-			m := mountView(t, view, opts)
-			if opts.Follow {
-				_, err := m.Settle()
-				check(t, err)
-			}
-			app := startApp(t, "puppet", m.Dir())
-			requests := requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files}) })
-			t.Log(requests)
-			var awaited uint64
-			for op, count := range requests {
-				if op != "release" {
+			m, app := startOn(t, v, opts)
+			for _, cache := range []string{"cold", "warm"} {
+				requests := requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files}) })
+				delete(requests, "release") // the app does not wait for those
+				var awaited uint64
+				for _, count := range requests {
 					awaited += count
 				}
-			}
-			if awaited > files*3/2 {
-				t.Errorf("the app waited for %d requests to read %d files", awaited, files)
+				if awaited > files*3/2 {
+					t.Errorf("to read %d %s files, the app waited for %v", files, cache, requests)
+				}
 			}
 			sameTree(t, "the mount", app.must(call{Op: "tree"}).Tree, committedTree(t, v))
 		})
@@ -81,10 +86,7 @@ func BenchmarkSmallFiles(b *testing.B) {
 	const files = 20_000
 	v := volumeOfSmallFiles(b, files)
 	for name, opts := range kindsOfMount {
-		view := v.View()
-		b.Cleanup(view.Close)
-		m := mountView(b, view, opts)
-		app := startApp(b, "puppet", m.Dir())
+		m, app := startOn(b, v, opts)
 		for _, cache := range []string{"cold", "warm"} {
 			b.Run(name+"/"+cache, func(b *testing.B) {
 				for op, count := range requestsDuring(m, func() { app.must(call{Op: "catMany", Path: "f", Len: files, Repeat: b.N}) }) {

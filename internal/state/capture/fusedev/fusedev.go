@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -108,7 +109,7 @@ func (d *Device) InodeNotifyStoreCache(node uint64, offset int64, data []byte) f
 
 // Connected reports whether the kernel still talks to the Device. After an
 // abort, cached writes succeed and so can a flush, though it delivers nothing.
-func (d *Device) Connected() bool { return d.poll(0) == 0 }
+func (d *Device) Connected() bool { return d.poll(0, 0) == 0 }
 
 // Idle reports whether, at some instant during the call, the kernel had no request
 // queued and none was being answered, apart from those that wait for a lock or a listing.
@@ -117,17 +118,17 @@ func (d *Device) Connected() bool { return d.poll(0) == 0 }
 // read or write of it is answered. So by then every earlier close has been heard of.
 func (d *Device) Idle() bool {
 	ended := d.ended.Load()
-	return d.poll(unix.POLLIN)&unix.POLLIN == 0 && d.begun.Load() == ended
+	return d.poll(unix.POLLIN, 0)&unix.POLLIN == 0 && d.begun.Load() == ended
 }
 
-// poll returns those of the events that have come about, and any failure, without waiting.
-func (d *Device) poll(events int16) (happened int16) {
+// poll returns those of the events that have come about, and any failure. It waits for at most so long.
+func (d *Device) poll(events int16, wait time.Duration) (happened int16) {
 	happened = unix.POLLERR
 	_ = d.raw.Control(func(fd uintptr) { // a closed Device has failed
 		fds := []unix.PollFd{{Fd: int32(fd), Events: events}}
-		_, err := unix.Poll(fds, 0)
+		_, err := unix.Poll(fds, int(wait.Milliseconds()))
 		for errors.Is(err, unix.EINTR) {
-			_, err = unix.Poll(fds, 0)
+			_, err = unix.Poll(fds, int(wait.Milliseconds()))
 		}
 		if err == nil {
 			happened = fds[0].Revents

@@ -46,6 +46,7 @@ type server struct {
 	protocol   *fuse.ProtocolServer
 	goroutines sync.WaitGroup
 	vigil      vigil
+	streak     streak
 
 	helpers    atomic.Int32
 	quickReads atomic.Int64 // in a row
@@ -58,7 +59,20 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options)}
 	defer s.goroutines.Wait()
 	defer fs.OnUnmount()
-	d.bell.attend(s.converse)
+	d.bell.attend(s.attend)
+}
+
+// attend is converse, repeated without returning to the runtime's poller for as long as a streak lasts.
+func (s *server) attend() (connected bool) {
+	if connected = s.converse(); !connected || !s.streak.running() {
+		return connected
+	}
+	defer shortenSlice()()
+	for connected && s.streak.running() {
+		s.poll(unix.POLLIN, maxStreakGap)
+		connected = s.converse()
+	}
+	return connected
 }
 
 // converse takes requests while there are or may soon be any. It returns false once there never will be.
@@ -117,6 +131,7 @@ func (s *server) dispatch(request []byte) {
 	s.requests.add(op)
 	allRequests.add(op)
 	if op == OpOpen {
+		s.streak.noteOpen()
 		s.opening.RLock()
 		defer s.opening.RUnlock()
 	}
