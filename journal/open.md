@@ -34,6 +34,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
+- `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
+  It takes recovery that shows, but changes no file, for lost data.
+
 - **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
   ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
 

@@ -28,14 +28,16 @@ func newCheckCommand() *cobra.Command {
 	var f checkFlags
 	cmd := &cobra.Command{
 		Use:   "check FILE",
-		Short: "Try an image on this machine: is it safe to replicate, and for live readers?",
+		Short: "Try an image on this machine: is it safe to replicate, and for which readers?",
 		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
-			"writes before it answers, survives kill -9, changes files on reads, and is fit for `readers: live`.\n" +
+			"writes before it answers, survives kill -9, changes files on reads, and which kind of reader it can have.\n" +
 			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails.\n\n" +
 			"The samples are a YAML list, with some writes and some reads that show them. {n} is a new number each time:\n\n" +
 			"  - {request: POST /notes, headers: {Content-Type: text/plain}, body: \"note {n}\"}\n" +
 			"  - {request: GET /notes}\n\n" +
-			"Without any, it guesses from the spec's patterns, and most questions stay untested.",
+			"Cookies that the writes get are sent back, and {NAME} is the field NAME of an earlier write's JSON answer.\n" +
+			"So to test sessions, begin with a login.\n\n" +
+			"Without samples, it guesses from the spec's patterns, and most questions stay untested.",
 		Args: exactArgs("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
@@ -148,7 +150,7 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *trial.Rep
 		summary = "Nothing failed, but " + name + " has not passed all that its spec relies on."
 	}
 	if f.asJSON {
-		return errors.Join(printJSON(cmd, map[string]any{"ok": verdict == nil, "findings": report.Findings, "notes": report.Notes}), verdict)
+		return errors.Join(printJSON(cmd, map[string]any{"ok": verdict == nil, "recommended_readers": report.Readers, "findings": report.Findings, "notes": report.Notes}), verdict)
 	}
 	var text strings.Builder
 	for _, finding := range report.Findings {
@@ -162,6 +164,7 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *trial.Rep
 	for _, remark := range report.Notes {
 		text.WriteString(wrap(remark, "") + "\n")
 	}
+	fmt.Fprintf(&text, "Recommended: `readers: %s`.\n", report.Readers)
 	if verdict == nil {
 		text.WriteString(summary + "\n")
 	}

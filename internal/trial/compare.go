@@ -2,6 +2,7 @@ package trial
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 
@@ -16,8 +17,9 @@ var word = regexp.MustCompile(`[^\s"',;<>{}\[\]()]+|(?s:.)`)
 
 // answer is what an app said to a sample. Its status is zero if it said nothing.
 type answer struct {
-	status int
-	words  []string
+	status  int
+	words   []string
+	cookies []*http.Cookie
 }
 
 func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
@@ -32,7 +34,7 @@ func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
 	case s.health:
 		return &answer{status: a.Status}
 	}
-	return &answer{a.Status, word.FindAllString(string(body), -1)}
+	return &answer{a.Status, word.FindAllString(string(body), -1), (&http.Response{Header: a.Header}).Cookies()}
 }
 
 func (a *answer) broken() bool { return a.status == 0 || a.status >= 500 }

@@ -30,7 +30,6 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		t.find(Recovers, Untested, "It started again after kill -9 between requests. To be killed in mid-write it needs sample writes that a sample read shows.")
 		return nil
 	}
-	whole := t.readAll(t.primary)
 	moments, err := t.interruptWrites(ctx)
 	for _, moment := range moments {
 		defer moment.Close()
@@ -38,7 +37,7 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tried := 0
+	whole, tried := t.readAll(t.primary), 0
 	for deadline := time.Now().Add(crashBudget); tried < len(moments) && time.Now().Before(deadline); tried++ {
 		answers, err := t.readFresh(ctx, moments[tried], midWrite)
 		if err != nil {
@@ -59,7 +58,7 @@ func (t *trial) damage(read int, whole, got *answer) string {
 	switch first := t.first[read]; {
 	case got.broken() && !whole.broken():
 		return got.quote(excerptWords)
-	case t.shown[read] && first != nil && (noise{}).differ(got, first) == nil:
+	case t.shown[read] && first != nil && (noise{}).differ(got, first) == nil && (noise{}).differ(got, whole) != nil:
 		return got.quote(excerptWords) + ", as it did before any write"
 	}
 	return ""
@@ -75,7 +74,7 @@ func (t *trial) interruptWrites(ctx context.Context) (moments []*volume.View, er
 	writer.Go(func() {
 		for n := t.round + 1; writing.Err() == nil; n++ {
 			for _, write := range t.writes {
-				send(t.primary, write, n)
+				t.send(t.primary, write, n)
 			}
 		}
 	})

@@ -18,8 +18,6 @@ const (
 	unlockPoll     = 20 * time.Millisecond
 	// eventPatience is how long a reader that has been stopped may take to say why.
 	eventPatience = 10 * time.Second
-
-	useSnapshots = " Use `readers: snapshot`, which is right for any app."
 )
 
 // readLive brings the live reader up to date and asks it the reads. It returns
@@ -32,7 +30,7 @@ func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
 		return nil, err
 	} else if !unlocked {
 		t.find(LiveReaders, Failed, "The app keeps a write lock on its files between requests, as bbolt and SQLite in exclusive mode do, "+
-			"so no second process can share them."+useSnapshots)
+			"so no second process can share them.")
 		return nil, nil
 	}
 	answers := t.askLive(ctx)
@@ -45,7 +43,7 @@ func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
 
 func (t *trial) askLive(ctx context.Context) (answers []*answer) {
 	for _, read := range t.reads {
-		req := read.build(1)
+		req := t.client.build(read, 1)
 		req.MaxWait = 2 * t.cfg.Spec.Limits.StartTimeout
 		reply, err := t.live.Serve(ctx, req, t.head.Version())
 		answers = append(answers, newAnswer(read, reply, err))
@@ -87,7 +85,7 @@ func (t *trial) whyLiveEnded(kinds ...string) string {
 func (t *trial) compareLive(write, read Sample, d *difference) {
 	if d != nil {
 		t.find(LiveReaders, Failed, fmt.Sprintf("After %s, %s. The app remembers what it has read, so a live reader would give wrong answers "+
-			"and nothing would notice.%s", write.Request, d.describe(read, "the primary", "a live reader on the same files"), useSnapshots))
+			"and nothing would notice.", write.Request, d.describe(read, "the primary", "a live reader on the same files")))
 	}
 }
 
@@ -130,7 +128,7 @@ func (t *trial) tryBlanking(ctx context.Context) error {
 		t.find(LiveReaders, Untested, "A live reader ran, and nothing spoke against it, but a cache can be ruled out only with sample writes that the sample reads show.")
 	} else {
 		t.find(LiveReaders, Failed, "When all of its files were blanked beneath a live reader, no answer changed. Either the app keeps a cache, "+
-			"or no sample read shows stored data. Give it sample reads and writes that do."+useSnapshots)
+			"or no sample read shows stored data. Give it sample reads and writes that do.")
 	}
 	return nil
 }

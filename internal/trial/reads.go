@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // idleWatch is how long an app is left alone, to see whether it writes unasked.
-const idleWatch = time.Second
+const idleWatch = 3 * time.Second
 
 // tryReads watches a fresh process as a snapshot reader is watched.
 func (t *trial) tryReads(ctx context.Context) error {
@@ -21,13 +23,14 @@ func (t *trial) tryReads(ctx context.Context) error {
 		return err
 	}
 	defer now.Close()
-	return t.withSuccessor(ctx, now, afterAnswer, func(next successor) error {
+	return t.withSuccessor(ctx, now, afterAnswer, func(next *successor) error {
 		change, err := next.changeDuring(ctx, nil, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
-		if change != "" {
-			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do, and has its readers "+
-				"replaced over and over. If the file is a log or a cache, put it under `scratch`.", change))
+		if change != nil {
+			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(change)))
+			t.find(SnapshotReaders, Failed, fmt.Sprintf("With no request at all, a second instance %s. A reader may not answer from data "+
+				"that it has changed itself, so readers would be replaced over and over.", change))
 		}
-		if change != "" || err != nil {
+		if change != nil || err != nil {
 			return err
 		}
 		for _, read := range t.reads {
@@ -43,36 +46,50 @@ func (t *trial) tryReads(ctx context.Context) error {
 	})
 }
 
-func (t *trial) tryRead(ctx context.Context, next successor, read Sample) error {
-	var changes [2]string
+func (t *trial) tryRead(ctx context.Context, next *successor, read Sample) error {
+	var changes [2]*capture.Tampering
 	for i := range changes {
 		var err error
-		if changes[i], err = next.changeDuring(ctx, read.build(1), func() { send(next.App, read, 1) }); err != nil {
+		if changes[i], err = next.changeDuring(ctx, t.client.build(read, 1), func() { t.send(next.App, read, 1) }); err != nil {
 			return err
 		}
 	}
 	switch {
-	case len(t.cfg.Spec.Reads) == 0: // no reader will ever be asked
-	case changes[1] != "":
-		t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
-			"List the request under `writes`, or put the file under `scratch`.", read.Request, changes[1]))
-	case changes[0] != "":
+	case changes[1] != nil:
+		t.find(SnapshotReaders, Failed, fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, changes[1]))
+		if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
+			t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
+				"List the request under `writes`. %s", read.Request, changes[1], remedy(changes[1])))
+		}
+	case changes[0] != nil && len(t.cfg.Spec.Reads) > 0:
 		t.find(PureReads, Warned, fmt.Sprintf("On its first %s the app %s, which costs a reader its place. "+
 			"If it was opening its store, make `health` a path that does so.", read.Request, changes[0]))
 	}
 	return nil
 }
 
-// changeDuring describes a change to the files while f ran, if there was one that a reader must not make.
-// A store through mmap is described ever after. The read is the one that f sends, or nil.
-func (s successor) changeDuring(ctx context.Context, read *exchange.Request, f func()) (string, error) {
+// remedy says how to keep a change from counting, should the file hold nothing of value.
+func remedy(change *capture.Tampering) string {
+	switch dir := path.Dir(change.Path); {
+	case change.Verb == "":
+		return fmt.Sprintf("If that file holds nothing that must survive a restart, as with a lock file, list %q under `disposable`.", path.Base(change.Path))
+	case dir == ".":
+		return "If that file is a log or a cache, have the app write it outside `state`, or in a directory of its own that `scratch` lists."
+	default:
+		return fmt.Sprintf("If the directory %q holds only logs or caches, list it under `scratch`.", dir)
+	}
+}
+
+// changeDuring returns a change to the files while f ran, if there was one that a reader must not make.
+// A store through mmap is returned ever after. The read is the one that f sends, or nil.
+func (s *successor) changeDuring(ctx context.Context, read *exchange.Request, f func()) (*capture.Tampering, error) {
 	if _, err := s.mount.Settle(); err != nil {
-		return "", err
+		return nil, err
 	}
 	f()
 	err := s.watch.Check(ctx, read, time.Hour)
 	if change, found := errors.AsType[tamper.Error](err); found {
-		return change.String(), nil
+		return &change.Tampering, nil
 	}
-	return "", err
+	return nil, err
 }

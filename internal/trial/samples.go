@@ -7,17 +7,12 @@ import (
 	"io"
 	"net/http"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
 )
-
-// counter stands, anywhere in a sample write, for a number that is new each time.
-const counter = "{n}"
 
 // Sample is a request that the app's clients might make. The spec says whether it is a read.
 type Sample struct {
@@ -54,25 +49,13 @@ func (s Sample) parse() (*http.Request, error) {
 	if !requestLine.MatchString(s.Request) {
 		return nil, fmt.Errorf(`%q is not a method and a path, such as "GET /notes"`, s.Request)
 	}
-	req := s.build(0)
+	req := client{}.build(s, 0)
 	parsed, err := http.NewRequest(req.Method, "http://localhost"+req.URI, nil)
 	if err != nil {
 		return nil, err
 	}
 	parsed.Host = req.Host
 	return parsed, nil
-}
-
-func (s Sample) build(n int) *exchange.Request {
-	fill := strings.NewReplacer(counter, strconv.Itoa(n)).Replace
-	req := &exchange.Request{Host: "localhost", Header: http.Header{}, Body: exchange.NewBody([]byte(fill(s.Body)))}
-	req.Method, req.URI, _ = strings.Cut(fill(s.Request), " ")
-	for name, value := range s.Headers {
-		if req.Header.Set(name, fill(value)); http.CanonicalHeaderKey(name) == "Host" {
-			req.Host = value
-		}
-	}
-	return req
 }
 
 var wildcard = regexp.MustCompile(`\{[^}]*\}`)

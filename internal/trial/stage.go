@@ -34,19 +34,22 @@ type stage struct {
 	head     *volume.View
 	mount    *capture.Mount
 	primary  *app.App
+	client   client
 
 	live *reader.Reader
 	// liveEvents holds the first few things that the live reader told its tenant.
 	liveEvents chan liveEvent
 	// locks is the last cut's report.
-	locks   []byte
-	closers []func() error
+	locks []byte
+	// successors counts those that have been started, to give each a directory.
+	successors int
+	closers    []func() error
 }
 
 type liveEvent struct{ kind, message string }
 
 func newStage(ctx context.Context, cfg Config) (*stage, error) {
-	s := &stage{cfg: cfg, liveEvents: make(chan liveEvent, 8)}
+	s := &stage{cfg: cfg, client: newClient(), liveEvents: make(chan liveEvent, 8)}
 	for _, step := range []func(context.Context) error{s.openRuntime, s.openVolume, s.startPrimary} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, s.close())
@@ -91,9 +94,11 @@ func (s *stage) startPrimary(ctx context.Context) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.mount.Close)
+	s.launcher.Untried = true
 	if s.primary, err = s.start(ctx, s.mount); err != nil {
 		return err
 	}
+	s.launcher.Untried = false
 	s.live = reader.New(reader.Config{
 		Volume: s.volume, Launcher: s.launcher, Dir: filepath.Join(s.cfg.Dir, "readers"),
 		OnEvent: func(kind, message string) {
@@ -184,13 +189,14 @@ type successor struct {
 }
 
 // withSuccessor starts one at a view's version, which was cut at the moment that when describes.
-func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string, use func(successor) error) (err error) {
-	var next successor
+func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string, use func(*successor) error) (err error) {
+	next := new(successor)
 	if next.view, err = s.volume.ViewAt(at.Version()); err != nil {
 		return err
 	}
 	defer next.view.Close()
-	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, "successor"), next.view, capture.Options{Follow: true}); err != nil {
+	s.successors++
+	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, capture.Options{Follow: true}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
@@ -198,12 +204,34 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Disposable: new(tamper.Disposable),
 	})
 	defer next.watch.Close()
-	if next.App, err = s.start(ctx, next.mount); errors.As(err, &unhealthyError{}) {
-		return &recoveryError{when, err}
-	} else if err != nil {
+	if err := s.restart(ctx, next, when); err != nil {
 		return err
 	}
-	return errors.Join(use(next), next.Close())
+	return errors.Join(use(next), next.stop())
+}
+
+// restart kills a successor's process, if it has one, and starts another on the files that this leaves.
+func (s *stage) restart(ctx context.Context, next *successor, when string) (err error) {
+	if err := next.stop(); err != nil {
+		return err
+	}
+	if next.App, err = s.start(ctx, next.mount); errors.As(err, &unhealthyError{}) {
+		return &recoveryError{when, err}
+	}
+	return err
+}
+
+func (s *successor) stop() error {
+	if s.App == nil {
+		return nil
+	}
+	return s.Close()
+}
+
+// recovered reports whether the successor has changed any file, other than by discarding it unread.
+func (s *successor) recovered() (bool, error) {
+	changes, err := s.mount.Tamperings()
+	return slices.ContainsFunc(changes, func(c capture.Tampering) bool { return !c.Discarded }), err
 }
 
 // listFiles returns the regular files of a view, by path.
@@ -233,7 +261,7 @@ func listFiles(view *volume.View) (map[string]volume.Inode, error) {
 	return files, walk(volume.RootInode, "")
 }
 
-func send(a *app.App, s Sample, n int) *answer {
-	reply, err := a.Do(s.build(n))
-	return newAnswer(s, reply, err)
+func (s *stage) send(a *app.App, sample Sample, n int) *answer {
+	reply, err := a.Do(s.client.build(sample, n))
+	return newAnswer(sample, reply, err)
 }

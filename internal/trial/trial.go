@@ -1,10 +1,10 @@
 // Package trial tries an app on one machine, and says whether it is safe to
-// replicate and fit for live readers.
+// replicate, and which kind of reader it can have.
 //
 // The app runs as it would on a primary: in a container, on a captured volume.
 // After each sample write its answers to the sample reads are compared with those
 // of a fresh process on the committed files, which is what a failover would
-// leave, and with those of a real live reader.
+// leave and what a snapshot reader is, and with those of a real live reader.
 //
 // A failure is evidence, and says what was seen. A pass is no proof: it covers
 // only what the samples reach. What they give no way to test is reported as
@@ -40,11 +40,12 @@ type Question string
 
 // The questions, in the order of a report.
 const (
-	StateInside Question = "state-inside"
-	WritesFirst Question = "writes-before-answering"
-	Recovers    Question = "survives-kill"
-	PureReads   Question = "reads-change-nothing"
-	LiveReaders Question = "live-readers"
+	StateInside     Question = "state-inside"
+	WritesFirst     Question = "writes-before-answering"
+	Recovers        Question = "survives-kill"
+	PureReads       Question = "reads-change-nothing"
+	SnapshotReaders Question = "snapshot-readers"
+	LiveReaders     Question = "live-readers"
 )
 
 // Outcome is the answer to a question. Its value is stable.
@@ -70,13 +71,15 @@ type Finding struct {
 	Title    string   `json:"title"`
 	Outcome  Outcome  `json:"outcome"`
 	Detail   string   `json:"detail"`
-	// Required is false for live readers, unless the spec asks for them.
+	// Required is false for a kind of reader that the spec does not rely on.
 	Required bool `json:"required"`
 }
 
 // Report is what a trial found.
 type Report struct {
 	Findings []Finding `json:"findings"`
+	// Readers is the kind to put in the spec.
+	Readers spec.Readers `json:"recommended_readers"`
 	// Notes are about the samples, not the app.
 	Notes []string `json:"notes"`
 }
@@ -114,6 +117,8 @@ type trial struct {
 	round int
 	// shown is set for each read that some write is known to have changed.
 	shown []bool
+	// excused is set for each read that a fresh process is known to answer differently, with no data lost.
+	excused []bool
 	// first is what the reads showed before any write. A read is left out once a
 	// write has brought it back to that.
 	first []*answer
@@ -126,18 +131,19 @@ func Run(ctx context.Context, cfg Config) (_ *Report, err error) {
 		{Question: WritesFirst, Title: "Does it write before it answers?", Required: true},
 		{Question: Recovers, Title: "Does it survive kill -9?", Required: true},
 		{Question: PureReads, Title: "Do its reads leave its files alone?", Required: true},
+		{Question: SnapshotReaders, Title: "Is it fit for `readers: snapshot`?", Required: cfg.Spec.Readers != spec.ReadersNone},
 		{Question: LiveReaders, Title: "Is it fit for `readers: live`?", Required: cfg.Spec.Readers == spec.ReadersLive},
 	}}}
 	if t.reads, t.writes, err = classify(cfg.Spec, cfg.Samples); err != nil {
 		return nil, err
 	}
-	t.shown = make([]bool, len(t.reads))
+	t.shown, t.excused = make([]bool, len(t.reads)), make([]bool, len(t.reads))
 	if t.stage, err = newStage(ctx, cfg); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, t.close()) }()
 
-	for _, step := range []func(context.Context) error{t.tryWrites, t.tryReads, t.tryCrashes, t.concludeLive} {
+	for _, step := range []func(context.Context) error{t.tryWrites, t.tryReads, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive} {
 		err := step(ctx)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -149,6 +155,7 @@ func Run(ctx context.Context, cfg Config) (_ *Report, err error) {
 			return nil, err
 		}
 	}
+	t.Readers = t.recommend()
 	return &t.Report, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/trial"
+	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -31,7 +32,7 @@ var trialsAtOnce = make(chan struct{}, 6)
 var binaries sync.Map
 
 // try derives the samples if there are none.
-func try(t *testing.T, a images.App, argument, health string, samples []trial.Sample) (*trial.Report, error) {
+func try(t *testing.T, a images.App, argument, health string, samples []trial.Sample, env ...string) (*trial.Report, error) {
 	t.Parallel()
 	trialsAtOnce <- struct{}{}
 	defer func() { <-trialsAtOnce }()
@@ -47,9 +48,14 @@ func try(t *testing.T, a images.App, argument, health string, samples []trial.Sa
 		samples = trial.Derive(s)
 	}
 	return trial.Run(t.Context(), trial.Config{
-		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}}, Samples: samples, Dir: t.TempDir(),
+		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}, Env: env}, Samples: samples, Dir: t.TempDir(),
 	})
 }
+
+const (
+	inside, first, recovers, pure = trial.StateInside, trial.WritesFirst, trial.Recovers, trial.PureReads
+	snapshot, live                = trial.SnapshotReaders, trial.LiveReaders
+)
 
 // findings gives "outcome: some words of the detail" for each question that is not to pass.
 type findings map[trial.Question]string
@@ -62,29 +68,78 @@ func (want findings) check(t *testing.T, report *trial.Report) {
 			t.Errorf("%s: got %s: %s\nwant %s: ...%s...", f.Question, f.Outcome, f.Detail, outcome, words)
 		}
 	}
+	readers := spec.ReadersNone
+	if len(want) == 0 {
+		readers = spec.ReadersLive
+	} else if len(want) == 1 && want[live] != "" {
+		readers = spec.ReadersSnapshot
+	}
+	if report.Readers != readers {
+		t.Errorf("it recommends `readers: %s`, want %s", report.Readers, readers)
+	}
 }
 
 func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 	t.Parallel()
-	const inside, first, recovers, pure, live = trial.StateInside, trial.WritesFirst, trial.Recovers, trial.PureReads, trial.LiveReaders
 	samples := []trial.Sample{{Request: "POST /notes", Body: "note {n}"}, {Request: "GET /notes"}}
 	for flaw, want := range map[string]findings{
 		"none":                 {},
 		"noisy":                {},
-		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", live: "untested"},
-		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", live: "untested"},
+		"shows-uptime":         {},
+		"counts-starts":        {snapshot: "warning: one start", live: "failed: could not stay up"},
+		"half-in-memory":       {inside: "failed: only in memory", first: "untested", snapshot: "untested", live: "untested"},
+		"logs-reads":           {pure: `failed: directory "logs"`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
+		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
+		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
 		"side-file":            {inside: "failed: /uploads"},
-		"late":                 {first: "failed: caught up later", recovers: "untested", live: "untested"},
-		"lock-file":            {recovers: "failed: file exists", inside: "untested", first: "untested", pure: "untested", live: "untested"},
-		"rewrites-and-dies":    {recovers: "failed: the notes are corrupt", live: "any"},
-		"rewrites-and-forgets": {recovers: "failed: as it did before any write", live: "any"},
-		"counts-reads":         {pure: `failed: "hits"`, live: `failed: "hits"`},
-		"makes-sessions":       {pure: `failed: made "session-`, live: "failed: could not stay up"},
-		"ticks":                {pure: "warning: no request at all", live: "failed: tick"},
+		"late":                 {first: "failed: caught up later", recovers: "untested", snapshot: "untested", live: "untested"},
+		"lock-file":            {recovers: "failed: file exists", inside: "untested", first: "untested", pure: "untested", snapshot: "untested", live: "untested"},
+		"rewrites-and-dies":    {recovers: "failed: the notes are corrupt", snapshot: "untested", live: "any"},
+		"rewrites-and-forgets": {recovers: "failed: as it did before any write", snapshot: "untested", live: "any"},
+		"counts-reads":         {pure: "failed: in a directory of its own", snapshot: "failed: could not answer it", live: `failed: "hits"`},
+		"makes-sessions":       {pure: `failed: made "session-`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
+		"ticks":                {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: tick"},
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
-		"ticks-by-renaming": {pure: "warning: no request at all", live: "failed: could not stay up"},
+		"ticks-by-renaming": {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
 	} {
 		t.Run(flaw, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
+	}
+}
+
+func TestRecoveryThatShowsRulesOutReadersAndNothingElse(t *testing.T) {
+	t.Parallel()
+	for _, length := range []string{"500ms", "1h"} {
+		samples := []trial.Sample{{Request: "POST /job?for=" + length}, {Request: "GET /job"}, {Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
+		for flaw, want := range map[string]findings{
+			"resumes-jobs": {},
+			"fails-jobs":   {inside: "warning: recovery", snapshot: "failed: `failed` from a second instance", live: "failed"},
+		} {
+			t.Run(flaw+" "+length, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
+		}
+	}
+}
+
+func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
+	t.Parallel()
+	lost := findings{inside: "warning: logs users out", first: "untested", recovers: "untested", snapshot: "failed: sessions outside", live: "failed"}
+	for by, headers := range map[string]map[string]string{"cookie": nil, "token": {"Authorization": "Bearer {token}"}} {
+		samples := []trial.Sample{
+			{Request: "POST /login?by=" + by}, {Request: "POST /notes", Headers: headers, Body: "{n}"}, {Request: "GET /notes", Headers: headers},
+		}
+		for place, want := range map[string]findings{"memory": lost, "tmp": lost, "data": {}} {
+			t.Run(by+" in "+place, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, "sessions-in-"+place, "", samples))) })
+		}
+	}
+}
+
+func TestABackgroundWriterThroughMmapRulesOutReaders(t *testing.T) {
+	t.Parallel()
+	samples := []trial.Sample{{Request: "POST /stalls/1/bookings", Body: `{"customer": "Ada"}`}, {Request: "GET /stalls/1"}}
+	want := findings{pure: "warning: mmap", snapshot: `failed: stored through mmap into "ticks"`, live: "failed"}
+	for _, period := range []string{"5ms", "2s"} {
+		t.Run(period, func(t *testing.T) {
+			want.check(t, testkit.Must(try(t, images.Hostile, "mmap", "/healthz", samples, apps.EnvTicker+"=mapped "+period)))
+		})
 	}
 }
 
@@ -116,7 +171,7 @@ func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
 		{images.Hostile, "bolt", "/healthz", "untested", "failed: keeps a write lock"},
 		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
 	} {
-		want := findings{trial.StateInside: test.inside, trial.WritesFirst: "untested", trial.Recovers: "untested", trial.LiveReaders: test.live}
+		want := findings{trial.StateInside: test.inside, trial.WritesFirst: "untested", trial.Recovers: "untested", snapshot: "untested", trial.LiveReaders: test.live}
 		t.Run(test.argument, func(t *testing.T) { want.check(t, testkit.Must(try(t, test.app, test.argument, test.health, nil))) })
 	}
 }

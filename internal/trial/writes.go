@@ -65,7 +65,7 @@ func (t *trial) tryWrites(ctx context.Context) error {
 }
 
 func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View) (after *volume.View, err error) {
-	reply := send(t.primary, write, t.round)
+	reply := t.send(t.primary, write, t.round)
 	if after, err = t.cut(ctx, true); err != nil {
 		return nil, err
 	}
@@ -74,6 +74,7 @@ func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View)
 	} else if reply.status >= http.StatusBadRequest {
 		t.note(fmt.Sprintf("The app turned down the sample write %s, with status %d.", write.Request, reply.status))
 	}
+	t.client.remember(reply)
 	earlier := func() ([]*answer, error) { return t.readFresh(ctx, before, afterAnswer) }
 	seen, err := t.compare(ctx, after, earlier, func() ([]*answer, error) { return t.readLive(ctx) })
 	if err != nil {
@@ -81,66 +82,30 @@ func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View)
 	}
 	for i, read := range t.reads {
 		r := seen[i]
-		if r.noise.shape {
+		if t.excused[i] || t.excuse(i, write, r) {
+			continue
+		}
+		if r.drift.shape {
 			t.note(fmt.Sprintf("The answer to %s is different every time, so only its status was compared.", read.Request))
 		}
-		if t.shown[i] && t.first[i] != nil && r.noise.differ(r.fresh, t.first[i]) == nil {
+		if t.shown[i] && t.first[i] != nil && r.drift.differ(r.fresh, t.first[i]) == nil {
 			t.first[i] = nil
 		}
-		t.shown[i] = t.shown[i] || r.noise.differ(r.fresh, r.others[0]) != nil
+		t.shown[i] = t.shown[i] || r.drift.differ(r.fresh, r.others[0]) != nil
 		if d := r.lost(); d != nil {
 			return after, t.explainLoss(ctx, i, fmt.Sprintf("Straight after %s, %s",
 				write.Request, d.describe(read, "the app", "a fresh process on its files")))
 		}
-		t.compareLive(write, read, r.noise.differ(r.primary, r.others[1]))
+		t.compareLive(write, read, r.drift.differ(r.primary, r.others[1]))
 	}
 	return after, nil
 }
 
-// sighting is how various processes answered one read.
-type sighting struct {
-	primary, fresh *answer
-	others         []*answer
-	noise          noise
-}
-
-// lost returns what the running app shows and its files do not hold.
-func (s sighting) lost() *difference { return s.noise.differ(s.primary, s.fresh) }
-
-// compare asks the reads of a fresh process, of the primary, and of others. A
-// source that gives no answers is taken to agree with the primary.
-//
-// The first two are asked again last. So a clock that ticks at any point in
-// between shows as noise, as does whatever varies by process or by request.
-func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() ([]*answer, error)) ([]sighting, error) {
-	fresh := func() ([]*answer, error) { return t.readFresh(ctx, at, afterAnswer) }
-	primary := func() ([]*answer, error) { return t.readAll(t.primary), nil }
-	var all [][]*answer
-	for _, ask := range slices.Concat([]func() ([]*answer, error){fresh, primary}, others, []func() ([]*answer, error){primary, fresh}) {
-		answers, err := ask()
-		if err != nil {
-			return nil, err
-		} else if answers == nil && len(all) > 1 {
-			answers = all[1]
-		}
-		all = append(all, answers)
-	}
-	seen, last := make([]sighting, len(t.reads)), len(all)-1
-	for i := range seen {
-		s := &seen[i]
-		s.fresh, s.primary = all[0][i], all[1][i]
-		s.noise.learn(s.fresh, all[last][i])
-		s.noise.learn(s.primary, all[last-1][i])
-		for _, answers := range all[2 : last-1] {
-			s.others = append(s.others, answers[i])
-		}
-	}
-	return seen, nil
-}
-
 // explainLoss tells data that reaches the files late from data that never does.
 func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
-	t.find(LiveReaders, Untested, "This needs an app whose files hold all that it has answered.")
+	for _, readers := range []Question{SnapshotReaders, LiveReaders} {
+		t.find(readers, Untested, "This needs an app whose files hold all that it has answered.")
+	}
 	for deadline := time.Now().Add(latePatience); time.Now().Before(deadline); {
 		if !notify.Sleep(ctx, latePoll) {
 			return ctx.Err()
@@ -213,13 +178,13 @@ func listPaths(paths []string) string {
 // readAll asks for 1 where a read has the counter, which the first round of writes makes.
 func (t *trial) readAll(a *app.App) (answers []*answer) {
 	for _, read := range t.reads {
-		answers = append(answers, send(a, read, 1))
+		answers = append(answers, t.send(a, read, 1))
 	}
 	return answers
 }
 
 func (t *trial) readFresh(ctx context.Context, at *volume.View, when string) (answers []*answer, err error) {
-	err = t.withSuccessor(ctx, at, when, func(next successor) error {
+	err = t.withSuccessor(ctx, at, when, func(next *successor) error {
 		answers = t.readAll(next.App)
 		return nil
 	})

@@ -30,30 +30,36 @@ func TestCheckNeedsNoClusterAndSaysItsVerdictByExitCode(t *testing.T) {
 	}{
 		{"cached", "snapshot", samples, "--strict", 0, "`readers: live`? NO. The spec does not ask for that."},
 		{"cached", "live", samples, "--json", 1, "remembers what it has read"},
+		{"cached", "none", samples, "--json", 0, `"recommended_readers": "snapshot"`},
+		{"journal", "none", samples, "--strict", 0, "Recommended: `readers: live`."},
 		{"journal", "live", "", "--json", 0, `"outcome": "untested"`},
 		{"journal", "live", "", "--strict", 1, "guessed from the spec"},
 		{"journal", "live", "- {request: nonsense}", "--strict", 2, ""},
 	} {
-		dir, scratch := t.TempDir(), t.TempDir()
-		spec := fmt.Sprintf("{name: app, image: %q, command: [/hostile, %s], port: 8080, state: /data, health: /healthz, reads: [GET /], readers: %s}",
-			image, test.store, test.readers)
-		c.Must(os.WriteFile(filepath.Join(dir, "app.yaml"), []byte(spec), 0o600))
-		if test.samples != "" {
-			c.Must(os.WriteFile(filepath.Join(dir, "app.requests.yaml"), []byte(test.samples), 0o600))
-		}
-		var stderr strings.Builder
-		cmd := exec.CommandContext(t.Context(), binary, "check", filepath.Join(dir, "app.yaml"), test.flag)
-		cmd.Env, cmd.Stderr = []string{"TMPDIR=" + scratch}, &stderr
-		out, err := cmd.Output()
-		if cmd.ProcessState.ExitCode() != test.code || !strings.Contains(string(out), test.words) {
-			t.Errorf("%+v: %v\n%s%s", test, err, out, &stderr)
-		}
-		var report struct{ OK bool }
-		if test.flag == "--json" && (json.Unmarshal(out, &report) != nil || report.OK != (test.code == 0)) {
-			t.Errorf("%+v: the JSON is %s", test, out)
-		}
-		if left, _ := os.ReadDir(scratch); len(left) > 0 {
-			t.Errorf("%+v left %v behind", test, left)
-		}
+		t.Run(test.store+" "+test.readers+" "+test.flag, func(t *testing.T) {
+			t.Parallel()
+			c := &rig.Cluster{T: t}
+			dir, scratch := t.TempDir(), t.TempDir()
+			spec := fmt.Sprintf("{name: app, image: %q, command: [/hostile, %s], port: 8080, state: /data, health: /healthz, reads: [GET /], readers: %s}",
+				image, test.store, test.readers)
+			c.Must(os.WriteFile(filepath.Join(dir, "app.yaml"), []byte(spec), 0o600))
+			if test.samples != "" {
+				c.Must(os.WriteFile(filepath.Join(dir, "app.requests.yaml"), []byte(test.samples), 0o600))
+			}
+			var stderr strings.Builder
+			cmd := exec.CommandContext(t.Context(), binary, "check", filepath.Join(dir, "app.yaml"), test.flag)
+			cmd.Env, cmd.Stderr = []string{"TMPDIR=" + scratch}, &stderr
+			out, err := cmd.Output()
+			if cmd.ProcessState.ExitCode() != test.code || !strings.Contains(string(out), test.words) {
+				t.Errorf("%+v: %v\n%s%s", test, err, out, &stderr)
+			}
+			var report struct{ OK bool }
+			if test.flag == "--json" && (json.Unmarshal(out, &report) != nil || report.OK != (test.code == 0)) {
+				t.Errorf("%+v: the JSON is %s", test, out)
+			}
+			if left, _ := os.ReadDir(scratch); len(left) > 0 {
+				t.Errorf("%+v left %v behind", test, left)
+			}
+		})
 	}
 }

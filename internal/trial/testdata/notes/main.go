@@ -18,15 +18,19 @@ type notes struct {
 	mu       sync.Mutex
 	memory   []byte
 	requests int
+	starts   int
+	started  time.Time
 }
 
 func main() {
-	n := &notes{flaw: os.Args[1], path: "/data/notes"}
+	n := &notes{flaw: os.Args[1], path: "/data/notes", started: time.Now()}
 	switch n.flaw {
 	case "outside":
 		n.path = "/notes"
 	case "wrong-directory":
 		must(os.WriteFile("/notes.db", []byte("empty"), 0o644))
+	case "logs-reads":
+		must(os.MkdirAll("/data/logs", 0o755))
 	case "lock-file":
 		_, err := os.OpenFile("/data/lock", os.O_CREATE|os.O_EXCL, 0o644)
 		must(err)
@@ -34,6 +38,16 @@ func main() {
 		if text, err := os.ReadFile(n.path); err == nil && len(text) == 0 {
 			log.Fatal("the notes are corrupt")
 		}
+	case "counts-starts":
+		text, _ := os.ReadFile("/data/starts")
+		n.starts = len(text) + 1
+		replace("/data/starts", make([]byte, n.starts))
+	case "fails-jobs", "resumes-jobs":
+		if text, _ := os.ReadFile(jobPath); string(text) == "running" && n.flaw == "fails-jobs" {
+			replace(jobPath, []byte("failed"))
+		}
+		http.HandleFunc("POST /job", startJob)
+		http.HandleFunc("GET /job", showJob)
 	case "late":
 		n.memory, _ = os.ReadFile(n.path)
 	case "ticks-by-renaming":
@@ -52,8 +66,9 @@ func main() {
 			}
 		}()
 	}
-	http.HandleFunc("GET /notes", n.list)
-	http.HandleFunc("POST /notes", n.add)
+	guard := serveLogins(n.flaw)
+	http.HandleFunc("GET /notes", guard(n.list))
+	http.HandleFunc("POST /notes", guard(n.add))
 	log.Fatal(http.ListenAndServe(":8080", nil))
 }
 
@@ -71,6 +86,14 @@ func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
 	switch n.requests++; n.flaw {
 	case "noisy":
 		_, _ = fmt.Fprintf(w, "request %d, %s, at %s\n", n.requests, rand.Text(), time.Now().Format(time.RFC3339))
+	case "counts-starts":
+		defer func() { _, _ = fmt.Fprintf(w, "start %d\n", n.starts) }()
+	case "shows-uptime":
+		_, _ = fmt.Fprintf(w, "up %v since %d\n", time.Since(n.started).Truncate(time.Second), n.started.Unix())
+	case "half-in-memory":
+		_, _ = w.Write(n.memory)
+	case "logs-reads":
+		must(os.WriteFile("/data/logs/access", fmt.Append(nil, n.requests), 0o644))
 	case "counts-reads":
 		must(os.WriteFile("/data/hits", fmt.Append(nil, n.requests), 0o644))
 	case "makes-sessions":

@@ -1,0 +1,126 @@
+package trial
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+const (
+	// counterName stands, anywhere in a sample write, for a number that is new each time.
+	counterName = "n"
+	// plainAnswerName stands for the latest answer to a write that was one word, and not JSON.
+	plainAnswerName = "answer"
+	// forgedValue is a cookie or a token that no app has issued.
+	forgedValue = "unknown"
+)
+
+var placeholder = regexp.MustCompile(`\{\w+\}`)
+
+// client makes requests of samples. Like a real one, it keeps what the answers to its writes give it.
+type client struct {
+	cookies map[string]string
+	// values holds the fields of JSON answers, by name.
+	values map[string]string
+	// stranger replaces whatever could be a credential: cookies, and the values in headers and queries.
+	stranger bool
+}
+
+func newClient() client { return client{cookies: map[string]string{}, values: map[string]string{}} }
+
+func (c client) asStranger() client {
+	c.stranger = true
+	return c
+}
+
+func (c client) build(s Sample, n int) *exchange.Request {
+	fill := func(text string, encode func(string) string) string {
+		return placeholder.ReplaceAllStringFunc(text, func(match string) string {
+			name := strings.Trim(match, "{}")
+			if name == counterName {
+				return strconv.Itoa(n)
+			} else if value, known := c.values[name]; known {
+				return encode(value)
+			}
+			return match
+		})
+	}
+	method, uri, _ := strings.Cut(s.Request, " ")
+	path, query, hasQuery := strings.Cut(uri, "?")
+	req := &exchange.Request{
+		Method: method, URI: fill(path, url.PathEscape), Host: "localhost", Header: http.Header{},
+		Body: exchange.NewBody([]byte(fill(s.Body, func(value string) string { return value }))),
+	}
+	if hasQuery {
+		req.URI += "?" + fill(query, func(value string) string { return url.QueryEscape(c.credential(value)) })
+	}
+	for name, value := range s.Headers {
+		if req.Header.Set(name, fill(value, c.credential)); http.CanonicalHeaderKey(name) == "Host" {
+			req.Host = value
+		}
+	}
+	cookies := req.Header.Values("Cookie")
+	for _, name := range slices.Sorted(maps.Keys(c.cookies)) {
+		cookies = append(cookies, name+"="+c.credential(c.cookies[name]))
+	}
+	if len(cookies) > 0 {
+		req.Header.Set("Cookie", strings.Join(cookies, "; "))
+	}
+	return req
+}
+
+func (c client) credential(value string) string {
+	if c.stranger {
+		return forgedValue
+	}
+	return value
+}
+
+// remember keeps the cookies of the answer to a write, and its values if it succeeded.
+func (c client) remember(a *answer) {
+	for _, cookie := range a.cookies {
+		if c.cookies[cookie.Name] = cookie.Value; cookie.MaxAge < 0 {
+			delete(c.cookies, cookie.Name)
+		}
+	}
+	if a.status >= http.StatusBadRequest {
+		return
+	}
+	body := strings.TrimSpace(strings.Join(a.words, ""))
+	decoder := json.NewDecoder(strings.NewReader(body))
+	decoder.UseNumber()
+	var parsed any
+	if json.Valid([]byte(body)) && decoder.Decode(&parsed) == nil {
+		c.rememberValue(plainAnswerName, parsed)
+	} else if body != "" && !strings.ContainsFunc(body, unicode.IsSpace) {
+		c.rememberValue(plainAnswerName, body)
+	}
+}
+
+// rememberValue takes nested objects first, so that an outer field wins over an inner one of its name.
+func (c client) rememberValue(name string, value any) {
+	switch value := value.(type) {
+	case json.Number:
+		c.values[name] = value.String()
+	case string:
+		if !strings.ContainsFunc(value, unicode.IsControl) {
+			c.values[name] = value
+		}
+	case map[string]any:
+		for _, wantObjects := range []bool{true, false} {
+			for _, name := range slices.Sorted(maps.Keys(value)) {
+				if _, isObject := value[name].(map[string]any); isObject == wantObjects {
+					c.rememberValue(name, value[name])
+				}
+			}
+		}
+	}
+}

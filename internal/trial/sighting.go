@@ -1,0 +1,85 @@
+package trial
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// clockPatience is long enough for a clock that shows whole seconds to tick.
+const clockPatience = 1100 * time.Millisecond
+
+// sighting is how various processes answered one read.
+type sighting struct {
+	// primary is the running app's answer, and fresh that of a new process on its files.
+	primary, fresh *answer
+	others         []*answer
+	// noise is what changes by itself. drift adds what changed in the primary's answer while the
+	// others were asked, which may be noise too, or the work of a background job.
+	noise, drift noise
+	// recovered is set if the fresh process changed its files as it started.
+	recovered bool
+}
+
+// lost returns what the running app shows and its files do not hold.
+func (s sighting) lost() *difference { return s.drift.differ(s.primary, s.fresh) }
+
+// compare asks the reads of the primary, of a fresh process on a version that has just been
+// cut, and of others. A source that gives no answers is taken to agree with the primary.
+//
+// The first two are asked repeatedly, and the fresh process is also killed and started again. So
+// whatever varies by request, by process, by start or by the clock shows as noise.
+func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() ([]*answer, error)) ([]sighting, error) {
+	seen := make([]sighting, len(t.reads))
+	first, again := t.readAll(t.primary), t.readAll(t.primary)
+	err := t.withSuccessor(ctx, at, afterAnswer, func(next *successor) error {
+		recovered, err := next.recovered()
+		if err != nil {
+			return err
+		}
+		for i, fresh := range t.readAll(next.App) {
+			seen[i] = sighting{primary: first[i], fresh: fresh, recovered: recovered}
+			seen[i].noise.learn(first[i], again[i])
+			seen[i].drift.learn(first[i], again[i])
+		}
+		for _, ask := range others {
+			answers, err := ask()
+			if err != nil {
+				return err
+			} else if answers == nil {
+				answers = first
+			}
+			for i := range seen {
+				seen[i].others = append(seen[i].others, answers[i])
+			}
+		}
+		for i, later := range t.readAll(t.primary) {
+			seen[i].drift.learn(first[i], later)
+		}
+		return t.learnNoise(ctx, next, seen)
+	})
+	return seen, err
+}
+
+func (t *trial) learnNoise(ctx context.Context, next *successor, seen []sighting) error {
+	ask := func() (unexplained bool) {
+		for i, again := range t.readAll(next.App) {
+			s := &seen[i]
+			s.noise.learn(s.fresh, again)
+			s.drift.learn(s.fresh, again)
+			unexplained = unexplained || !t.excused[i] && s.noise.differ(s.primary, s.fresh) != nil
+		}
+		return unexplained
+	}
+	if ask() {
+		notify.Sleep(ctx, clockPatience) // the restart sees the end of ctx
+		ask()
+	}
+	if err := t.restart(ctx, next, afterAnswer); err != nil {
+		return err
+	}
+	ask()
+	return nil
+}

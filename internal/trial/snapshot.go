@@ -1,0 +1,101 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// excuse reports whether a fresh process answers a read differently for a reason that rules out
+// readers, and need not rule out replication. That read can then show nothing more.
+func (t *trial) excuse(i int, write Sample, s sighting) bool {
+	d := s.noise.differ(s.primary, s.fresh)
+	if d == nil {
+		return false
+	}
+	read := t.reads[i]
+	seen := fmt.Sprintf("After %s, %s. ", write.Request, d.describe(read, "the app", "a second instance on its files"))
+	switch {
+	case t.treatedAsStranger(read, s):
+		t.find(SnapshotReaders, Failed, seen+"That is how the app treats a cookie or token that it does not know. It keeps its sessions "+
+			"outside `state`, such as in memory or in /tmp, so readers would log its users out.")
+		t.find(StateInside, Warned, fmt.Sprintf("Sessions are kept outside `state`, so a failover, a move or sleep logs users out. "+
+			"What %s shows to a user could not be tested.", read.Request))
+	// The write did reach the files, since a process that starts on the earlier ones answers otherwise.
+	case s.recovered && s.noise.differ(s.fresh, s.others[0]) != nil:
+		t.find(SnapshotReaders, Failed, seen+"The second instance changed its files as it started. Such recovery is right after a crash, "+
+			"but a reader would show it although nothing had crashed.")
+		t.find(StateInside, Warned, seen+"That is harmless if it is the app's recovery from a crash. If it is data that has gone missing, "+
+			"a failover would lose it too.")
+	default:
+		return false
+	}
+	t.excused[i], t.first[i] = true, nil
+	return true
+}
+
+// treatedAsStranger reports whether the fresh process answered as the primary does to forged credentials.
+func (t *trial) treatedAsStranger(read Sample, s sighting) bool {
+	reply, err := t.primary.Do(t.client.asStranger().build(read, 1))
+	stranger := newAnswer(read, reply, err)
+	if stranger.status != s.primary.status {
+		return stranger.status == s.fresh.status
+	}
+	return s.drift.differ(stranger, s.primary) != nil && s.drift.differ(stranger, s.fresh) == nil
+}
+
+// tryRestart looks for what every start saves and the reads then show, such as a count of starts. Two
+// processes on the same files agree about that, and one that follows another does not.
+func (t *trial) tryRestart(ctx context.Context) error {
+	now, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer now.Close()
+	var first, following []*answer
+	if err := t.withSuccessor(ctx, now, afterAnswer, func(next *successor) (err error) {
+		first = t.readAll(next.App)
+		if err = t.restart(ctx, next, afterAnswer); err == nil {
+			following = t.readAll(next.App)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	second, err := t.readFresh(ctx, now, afterAnswer)
+	for i := range second {
+		var n noise
+		n.learn(first[i], second[i])
+		if d := n.differ(first[i], following[i]); d != nil {
+			t.find(SnapshotReaders, Warned, d.describe(t.reads[i], "one start", "the next")+". A reader counts as a start, so it would "+
+				"show a value that the primary does not have. Ask for readers only if no client relies on it.")
+		}
+	}
+	return err
+}
+
+// concludeSnapshots also passes what it finds on to live readers, which must meet the same conditions.
+func (t *trial) concludeSnapshots(context.Context) error {
+	if !slices.Contains(t.shown, true) {
+		t.find(SnapshotReaders, Untested, needSamples)
+	}
+	t.find(SnapshotReaders, Passed, "A second instance answered as the app did after each write, and left its files alone.")
+	if outcome := t.Finding(SnapshotReaders).Outcome; outcome.worseThan(Untested) {
+		t.find(LiveReaders, outcome, "A live reader must meet all the conditions of a snapshot reader.")
+	}
+	return nil
+}
+
+// recommend returns the freshest kind of reader that has passed.
+func (r *Report) recommend() spec.Readers {
+	unsafe := slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers, PureReads}, r.failed)
+	switch {
+	case unsafe || r.Finding(SnapshotReaders).Outcome != Passed:
+		return spec.ReadersNone
+	case r.Finding(LiveReaders).Outcome != Passed:
+		return spec.ReadersSnapshot
+	}
+	return spec.ReadersLive
+}
