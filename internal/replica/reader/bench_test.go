@@ -157,3 +157,42 @@ func BenchmarkReads(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkPrimaryRestart measures 2,400 reads a second while the primary's app is
+// restarted every second, as it is by a failover or a move. A tenth need the newest
+// version. Each will wait for 20 ms, and after that would go to the primary.
+func BenchmarkPrimaryRestart(b *testing.B) {
+	m := openMarket(b, spec.ReadersLive)
+	m.repeat(6, 10*time.Millisecond, m.book)
+	for range 20_000 { // which fills the reader's cache
+		if _, _, err := m.read(anyStall(), id.Version(m.committed.Load()), patience); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var reads samples
+	var refused, slow atomic.Int64
+	m.repeat(24, 10*time.Millisecond, func() {
+		began, atLeast := time.Now(), id.Version(0)
+		if rand.IntN(10) == 0 {
+			atLeast = id.Version(m.committed.Load())
+		}
+		if _, _, err := m.read(anyStall(), atLeast, 20*time.Millisecond); err != nil {
+			refused.Add(1)
+			return
+		}
+		if reads.add(began); time.Since(began) > 10*time.Millisecond {
+			slow.Add(1)
+		}
+	})
+	for b.Loop() {
+		m.gate.Lock()
+		check(b, m.primary.Kill())
+		m.startPrimary()
+		m.gate.Unlock()
+		time.Sleep(time.Second)
+	}
+	m.stop(b)
+	reads.report(b, "read")
+	b.ReportMetric(float64(refused.Load())/float64(b.N), "refused/restart")
+	b.ReportMetric(float64(slow.Load())/float64(b.N), "slow/restart")
+}
