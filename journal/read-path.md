@@ -90,9 +90,8 @@ their commit (`follow.Foresee`), on a goroutine of their own. With the changes a
 
 **While a reader starts.** In the first five seconds of a run, p99 is 80 to 120 ms for linearizable reads and 190 to 250 for
 session reads. Until the container is up, the first go to the primary's own and wait for a commit, and the second wait or cross an
-ocean. A live reader that must restart, as all do when the primary changes, now keeps its mount and its cache, and is spared
-the rest that follows a start; that has a test but no measurement. The second reader above did not help either, as both restart.
-Next: start the reader when a copy is admitted or named transferee, and let the old container answer at its version meanwhile.
+ocean. A live reader that must be replaced, as all must when the primary changes, now
+[answers until its successor is ready](readers.md#through-a-change-of-primary). Next: start the reader when a copy is admitted.
 
 **A cold cache.** `go test ./bench -run - -bench 'Peak$' -benchtime 1x -cold -third-copy=false -state-mib 6144 -peak-writes N`
 empties the page cache and counts the first 30 s, with 4,800 session reads a second. The machine had 8 cores, and its disk no room for

@@ -46,6 +46,37 @@ node write-locks all that the reader does not hold for the length of the move, a
 New reads wait for a running one for four times the usual read, at least 10 ms. Past that they go ahead at the old
 version, and after 500 ms a second container takes over and the first is left to its slow read.
 
+## Refusals that fed an overload
+
+In a run of the main job at `linearizable`, the primary's reader refused a fifth of its reads or more, and they fell on an app
+that was already behind. The reader did not say why, so it now counts its refusals by reason. Reading the code gave five causes.
+
+| Cause | Now |
+|---|---|
+| One read of over 10 ms made every fresh read be refused at once, as if it had to wait for a new container. | It is expected to last as long again, and reads wait. |
+| The wait for running reads was capped at 200 ms. Once load made all reads that slow, the reader never advanced, and a cold one was started beside it every half second. | No cap. At most 256 reads run at once, so draining stays short. |
+| On the primary's node a read waited only as long as a commit takes, so a few unquiet cuts in a row turned it away. | A read whose version is committed here waits up to 100 ms at a live reader. |
+| An app that was slow to unlock after its answer, by 10 ms, was restarted. | 50 ms. |
+| With no quiet cut at all, reads without a token were answered from an ever older version. | After 10 s of such commits the reader stops, and they go to the primary. |
+
+## Through a change of primary
+
+A new primary's SQLite takes a write lock where every live reader holds a read lock, so all must be replaced (rule 5).
+The check comes before the mount moves, so the old container is still right at its version. Two designs, by
+`go test -run - -bench PrimaryRestart -benchtime 8x ./internal/replica/reader`: 2,400 reads a second, a tenth of them fresh, on a
+small database and four shared cores, two runs each, alternately.
+
+| | Refused at each restart | Answered after more than 10 ms |
+|---|---|---|
+| Kill the container, and start the next on the same warm mount (until "reader: keep advancing under load, …") | 154, 365 | 16, 103 |
+| **Let it answer while the next starts on a new mount** | 0, 2 | 21, 36 |
+
+The second also has the longer wait described above, and we did not separate the two. It is less code, and does not depend on how fast the
+app starts. Its cache is cold, which a small database does not show. A replacement starts only when a read needs a later version, or
+a second later, so the readers of quiet services do not all start together. Those of a busy one do, each on its own machine.
+
+## Demotion
+
 A demotion lasts 10 s, doubling to an hour. A permanent one would follow most failovers: while the primary's app
 restarts it holds no locks, so a new reader is SQLite's first user and truncates the WAL's index. A demotion under
 no locks therefore ends as soon as the primary holds one.

@@ -40,6 +40,7 @@ var (
 	readerAdvances = describe("reader_advances_total", "Times that a live reader moved on to a later version.", "service")
 	readerServed   = describe("reader_served_total", "Reads that this node's reader answered.", "service")
 	readerRefused  = describe("reader_refused_total", "Reads that this node's reader had to pass on.", "service")
+	readerRefusals = describe("reader_refusals_total", "The same reads, by why they were passed on.", "service", "reason")
 
 	peerUp       = describe("peer_up", "1 if a peer answers heartbeats.", "peer")
 	peerRTT      = describe("peer_rtt_seconds", "The last round trip to a peer.", "peer")
@@ -144,6 +145,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		counter(readerAdvances, float64(member.Reader.Advances), service)
 		counter(readerServed, float64(member.Reader.Served), service)
 		counter(readerRefused, float64(member.Reader.Refused), service)
+		for reason, count := range member.Reader.Refusals {
+			counter(readerRefusals, float64(count), service, reason)
+		}
 		for other, lag := range member.Lag {
 			gauge(memberLag, float64(lag), service, string(other))
 		}

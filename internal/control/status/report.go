@@ -95,4 +95,6 @@ type ReaderStats struct {
 	Served, Refused             uint64
 	Starts, Advances            uint64
 	Restarts, Demotions, Failed uint64
+	// Refusals divides Refused by reason.
+	Refusals map[string]uint64
 }

@@ -87,6 +87,10 @@ type MemberStatus struct {
 	// CopiedBytes of TotalBytes have arrived, while it is copying.
 	CopiedBytes int64 `json:"copied_bytes,omitempty"`
 	TotalBytes  int64 `json:"total_bytes,omitempty"`
+	// ReadsAnswered counts the reads that its reader has answered since the copy was opened,
+	// and ReadsRefused, by reason, those that had to go elsewhere.
+	ReadsAnswered uint64            `json:"reads_answered,omitempty"`
+	ReadsRefused  map[string]uint64 `json:"reads_refused,omitempty"`
 }
 
 // Member returns the member at a node, or the zero value.
@@ -142,6 +146,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 	status := MemberStatus{
 		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
+		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

@@ -152,7 +152,7 @@ func BenchmarkReads(b *testing.B) {
 				writes.report(b, "write")
 				b.ReportMetric(100*float64(stats.Served)/float64(stats.Served+stats.Refused), "%served")
 				b.ReportMetric(float64(stats.Starts), "starts")
-				b.ReportMetric(float64(time.Duration(m.pace.advance).Microseconds()), "advance-µs")
+				b.ReportMetric(float64(time.Duration(m.schedule.advance).Microseconds()), "advance-µs")
 			})
 		}
 	}

@@ -26,127 +26,91 @@ const (
 	releasePoll = 100 * time.Millisecond
 )
 
-// instance is one container with its mount. The Reader's lock guards the fields
-// after app, which like mount and watch is set before the instance becomes current.
+// instance is one container with its mount. The fields down to app are set before it
+// becomes current. The Reader's lock guards the rest.
 type instance struct {
 	launcher app.Launcher
 	live     bool
 	born     time.Time
 	ctx      context.Context
 	stop     context.CancelFunc
-	// origin pins the version at which it starts, and held is the primary's locks there.
-	origin *volume.View
-	held   []locks.Lock
-	mount  *capture.Mount
-	watch  *tamper.Watch
-	app    *app.App
+	mount    *capture.Mount
+	watch    *tamper.Watch
+	app      *app.App
 
 	at    *point        // whose view is not this instance's to use
 	moved time.Time     // when it came there
 	taken locks.History // the primary's write locks from at to the newest point
 
-	reads     map[*read]struct{}
-	useful    bool      // it has been given a read
-	answers   int       // that were fit to use
-	paused    bool      // it admits none, so that it can move
-	stuck     time.Time // since when slow reads have kept it from moving, if they do
-	retired   bool      // it will admit none again
-	cause     error     // of an untimely end
-	inherited bool      // its own mount was another's
-	heir      *instance // that takes over its mount, if any
+	reads   map[*read]struct{}
+	used    bool      // it has been given a read
+	answers int       // that were fit to use
+	paused  bool      // it admits no read, so that it can advance
+	stuck   time.Time // since when slow reads have kept it from advancing, if they do
+	pinned  bool      // it is live, but rule 5 keeps it at its version until it is replaced
+	retired bool      // it will admit no read again
+	fault   error     // why it was retired, if something went wrong
 }
 
 func (in *instance) admits(atLeast id.Version) bool {
-	return in != nil && !in.paused && in.at.version >= atLeast && len(in.reads) < maxReads
+	return in != nil && !in.paused && in.at.version >= atLeast && len(in.reads) < maxRunning
 }
+
+// advances reports whether the instance can be moved to later versions.
+func (in *instance) advances() bool { return in != nil && in.live && !in.pinned }
 
 func (in *instance) begin(now time.Time) *read {
 	rd := &read{in: in, version: in.at.version, began: now}
-	in.reads[rd], in.useful = struct{}{}, true
+	in.reads[rd], in.used = struct{}{}, true
 	return rd
 }
 
 // start launches a container at the newest point.
 func (r *Reader) start(now time.Time) {
-	if in := r.prepare(now); in != nil {
-		dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
-		disposable := r.disposable
-		r.goroutines.Go(func() { r.host(in, dir, disposable) })
-	}
-}
-
-// prepare returns the instance that is now starting, or nil.
-func (r *Reader) prepare(now time.Time) *instance {
-	origin, err := r.cfg.Volume.ViewAt(r.newest.version)
+	view, err := r.cfg.Volume.ViewAt(r.newest.version)
 	if err != nil { // the volume is closed or has failed, which its owner deals with
-		r.pace.failed(now, 0)
-		return nil
+		r.schedule.failed(now, 0)
+		return
 	}
 	in := &instance{
-		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, origin: origin, held: r.newest.held,
+		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
 	in.ctx, in.stop = context.WithCancel(r.ctx)
 	r.starting, r.demand = in, demand{}
 	r.alive++
 	r.stats.Starts++
-	return in
-}
-
-// restart replaces the container of a live reader that rule 5 has ended, but not its mount.
-// That befalls every reader when the primary changes, and a new mount's cache would be empty.
-// It may well be only just started, so only one restart in a row is spared the rest.
-func (r *Reader) restart(now time.Time, in *instance) {
-	resting := in.inherited && now.Before(r.pace.restUntil)
-	if resting || r.starting != nil || r.newest == nil || r.kind(now) != spec.ReadersLive || in.mount.Err() != nil {
-		return
-	}
-	if in.heir = r.prepare(now); in.heir != nil {
-		in.heir.inherited = true
-	}
-}
-
-// host keeps a mount for an instance, and then for each of its heirs.
-func (r *Reader) host(in *instance, dir string, disposable *tamper.Disposable) {
-	view := in.origin
-	defer view.Close()
-	mount, err := capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger})
-	if err != nil {
+	dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
+	held, disposable := r.newest.held, r.disposable
+	r.goroutines.Go(func() {
+		err := r.runMount(in, dir, view, held, disposable)
+		view.Close()
 		r.ended(in, err)
-		return
-	}
-	watch := tamper.NewWatch(tamper.Config{
-		Mount: mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Disposable: disposable,
 	})
-	err = mount.HoldLocks(in.held)
-	for {
-		if in.mount, in.watch = mount, watch; err == nil {
-			err = r.runApp(in, dir)
-		}
-		heir := r.heirOf(in)
-		if heir == nil {
-			break
-		}
-		r.ended(in, err)
-		in, err = heir, mount.Advance(heir.origin, locks.Report{Held: heir.held})
-		in.origin.Close()
-	}
-	watch.Close()
-	if err := errors.Join(mount.Close(), os.Remove(dir)); err != nil {
-		r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
-	}
-	r.ended(in, err)
 }
 
-// heirOf is for an instance whose app has gone, and which is therefore retired and can get no heir later.
-func (r *Reader) heirOf(in *instance) *instance {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return in.heir
+// runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
+func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock, disposable *tamper.Disposable) (err error) {
+	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger}); err != nil {
+		return err
+	}
+	defer func() {
+		if err := errors.Join(in.mount.Close(), os.Remove(dir)); err != nil {
+			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
+		}
+	}()
+	in.watch = tamper.NewWatch(tamper.Config{
+		Mount: in.mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Disposable: disposable,
+	})
+	defer in.watch.Close()
+	if err := in.mount.HoldLocks(held); err != nil {
+		return err
+	}
+	return r.runApp(in, dir, held)
 }
 
 // runApp runs an instance's container until it is stopped or ends.
-func (r *Reader) runApp(in *instance, dir string) (err error) {
+func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error) {
 	if in.app, err = in.launcher.Start(dir); err != nil {
 		return err
 	}
@@ -155,7 +119,7 @@ func (r *Reader) runApp(in *instance, dir string) (err error) {
 			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
 		}
 	}()
-	stopReleasing := r.releaseLocksWithPrimary(in.mount, in.held)
+	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
 	err = awaitReady(in)
 	if stopReleasing(); err != nil {
 		return err
@@ -166,7 +130,7 @@ func (r *Reader) runApp(in *instance, dir string) (err error) {
 	case <-in.app.Done():
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.condemn(time.Now(), in, in.app.Err())
+		r.retireFaulty(time.Now(), in, in.app.Err())
 	}
 	return nil
 }
@@ -223,14 +187,26 @@ func (r *Reader) install(in *instance) {
 		return
 	}
 	now := time.Now()
-	r.pace.started(now, now.Sub(in.born))
+	r.schedule.started(now, now.Sub(in.born))
 	if old := r.current; old != nil {
-		r.pace.replaced(now, old.useful)
+		r.schedule.replaced(now, old.used)
 		r.retire(old)
 	}
 	r.current, r.starting = in, nil
 	r.admitWaiters(now)
-	r.poke()
+	r.wakeSupervisor()
+}
+
+// retireLive retires the live containers, and retireAll every one.
+func (r *Reader) retireLive() { r.retireIf(func(in *instance) bool { return in.live }) }
+func (r *Reader) retireAll()  { r.retireIf(func(*instance) bool { return true }) }
+
+func (r *Reader) retireIf(chosen func(*instance) bool) {
+	for _, in := range []*instance{r.current, r.starting} {
+		if in != nil && chosen(in) {
+			r.retire(in)
+		}
+	}
 }
 
 // retire lets a container finish its reads, and then stops it.
@@ -245,11 +221,11 @@ func (r *Reader) retire(in *instance) {
 	if len(in.reads) == 0 {
 		in.stop()
 	}
-	r.poke()
+	r.wakeSupervisor()
 }
 
-// condemn retires a container that has gone wrong.
-func (r *Reader) condemn(now time.Time, in *instance, cause error) {
+// retireFaulty retires a container that has gone wrong, and delays the next if need be.
+func (r *Reader) retireFaulty(now time.Time, in *instance, cause error) {
 	if in.retired || r.ctx.Err() != nil {
 		return
 	}
@@ -258,28 +234,28 @@ func (r *Reader) condemn(now time.Time, in *instance, cause error) {
 		age = 0
 	}
 	r.retire(in)
-	in.cause = cause
+	in.fault = cause
 	switch eventKind(in) {
 	case EventDemoted:
 		r.stats.Demotions++
-		r.pace.demoted(now, age, in.at.held)
+		r.schedule.demoted(now, age, in.at.held)
 	case EventRestarted:
 		r.stats.Restarts++
 		if !in.live { // a live one is restarted through no fault of its own
-			r.pace.tampered(now, age, in.answers)
+			r.schedule.tampered(now, age, in.answers)
 		}
 	default:
 		r.stats.Failed++
-		r.pace.failed(now, age)
+		r.schedule.failed(now, age)
 	}
 }
 
 func eventKind(in *instance) string {
-	_, tampered := errors.AsType[tamper.Error](in.cause)
+	_, tampered := errors.AsType[tamper.Error](in.fault)
 	switch {
-	case tampered && in.live, errors.Is(in.cause, errLocksShutOut):
+	case tampered && in.live, errors.Is(in.fault, errLocksShutOut):
 		return EventDemoted
-	case tampered, errors.Is(in.cause, capture.ErrOutdated), errors.Is(in.cause, capture.ErrLockHeld):
+	case tampered, errors.Is(in.fault, capture.ErrFileReplaced):
 		return EventRestarted
 	}
 	return EventFailed
@@ -291,33 +267,37 @@ func (r *Reader) ended(in *instance, startErr error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if startErr != nil {
-		r.condemn(now, in, startErr)
+		r.retireFaulty(now, in, startErr)
 	}
 	r.retire(in)
 	r.alive--
-	if kind := eventKind(in); in.cause != nil {
-		r.tell(now, kind, explain(kind, in))
+	if kind := eventKind(in); in.fault != nil {
+		r.report(now, kind, explain(kind, in))
 	}
 }
 
-// tell reports an event, unless one of its kind has just been. Recording it may wait for a disk.
-func (r *Reader) tell(now time.Time, kind, message string) {
-	if now.Sub(r.told[kind]) >= eventGap && r.cfg.OnEvent != nil {
-		r.told[kind] = now
+// report records an event, unless one of its kind has just been. Recording it may wait for a disk.
+func (r *Reader) report(now time.Time, kind, message string) {
+	if now.Sub(r.reported[kind]) >= eventGap && r.cfg.OnEvent != nil {
+		r.reported[kind] = now
 		r.goroutines.Go(func() { r.cfg.OnEvent(kind, message) })
 	}
+}
+
+func liveRestartMessage(cause error) string {
+	return fmt.Sprintf("the live reader was restarted: %v", cause)
 }
 
 func explain(kind string, in *instance) string {
 	switch {
 	case kind == EventDemoted:
 		return fmt.Sprintf("snapshot readers replace the live reader for now, because %v; "+
-			"if this goes on, set `readers: snapshot`", in.cause)
+			"if this goes on, set `readers: snapshot`", in.fault)
 	case kind == EventRestarted && in.live:
-		return fmt.Sprintf("the live reader was restarted: %v", in.cause)
+		return liveRestartMessage(in.fault)
 	case kind == EventRestarted:
 		return fmt.Sprintf("a snapshot reader was replaced because %v; list requests that change files under `writes`, "+
-			"put logs and caches under `scratch`, and make `health` a path that opens the app's store", in.cause)
+			"put logs and caches under `scratch`, and make `health` a path that opens the app's store", in.fault)
 	}
-	return fmt.Sprintf("a reader failed, and reads go elsewhere: %v", in.cause)
+	return fmt.Sprintf("a reader failed, and reads go elsewhere: %v", in.fault)
 }

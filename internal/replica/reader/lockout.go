@@ -15,10 +15,10 @@ const lockoutLimit = 3 * time.Second
 const lockoutMessage = "snapshot readers replace the live reader for now, because the primary's app keeps a write lock " +
 	"between requests; if this goes on, set `readers: snapshot`"
 
-// lockout is a spell in which a write lock was held at every quiet cut. The zero value is none.
+// lockout is a period in which a write lock was held at every quiet cut. The zero value is none.
 type lockout struct {
 	since time.Time
-	// hidden pins the last of those cuts, until snapshots are shown them.
+	// hidden pins the last of those cuts, so that a snapshot can be started on it.
 	hidden  *volume.View
 	demoted bool
 }
@@ -35,8 +35,8 @@ func (l *lockout) end() {
 	*l = lockout{}
 }
 
-// letsThrough reports whether a quiet cut may be shown, given its locks (rule 2).
-func (r *Reader) letsThrough(version id.Version, report locks.Report) bool {
+// locksAllow reports whether a quiet cut may be shown, given its locks (rule 2).
+func (r *Reader) locksAllow(version id.Version, report locks.Report) bool {
 	switch {
 	case !report.WriteHeld():
 		r.lockout.end()
@@ -49,12 +49,12 @@ func (r *Reader) letsThrough(version id.Version, report locks.Report) bool {
 	}
 	if r.lockout.since.IsZero() {
 		r.lockout.since = time.Now()
-		r.poke()
+		r.wakeSupervisor()
 	}
 	return false
 }
 
-// demoteIfLockedOut turns to snapshots, which need no locks, once reads are going without.
+// demoteIfLockedOut turns to snapshots, which need no locks, once a lockout has lasted and there are reads to answer.
 func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
 	l := &r.lockout
 	if l.hidden == nil || r.current == nil && !r.demand.open {
@@ -63,15 +63,11 @@ func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
 	if due := l.since.Add(lockoutLimit); now.Before(due) {
 		return due
 	}
-	for _, in := range []*instance{r.current, r.starting} {
-		if in != nil && in.live {
-			r.retire(in)
-		}
-	}
+	r.retireLive()
 	l.demoted = true
 	r.stats.Demotions++
 	r.show(l.hidden.Version(), nil)
 	l.hide(nil)
-	r.tell(now, EventDemoted, lockoutMessage)
+	r.report(now, EventDemoted, lockoutMessage)
 	return never
 }

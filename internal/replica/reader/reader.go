@@ -20,21 +20,23 @@
 //     primary's app keeps one for good, snapshot readers stand in.
 //  3. Reads are drained before it moves, and whatever it changed is undone.
 //  4. The primary's read locks are held on its mount.
-//  5. It is restarted if the primary took a write lock where it holds a lock, if
-//     a file that it has open loses a name, or if it holds a lock between reads
-//     that the primary does not.
+//  5. It is replaced if the primary took a write lock where it holds a lock, or if
+//     it holds a lock between reads that the primary does not. Until its successor
+//     is ready it answers the reads that its version satisfies. It is stopped at once
+//     if a file that it has open loses a name.
 //  6. It is demoted to a snapshot reader if it changes its files, even at start-up.
 //     Undoing that is not enough, because the counters by which a store notices
 //     changes could then collide with the primary's.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
-// one goroutine that decides all of this, one for each mount, and a brief
-// one for each event. [Freshness] has one while it asks the primary.
+// one goroutine, the supervisor, that decides all of this, one for each mount, and
+// a brief one for each event. [Freshness] has one while it asks the primary.
 package reader
 
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -45,6 +47,10 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
+
+// maxWithheld is how long commits may go on arriving with none that readers may see. After
+// that reads are refused, or those that need no version would fall behind without bound.
+const maxWithheld = 10 * time.Second
 
 // Config is what a Reader needs.
 type Config struct {
@@ -75,6 +81,8 @@ type Stats struct {
 	Served, Refused             uint64
 	Starts, Advances            uint64
 	Restarts, Demotions, Failed uint64
+	// Refusals divides Refused by reason, such as [RefusedBusy].
+	Refusals map[string]uint64
 }
 
 // point is a version that a reader may be shown.
@@ -107,9 +115,9 @@ type Reader struct {
 	lastRead          time.Time
 	demand            demand
 
-	pace  pace
-	told  map[string]time.Time // when each kind of event was last reported
-	stats Stats
+	schedule schedule
+	reported map[string]time.Time // when each kind of event was last reported
+	stats    Stats
 }
 
 // New returns a Reader that has nothing to show until [Reader.Committed] is called.
@@ -117,9 +125,10 @@ func New(cfg Config) *Reader {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), pace: newPace(), disposable: new(tamper.Disposable), told: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), disposable: new(tamper.Disposable), reported: make(map[string]time.Time)}
+	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.goroutines.Go(r.run)
+	r.goroutines.Go(r.supervise)
 	return r
 }
 
@@ -153,7 +162,7 @@ func (r *Reader) Committed(version id.Version, quiet bool, lockReport []byte) {
 		quiet = quiet && err == nil
 	}
 	r.committed = version
-	if quiet && r.letsThrough(version, report) {
+	if quiet && r.locksAllow(version, report) {
 		r.show(version, report.Held)
 	} else {
 		r.withhold(version)
@@ -174,20 +183,20 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 		}
 	}
 	r.unshown = locks.History{}
-	r.pace.noteLocks(held)
+	r.schedule.noteLocks(held)
 	if r.current != nil || r.demand.open {
-		r.poke()
+		r.wakeSupervisor()
 	}
 }
 
-// withhold notes a version that readers must not see. The last one that they
-// may is kept only for a while, since it holds on to every block changed since.
+// withhold notes a version that readers must not see.
 func (r *Reader) withhold(version id.Version) {
 	switch p := r.newest; {
 	case p == nil || p.version == version:
 	case p.superseded.IsZero():
 		p.superseded = time.Now()
-	case time.Since(p.superseded) > idleTimeout:
+	case time.Since(p.superseded) > maxWithheld:
+		r.retireAll()
 		r.setNewest(nil)
 	}
 }
@@ -204,7 +213,7 @@ func (r *Reader) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
-	stats.Kind = r.kind(time.Now())
+	stats.Kind, stats.Refusals = r.kind(time.Now()), maps.Clone(stats.Refusals)
 	if r.current != nil {
 		stats.Running, stats.Version = true, r.current.at.version
 	}
@@ -219,14 +228,14 @@ func (r *Reader) Live() bool {
 }
 
 func (r *Reader) kind(now time.Time) spec.Readers {
-	if r.lockout.demoted || now.Before(r.pace.demotedUntil) {
+	if r.lockout.demoted || now.Before(r.schedule.demotedUntil) {
 		return spec.ReadersSnapshot
 	}
 	return r.cfg.Launcher.Spec.Readers
 }
 
-// poke makes the deciding goroutine look again.
-func (r *Reader) poke() {
+// wakeSupervisor makes the supervisor look again.
+func (r *Reader) wakeSupervisor() {
 	select {
 	case r.wake <- struct{}{}:
 	default:

@@ -1,10 +1,14 @@
 package reader
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -233,23 +237,23 @@ func TestRule5RestartedPrimary(t *testing.T) {
 	g.wantEvent(EventRestarted, "taken a write lock")
 }
 
-func TestRule5KeepsTheMountAndItsCache(t *testing.T) {
+func TestRule5OldReaderAnswersUntilItsSuccessorIsReady(t *testing.T) {
 	g := startSQL(t, spec.ReadersLive)
-	g.wantRead(count, g.write("/sql", insert), "1")
-	running := func() (in *instance, rested bool) {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return g.current, time.Now().After(g.pace.restUntil)
-	}
-	for _, want := range []string{"2", "3"} {
-		eventually(t, "the reader has rested", func() bool { _, rested := running(); return rested })
-		before, _ := running()
-		check(t, g.primary.Kill())
-		g.startPrimary()
-		g.wantRead(count, g.write("/sql", insert), want)
-		if after, _ := running(); after == before || after.mount != before.mount {
-			t.Fatalf("a new container: %t; the same mount: %t", after != before, after.mount == before.mount)
+	old := g.write("/sql", insert)
+	g.wantRead(count, old, "1")
+	check(t, g.primary.Kill())
+	g.startPrimary()
+	latest := g.write("/sql", insert)
+	eventually(t, "the reader has been replaced", func() bool {
+		got, version, err := g.read(count, old, 0) // a read that will not wait for a start
+		if want := map[id.Version]string{old: "1", latest: "2"}[version]; err != nil || got != want {
+			t.Fatalf("got %q at version %d, %v", got, version, err)
 		}
+		return version == latest
+	})
+	g.wantRead(count, g.write("/sql", insert), "3")
+	if stats := g.Stats(); stats.Starts != 2 || stats.Restarts != 1 {
+		t.Error("the successor does not advance")
 	}
 }
 
@@ -317,5 +321,53 @@ func TestARefusalSaysHowFarTheReaderIs(t *testing.T) {
 	_, _, err = g.read(count, shown+1, 0)
 	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Behind || refused.Version != shown {
 		t.Errorf("got %#v, want a refusal at version %d", err, shown)
+	}
+}
+
+func TestRefusalsAreCountedByReason(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.post("/sql", insert)
+	unquiet := g.commit(false)
+	g.wantRefusal(count, unquiet, 0)
+	g.wantRefusal(count, unquiet+1, 0)
+	g.wantRefusal(sneakyWrite, 0, patience)
+	want := map[string]uint64{RefusedUnquiet: 1, RefusedLagging: 1, RefusedChangedFiles: 1}
+	if got := g.Stats().Refusals; !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAReaderThatIsShownNoCutStopsAnswering(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	eventually(t, "reads are refused", func() bool {
+		g.post("/sql", insert)
+		g.commit(false)
+		_, _, err := g.read(count, 0, 0)
+		return err != nil && !g.Stats().Running
+	})
+	g.post("/sql", "DELETE FROM t")
+	g.wantRead(count, g.commit(true), "0")
+}
+
+// Each read takes longer than a reader would wait for a lone slow one, and they always overlap.
+func TestALiveReaderAdvancesWhenEveryReadIsSlow(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for i := range 16 {
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				_, _, _ = g.read(fmt.Sprintf("/sleep?for=%dms", 400+13*i), 0, patience)
+			}
+		})
+	}
+	eventually(t, "the reader is used to them", func() bool { return g.Stats().Served > 100 })
+	for i := 1; i <= 5; i++ {
+		g.wantRead(count, g.write("/sql", insert), fmt.Sprint(i))
+	}
+	if starts := g.Stats().Starts; starts != 1 {
+		t.Errorf("%d containers were needed", starts)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,11 +13,16 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
-// maxReads bounds the reads that wait, and those that run in one container.
-const maxReads = 1024
+const (
+	// maxRunning bounds the reads in one container, and so the time that it takes to drain.
+	// maxWaiting bounds those that wait for their turn.
+	maxRunning, maxWaiting = 256, 1024
 
-// soon is longer than a gateway stays away from a member that has no reader.
-const soon = 5 * time.Second
+	// liveWait is how long a read may wait at a live reader, whatever its MaxWait, once
+	// the version that it needs is committed here. Such delays come with load or with a change
+	// of primary, and then the primary is in no state to take a reader's reads.
+	liveWait = 100 * time.Millisecond
+)
 
 // read is a request's turn in a container, which shows one version until it ends.
 type read struct {
@@ -46,9 +50,9 @@ func (d *demand) add(version id.Version) {
 	}
 }
 
-// Serve answers a read from a version no older than atLeast, and sets the
-// answer's Version and its times in queue and app. It waits for at most
-// req.MaxWait, and not at all if it expects that to be too little. Its error is
+// Serve answers a read from a version no older than atLeast, and sets the answer's Version
+// and its times in queue and app. It waits for a turn for at most req.MaxWait, or a little
+// longer at a live reader, and not at all if it expects that to be too little. Its error is
 // always an [*exchange.Refused], and a copy elsewhere may do better.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	arrived := time.Now()
@@ -57,20 +61,16 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		rd = r.await(ctx, w, req.MaxWait)
 	}
 	if rd == nil {
-		return nil, r.refusal(atLeast)
+		return nil, r.refuseTurn(atLeast)
 	}
 	answer, err := rd.in.app.Do(req)
-	if err := r.finish(ctx, rd, req, err); err != nil {
+	// Another read may have made a change that this one saw, so every answer is checked.
+	verdict := rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived))
+	if r.finish(rd, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()
 		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		code := r.absence()
-		if errors.Is(err, tamper.ErrUndecided) {
-			code = exchange.Starting
-		}
-		return nil, &exchange.Refused{Code: code, Reason: "the reader gave no usable answer: " + err.Error()}
+		return nil, r.refuseAnswer(cmp.Or(verdict, err))
 	}
 	answer.Version = rd.version
 	answer.Timing = exchange.Timing{Queue: rd.began.Sub(arrived), App: time.Since(rd.began)}
@@ -86,17 +86,17 @@ func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Versio
 	}
 	r.lastRead = now
 	if in := r.current; in.admits(atLeast) {
-		if !in.live && !r.demand.open && r.outdated(in) && now.Sub(in.moved) > snapshotRefresh {
+		if !in.advances() && !r.demand.open && r.outdated(in) && now.Sub(in.moved) > snapshotRefresh {
 			r.demand.add(in.at.version + 1)
-			r.poke()
+			r.wakeSupervisor()
 		}
 		return in.begin(now), nil
 	}
 	if r.current == nil || r.current.at.version < atLeast {
 		r.demand.add(atLeast)
-		r.poke()
+		r.wakeSupervisor()
 	}
-	if wait, ok := r.expectedWait(now, atLeast); !ok || wait >= req.MaxWait || len(r.waiters) >= maxReads {
+	if wait, ok := r.expectedWait(now, atLeast); !ok || wait >= r.patience(atLeast, req.MaxWait) || len(r.waiters) >= maxWaiting {
 		return nil, nil
 	}
 	w := &waiter{atLeast: atLeast, turn: make(chan *read, 1)}
@@ -104,23 +104,41 @@ func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Versio
 	return nil, w
 }
 
+// patience is how long a read may wait in all, as things stand.
+func (r *Reader) patience(atLeast id.Version, maxWait time.Duration) time.Duration {
+	if r.current != nil && r.current.live && atLeast <= r.committed {
+		return max(maxWait, liveWait)
+	}
+	return maxWait
+}
+
+// await returns a waiter's turn, or nil.
 func (r *Reader) await(ctx context.Context, w *waiter, maxWait time.Duration) *read {
-	timeout := time.NewTimer(maxWait)
+	began, timeout := time.Now(), time.NewTimer(maxWait)
 	defer timeout.Stop()
-	select {
-	case rd := <-w.turn:
-		return rd
-	case <-timeout.C:
-	case <-ctx.Done():
-	case <-r.ctx.Done():
+	for {
+		select {
+		case rd := <-w.turn:
+			return rd
+		case <-timeout.C:
+		case <-ctx.Done():
+		case <-r.ctx.Done():
+		}
+		r.mu.Lock()
+		left := r.patience(w.atLeast, maxWait) - time.Since(began)
+		i := slices.Index(r.waiters, w)
+		giveUp := i >= 0 && (left <= 0 || ctx.Err() != nil || r.ctx.Err() != nil)
+		if giveUp {
+			r.waiters = slices.Delete(r.waiters, i, i+1)
+		}
+		r.mu.Unlock()
+		if giveUp {
+			return nil
+		} else if i < 0 {
+			return <-w.turn
+		}
+		timeout.Reset(left)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if i := slices.Index(r.waiters, w); i >= 0 {
-		r.waiters = slices.Delete(r.waiters, i, i+1)
-		return nil
-	}
-	return <-w.turn
 }
 
 // admitWaiters gives a turn to all that the current container can serve. Doing
@@ -135,29 +153,21 @@ func (r *Reader) admitWaiters(now time.Time) {
 	})
 }
 
-// finish ends a turn, and returns why its answer must be dropped, if it must.
-func (r *Reader) finish(ctx context.Context, rd *read, req *exchange.Request, appErr error) error {
-	in := rd.in
-	// Another read may be the culprit, but this one could have seen its change.
-	verdict := in.watch.Check(ctx, req, req.MaxWait-time.Since(rd.began))
-
+// finish ends a turn, given the app's error and the verdict on its files.
+func (r *Reader) finish(rd *read, appErr, verdict error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
+	in, now := rd.in, time.Now()
 	delete(in.reads, rd)
-	r.pace.noteRead(now.Sub(rd.began))
-	err := cmp.Or(verdict, appErr)
+	r.schedule.noteRead(now.Sub(rd.began))
 	switch {
 	case verdict != nil && !errors.Is(verdict, tamper.ErrUndecided):
-		r.condemn(now, in, verdict)
+		r.retireFaulty(now, in, verdict)
 	case errors.Is(appErr, app.ErrTimeout): // it may be reading still, so it can never be drained
-		r.condemn(now, in, appErr)
-	}
-	if err == nil {
+		r.retireFaulty(now, in, appErr)
+	case appErr == nil && verdict == nil:
 		r.stats.Served++
 		in.answers++
-	} else {
-		r.stats.Refused++
 	}
 	if in == r.current {
 		r.admitWaiters(now)
@@ -165,58 +175,37 @@ func (r *Reader) finish(ctx context.Context, rd *read, req *exchange.Request, ap
 	if len(in.reads) == 0 && in.retired {
 		in.stop()
 	} else if in.paused && len(in.reads) == 0 || !in.stuck.IsZero() {
-		r.poke()
+		r.wakeSupervisor()
 	}
-	return err
-}
-
-// absence tells a gateway whether to come back soon. If it stayed away, a reader
-// with a short life could begin and end unseen.
-func (r *Reader) absence() exchange.Code {
-	if r.current == nil && r.newest != nil && (r.starting != nil || time.Until(r.pace.restUntil) < soon) {
-		return exchange.Starting
-	}
-	return exchange.NoReader
-}
-
-func (r *Reader) refusal(atLeast id.Version) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.stats.Refused++
-	if r.current == nil {
-		return &exchange.Refused{Code: r.absence(), Reason: "no reader is running at this site yet"}
-	}
-	reason := fmt.Sprintf("the reader at this site shows version %d, and the read needs %d", r.current.at.version, atLeast)
-	if r.current.at.version >= atLeast {
-		reason = "the reader at this site is busy"
-	}
-	return &exchange.Refused{Code: exchange.Behind, Reason: reason, Version: r.current.at.version}
 }
 
 // expectedWait estimates how long a read that needs atLeast would wait for its
 // turn, leaving out the time for that version to be committed here. It returns
-// false if there is no prospect of a turn.
+// false if there is no prospect of a turn. A delay of unknown length is expected
+// to last as long again as it has so far.
 func (r *Reader) expectedWait(now time.Time, atLeast id.Version) (wait time.Duration, ok bool) {
 	in := r.current
 	switch {
 	case r.ctx.Err() != nil:
 		return 0, false
-	case in.admits(atLeast):
+	case in != nil && !in.paused && in.at.version >= atLeast: // at worst it is full
 		return 0, true
 	case r.newest == nil:
 		return 0, false
 	}
 	if p := r.newest; p.version < atLeast && !p.superseded.IsZero() {
-		wait = now.Sub(p.superseded) // an unquiet spell tends to last as long again
+		wait = now.Sub(p.superseded)
 	}
-	start := time.Duration(r.pace.start)
+	start := time.Duration(r.schedule.start)
 	switch next := r.starting; {
-	case in != nil && in.live && in.stuck.IsZero():
-		return wait + time.Duration(r.pace.advance), true
 	case next != nil && (next.live || next.at.version >= atLeast):
 		return max(wait, (start - now.Sub(next.born)).Abs()), true
+	case in.advances() && in.stuck.IsZero():
+		return wait + time.Duration(r.schedule.advance), true
+	case in.advances():
+		return max(wait, now.Sub(in.stuck)), true
 	case next != nil:
 		return max(wait, start-now.Sub(next.born)+restFactor*start) + start, true
 	}
-	return max(wait, r.pace.restUntil.Sub(now)) + start, true
+	return max(wait, r.schedule.restUntil.Sub(now)) + start, true
 }

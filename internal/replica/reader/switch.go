@@ -12,15 +12,11 @@ import (
 func (r *Reader) Switch(launcher app.Launcher) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, in := range []*instance{r.current, r.starting} {
-		if in != nil {
-			r.retire(in)
-		}
-	}
+	r.retireAll()
 	for _, w := range r.waiters {
 		w.turn <- nil
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.cfg.Launcher, r.waiters, r.pace, r.disposable = launcher, nil, newPace(), new(tamper.Disposable)
+	r.cfg.Launcher, r.waiters, r.schedule, r.disposable = launcher, nil, newSchedule(), new(tamper.Disposable)
 }

@@ -28,8 +28,11 @@ var (
 	// ErrLockHeld means that the app holds a lock which the primary's does not,
 	// so it may be in the middle of something. The mount has not moved.
 	ErrLockHeld = errors.New("the reader holds a lock that the primary does not")
-	// ErrOutdated means that what the app remembers can no longer be trusted.
-	ErrOutdated = errors.New("the reader's app must start again")
+	// ErrLockTaken means that the app relies on a lock to keep something from changing,
+	// which has changed. The mount has not moved, and never can beneath this app.
+	ErrLockTaken = errors.New("the primary may have taken a write lock where the reader holds a lock")
+	// ErrFileReplaced means that the mount has moved, and a file that the app has open has lost a name.
+	ErrFileReplaced = errors.New("a file was removed or replaced while the reader had it open")
 )
 
 // HoldLocks holds, in the name of the primary's app, the read locks of its report.
@@ -60,7 +63,7 @@ func (m *Mount) holdLocks(held []locks.Lock) error {
 // the mount's. The app must be serving no request. So that no background job of
 // its sees half of the move, it can open no file and take no lock meanwhile.
 //
-// After any error but [ErrLockHeld], the app's answers must not be used.
+// After any error but [ErrLockHeld] and [ErrLockTaken], the app's answers must not be used.
 func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
@@ -115,8 +118,7 @@ func (m *Mount) fence(primary locks.Report) error {
 		return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	if i := slices.IndexFunc(held, primary.Taken.Overlaps); i >= 0 {
-		return fmt.Errorf("%w: the primary may have taken a write lock on %s where the reader holds a lock",
-			ErrOutdated, m.fs.describe(volume.Inode(held[i].Inode)))
+		return fmt.Errorf("%w, on %s", ErrLockTaken, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	return nil
 }
@@ -167,7 +169,7 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 			if n, _ := m.fs.nodes.get(inode); n.handles == 0 {
 				return nil
 			} else if time.Now().After(deadline) {
-				return fmt.Errorf("%w: %q was removed or replaced while the reader had it open", ErrOutdated, n.name)
+				return fmt.Errorf("%w: %q", ErrFileReplaced, n.name)
 			}
 			time.Sleep(releaseGrace / 200)
 		}

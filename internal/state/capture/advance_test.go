@@ -90,12 +90,12 @@ func TestAdvanceRefusesAnUnsafeReader(t *testing.T) {
 		"write lock came and went": {
 			reader:  []call{lock(unix.F_RDLCK, 0, 1)},
 			primary: []call{lock(unix.F_WRLCK, 0, 1), lock(unix.F_RDLCK, 0, 1)},
-			want:    ErrOutdated,
+			want:    ErrLockTaken,
 		},
-		"open file unlinked":   {primary: []call{{Op: "unlink", Path: "f"}}, want: ErrOutdated},
-		"open file replaced":   {primary: []call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "f"}}, want: ErrOutdated},
+		"open file unlinked":   {primary: []call{{Op: "unlink", Path: "f"}}, want: ErrFileReplaced},
+		"open file replaced":   {primary: []call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "f"}}, want: ErrFileReplaced},
 		"closed file replaced": {reader: []call{{Op: "close"}}, primary: []call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "f"}}},
-		"own file open":        {reader: []call{create(1, "own")}, want: ErrOutdated},
+		"own file open":        {reader: []call{create(1, "own")}, want: ErrFileReplaced},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, f := startPair(t, create(0, "f"), lock(unix.F_RDLCK, 0, 3))

@@ -4,6 +4,7 @@
 //	GET  /sql?q=    returns a query's single value, using a pool
 //	GET  /pin       leaves a read transaction open
 //	GET  /stall     prints "stalled", and waits in a read transaction until /resume
+//	GET  /sleep?for= answers after that long
 //	POST /file      replaces a file by rename
 //	GET  /file      reads that file, through a descriptor that it never closes
 //	POST /flock     shares the lock that START_LOCK asks for, until POST /unflock
@@ -102,6 +103,11 @@ func main() {
 		fmt.Println("stalled")
 		<-resumed
 		return count, tx.Rollback()
+	})
+	handle("GET /sleep", func(r *http.Request, _ []byte) (string, error) {
+		duration, err := time.ParseDuration(r.FormValue("for"))
+		time.Sleep(duration)
+		return "", err
 	})
 	handle("GET /resume", func(*http.Request, []byte) (string, error) {
 		close(resumed)

@@ -17,7 +17,7 @@ func TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext(t *testing.T) {
 		"every read writes":                {3 * time.Second, 0, maxBackoff},
 		"the second read writes":           {time.Millisecond, 1, maxBackoff},
 	} {
-		p, now, rest := newPace(), time.Unix(0, 0), time.Duration(0)
+		p, now, rest := newSchedule(), time.Unix(0, 0), time.Duration(0)
 		for range 20 {
 			now = now.Add(rest + start)
 			p.started(now, start)

@@ -14,12 +14,12 @@ const (
 	// maxContainers counts the current one, the next, and any left to slow reads.
 	maxContainers = 3
 	// An app may give its answer a moment before it lets go of its locks.
-	unlockGrace = 10 * time.Millisecond
+	unlockGrace = 50 * time.Millisecond
 	unlockPoll  = 100 * time.Microsecond
 )
 
-// run makes every decision to start, move or stop a container that no failure forces.
-func (r *Reader) run() {
+// supervise makes every decision to start, move or stop a container that no failure forces.
+func (r *Reader) supervise() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -39,7 +39,7 @@ func (r *Reader) run() {
 }
 
 // never is what a decision returns, in place of the time to look again, if only
-// a poke can change it.
+// a call of wakeSupervisor can change it.
 var never time.Time
 
 func earliest(times ...time.Time) (first time.Time) {
@@ -62,11 +62,11 @@ func (r *Reader) stopIfIdle(now time.Time) (next time.Time) {
 		return never
 	}
 	timeout := idleTimeout
-	if !in.live && r.outdated(in) {
+	if !in.advances() && r.outdated(in) {
 		timeout = outdatedIdleTimeout
 	}
 	// A slow start must not use up the time.
-	if deadline := r.lastRead.Add(time.Duration(r.pace.start) + timeout); now.Before(deadline) {
+	if deadline := r.lastRead.Add(time.Duration(r.schedule.start) + timeout); now.Before(deadline) {
 		return deadline
 	}
 	r.retire(in)
@@ -91,13 +91,13 @@ func (r *Reader) wanted() (wanted, waiting bool) {
 
 func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 	wanted, waiting := r.wanted()
-	due := r.pace.restUntil
-	if in := r.current; in != nil && in.live {
+	due := r.schedule.restUntil
+	if in := r.current; in.advances() {
 		if wanted = !in.stuck.IsZero() && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
 			due = in.stuck.Add(stuckLimit)
 		}
-	} else if !waiting && due.Before(r.pace.thriftUntil) {
-		due = r.pace.thriftUntil
+	} else if !waiting && due.Before(r.schedule.unusedUntil) {
+		due = r.schedule.unusedUntil
 	}
 	switch {
 	case !wanted || r.starting != nil || r.alive >= maxContainers:
@@ -113,7 +113,7 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 // a while. New reads wait for the running ones, but not for a slow one.
 func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 	in := r.current
-	if in == nil || !in.live {
+	if !in.advances() {
 		return never
 	}
 	resume := func() {
@@ -136,7 +136,7 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 	for rd := range in.reads {
 		oldest = earliest(oldest, rd.began)
 	}
-	if giveUp := oldest.Add(r.pace.drainLimit()); now.Before(giveUp) {
+	if giveUp := oldest.Add(r.schedule.slowRead()); now.Before(giveUp) {
 		in.paused = true
 		return giveUp
 	}
@@ -159,16 +159,20 @@ func (r *Reader) advance(in *instance) {
 		r.mu.Lock()
 	}
 	now := time.Now()
-	if err != nil {
-		inheritable := !in.retired && (errors.Is(err, capture.ErrOutdated) || errors.Is(err, capture.ErrLockHeld))
-		if r.condemn(now, in, err); inheritable && r.ctx.Err() == nil {
-			r.restart(now, in)
-		}
-		return
+	switch {
+	case err == nil:
+		in.at, in.moved, in.stuck = to, now, never
+		r.stats.Advances++
+		r.schedule.advance.add(min(now.Sub(began), 4*time.Duration(r.schedule.advance)), 8)
+	case errors.Is(err, capture.ErrLockHeld), errors.Is(err, capture.ErrLockTaken):
+		// Every change of primary ends here. The mount has not moved, so the container is
+		// as good as a snapshot, and is replaced like one: when reads need that, and not before.
+		in.pinned, in.stuck = true, never
+		r.stats.Restarts++
+		r.report(now, EventRestarted, liveRestartMessage(err))
+	default:
+		r.retireFaulty(now, in, err)
 	}
-	in.at, in.moved, in.stuck = to, now, never
-	r.stats.Advances++
-	r.pace.advance.add(min(now.Sub(began), 4*time.Duration(r.pace.advance)), 8)
 }
 
 func moveMount(mount *capture.Mount, to *volume.View, report locks.Report) error {
