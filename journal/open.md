@@ -41,3 +41,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
 
 ## Code and tests
+
+- The examples DokuWiki, PocketBase and Webdis ask for `readers: snapshot`, and `driftwell check` has not been run on them since it began to judge that.
+- No cluster test covers the withdrawal of readers that a service had by the earlier default. It has a unit test, and was tried once by hand, node by node.
