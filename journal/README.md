@@ -19,6 +19,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Witnesses](witnesses.md) | How much log must a member with no state keep? |
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
+| [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 
 | Requests | |
 |---|---|

@@ -37,6 +37,29 @@ its own disk, and a follower that drops entries slows the primary only if the qu
 `DELETE` requests may dip into the reserve and the quota's margin. That is a guess about what they do, but without it
 a full service could never shrink.
 
+## When refusing writes does not help
+
+The log's limit lets slow copies catch up. In two cases no wait could empty the log, and the service needed an operator.
+
+**One cut larger than the limit.** A migration commits as one cut (I12), and a log cannot be truncated inside a cut. So the primary
+waited for room that could never come, five times, and the deploy failed. A cut of over 128 MiB now raises the limit by its own size until
+the log is truncated. Only the largest such cut counts, or a slow backup could raise the limit without end. The disks are then the
+only bound, so the rehearsal, which knows how much was written, asks every member for its free space. With a 16 MiB limit, a 300 MiB migration deploys in 14 s.
+
+**A lost backup, and no room for another copy.** The test has 350 MiB of state, 660 MiB free at the witness, and 4 MiB/s of writes.
+
+| Option | Writes stopped after |
+|---|---|
+| Before | 144 MiB |
+| Truncate on the primary's checkpoint alone | Rejected on paper: saved writes would be on one disk (I7). |
+| Send the witness one merged difference since the backup's checkpoint | Not built. It would bound the log by the size of the state, which is just what the witness has no room for. |
+| Let the log grow until a member's disk reaches its reserve | 428 MiB, or 103 s |
+| **First give the witness a copy if it fits at all, and otherwise do that** | Not in the test's 120 s. The log is truncated again. |
+
+The guess was that the longer log would be enough. It only buys time, but is kept for a state that does not fit. The first try at the
+tight copy made things worse: the files arrived, and then the image was refused, because an image must leave 384 MiB free. The image now comes first.
+A filling log also shortens the wait for a lost copy from a minute to 10 s. `status` warns as soon as no other site has ample room.
+
 ## Measured
 
 `go test -tags seccomp ./test/e2e -run TestBounds -v -full-size`, on a shared 32-core machine. Peaks, in MiB:

@@ -502,3 +502,19 @@ See [tampering.md](tampering.md). **Tests:** `TestEveryChangeByAReaderIsFound`, 
 
 **Inputs whose size was bounded and whose cost was not**, and other ways to harm a neighbour, have [a page of their own](abuse.md).
 Regression tests: `TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn`, and those in `internal/admin/abuse_test.go`.
+
+## node: a hung disk stopped a service for good, and the node stayed healthy
+
+- **What.** Heartbeats need no disk, so a primary or a backup whose disk hung kept its place. See [hung-disks.md](hung-disks.md).
+- **Tests:** `TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced`, `TestAMemberWhoseDiskHangsIsReplaced`.
+
+## diskspace: the log's limit stopped a service that no wait could help
+
+- **What.** A migration larger than the limit could never commit, and a lost backup beside a small witness ended all writes. See
+  [bounds.md](bounds.md#when-refusing-writes-does-not-help).
+- **Tests:** those in `test/e2e/log_limit_test.go`.
+
+## operator: verify called copies different when one was only unreachable
+
+- **What.** It exited 1, which scripts take for a verdict. It now exits 4 unless copies that were read differ, or one is damaged.
+- **Test:** `TestACopyThatCannotBeReachedDoesNotDiffer`.

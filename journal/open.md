@@ -4,6 +4,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Promises and availability
 
+- **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
+  members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
+  withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
+  is up but keeps the log full, and measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
+- **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
+  warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
+- **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
+
 - **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
   has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change

@@ -1,0 +1,38 @@
+# Disks that hang
+
+**The problem.** Liveness was a node's heartbeats, which need no disk. With a primary's filesystem frozen while nothing was
+uncommitted, the service stopped for good and the node's health check said 200. Followers depose a leader only over an entry that
+fails to commit, and this one never got as far as proposing any. A frozen backup stayed "up", so it was never replaced, and the
+log filled. Both were found by freezing a node's disk from outside.
+
+## Options
+
+| | |
+|---|---|
+| Each member watches its own progress | Rejected on paper. It needs a deadline around every place that can touch the disk (the log, the volume, images, mounts, containers), and the goroutine that would report may be behind the same lock. A sleeping member does no work, so would find out only when a request needs it. |
+| The leader judges its followers, and they judge it | Rejected on paper. From outside, a hung disk looks like a narrow link, and the groups have no heartbeats to carry a judgement while they are idle. |
+| The process exits | Rejected on paper. A thread that waits for a frozen filesystem cannot be killed, so the process would linger with its sockets open, and afterwards every member would count as crashed (I8). |
+| **The node probes its disk, and withdraws from the mesh** | Chosen. All of a node's members share the disk, so one probe speaks for all. To the rest of the system it is a partition, which leases, elections, repair and the gateways already handle, and the simulation covers. |
+
+The probe writes one block in place and syncs it. A sync alone would not do: on a frozen filesystem nothing is dirty, and it returns at once.
+Between the timer and the closing of the connections nothing touches the disk, or takes a lock that a user of the disk holds. The
+log was the exception, since one handler's mutex is held while it writes to standard error. It now goes through a queue.
+
+## The timeout
+
+The same write and sync, five times a second, on a development cluster's disk. The machine was shared, with a load average of 55.
+
+| The disk | Probes | Median | Longest |
+|---|---|---|---|
+| Idle | 40 | 0.9 ms | 7 ms |
+| Under `dd conv=fsync` of 2 GiB, over and over: 110 GiB in 50 s | 222 | 21 ms | 100 ms |
+
+That disk is fast. A throttled cloud volume or a spinning disk can stall for seconds, and disks that share a storage server stall
+together, so that a short timeout would take all nodes down at once. Hence 10 s, although 2 s would have done here. It was not measured on such
+disks. A probe costs about 0.4 ms of CPU, which every 2 s is 0.02% of a core.
+
+With the primary's disk frozen, writes resumed after 10 and 11 s in the two cases that never recovered before.
+
+## Not solved
+
+See [the open list](open.md#promises-and-availability).
