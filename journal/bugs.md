@@ -518,3 +518,9 @@ Regression tests: `TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoO
 
 - **What.** It exited 1, which scripts take for a verdict. It now exits 4 unless copies that were read differ, or one is damaged.
 - **Test:** `TestACopyThatCannotBeReachedDoesNotDiffer`.
+
+## reader: after a disk had hung, a snapshot stayed stale for three times as long again
+
+- **What.** The rest between two starts was three times as long as the last start, which had been waiting for the disk. It is now 10 s at most.
+- **Found by** `make soak-disks`, in two of its first six rounds (seeds 171191969 and 171191970, with `-faults 8`).
+- **Test:** `TestAReaderCatchesUpSoonAfterItsDiskThaws`.

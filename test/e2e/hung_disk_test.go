@@ -110,3 +110,15 @@ func TestEachStalledDiskAlone(t *testing.T) {
 		})
 	}
 }
+
+// Under writes a snapshot reader is always about to be replaced, so the hang meets the start of one.
+func TestAReaderCatchesUpSoonAfterItsDiskThaws(t *testing.T) {
+	t.Parallel()
+	s := besiege(t, rig.Quaystall().With(rig.Spec{"consistency": "eventual", "readers": "snapshot"}))
+	s.clients.Writes(200)
+	hang := s.Strike(faults.HungDisk, s.Member(status.RoleBackup))
+	hang.AwaitBite()
+	s.clients.Writes(400)
+	s.Settle()
+	s.judge()
+}

@@ -20,6 +20,8 @@ const (
 	// restFactor is the rest after a start, as a multiple of the time it took, so
 	// that a stream of writes cannot keep a core busy starting snapshots.
 	restFactor = 3
+	// maxRest bounds that, since the old snapshot answers meanwhile, and a start may only have been waiting for a hung disk.
+	maxRest = 10 * time.Second
 	// The rest grows further with each container in a row that failed or answered nothing.
 	minBackoff, maxBackoff = 100 * time.Millisecond, 30 * time.Second
 	// provenAge is how long a container must last for earlier failures to be forgotten.
@@ -64,8 +66,10 @@ func newSchedule() schedule {
 
 func (s *schedule) started(now time.Time, took time.Duration) {
 	s.start.add(took, 2)
-	s.restUntil = now.Add(restFactor * took)
+	s.restUntil = now.Add(restAfter(took))
 }
+
+func restAfter(start time.Duration) time.Duration { return min(restFactor*start, maxRest) }
 
 // replaced notes whether a container that is being replaced was given any read.
 func (s *schedule) replaced(now time.Time, used bool) {

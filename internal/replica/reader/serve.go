@@ -205,7 +205,7 @@ func (r *Reader) expectedWait(now time.Time, atLeast id.Version) (wait time.Dura
 	case in.advances():
 		return max(wait, now.Sub(in.stuck)), true
 	case next != nil:
-		return max(wait, start-now.Sub(next.born)+restFactor*start) + start, true
+		return max(wait, start-now.Sub(next.born)+restAfter(start)) + start, true
 	}
 	return max(wait, r.schedule.restUntil.Sub(now)) + start, true
 }
