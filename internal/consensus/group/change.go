@@ -23,7 +23,7 @@ const (
 	Remove
 )
 
-// Change is a wish about the member on one node. Site and Kind are for [Add].
+// Change asks for something to be done to the member on one node. Site and Kind are for [Add].
 type Change struct {
 	Op   Op
 	Node id.Node
@@ -31,7 +31,8 @@ type Change struct {
 	Kind Kind
 }
 
-// errNotYet puts off a change that is expected to become safe by itself.
+// errNotYet puts off a change that is expected to become safe by itself, as when a member
+// catches up or the catalog records the last change.
 var errNotYet = errors.New("not yet")
 
 // Change works towards c, and reports whether the committed configuration satisfies it.
@@ -161,8 +162,8 @@ func (g *Group) releaseCopy(next *Configuration, m *Member) error {
 	return nil
 }
 
-// checkpointedThrough returns the index that the checkpoints at f+1 sites have reached,
-// and at how many sites there is a copy or may prove to be one.
+// checkpointedThrough returns the index that the checkpoints at f+1 sites have reached. It
+// also counts the sites that have a copy, or that have not said yet whether they do.
 func (g *Group) checkpointedThrough(without id.Member) (checkpoint id.Index, sites int) {
 	best := map[id.Site]id.Index{}
 	for i := range g.configuration.Members {

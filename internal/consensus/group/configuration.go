@@ -56,7 +56,8 @@ type Member struct {
 	// Returning marks a voter that crashed and was added anew. The leader
 	// promotes it once it has caught up.
 	Returning bool
-	// Checkpointed marks a copy that the floor may rest on.
+	// Checkpointed marks a full member whose copy is known to have reached the floor.
+	// It may not give up its copy until f+1 other sites have one (I7).
 	Checkpointed bool
 	// Boot is the run to which the ID was given. It is zero until the node has
 	// been heard from.
@@ -66,10 +67,13 @@ type Member struct {
 // maxMembers bounds a configuration, and with it all that is kept per member.
 const maxMembers = 64
 
-// Configuration is a group's whole configuration. Each change is a log entry that holds
-// a new one, in force from when it is known to be committed. A committed configuration
-// may be adopted from anyone, even ahead of the local log: whoever lacks its
-// entry cannot win an election under it. A Configuration is never modified once shared.
+// Configuration is a group's members, and how far its logs may be truncated. Each
+// change is a log entry that holds a whole new Configuration, which is in force from
+// when it is known to be committed.
+//
+// A member may adopt a committed Configuration from anyone, even before its own log
+// has the entry. That is safe because a member that lacks the entry cannot win an
+// election under it. A Configuration is never modified once it is shared.
 type Configuration struct {
 	At      Position // of its entry
 	F       int
@@ -153,7 +157,7 @@ func (r *Configuration) sameVoters(other *Configuration) bool {
 	return shared == r.voters() && shared == other.voters()
 }
 
-// doubled counts the voters that share a site with an earlier one.
+// sharingSites counts the voters that are at the same site as an earlier one.
 func (r *Configuration) sharingSites() int {
 	seen := map[id.Site]bool{}
 	return r.countVoters(func(m *Member) bool {
@@ -163,8 +167,8 @@ func (r *Configuration) sharingSites() int {
 	})
 }
 
-// spread is the least number of sites in a quorum, while at most one site has
-// two voters.
+// quorumSites is the least number of sites that a quorum spans, given that at most
+// one site has two voters.
 func (r *Configuration) quorumSites() int { return r.quorum() - r.sharingSites() }
 
 // valid reports whether a configuration from a peer or a disk is fit to hand to Raft.

@@ -1,9 +1,9 @@
 package group
 
-// A member without a leader canvasses: it tells the others how far its log goes.
-// That is Raft's pre-vote, answered before it is asked, which saves half a round
-// trip. It also shows every voter the same field, so they agree on who should
-// stand and need no random timeout.
+// A member without a leader sends a pre-vote to all the others, which says how far
+// its log goes. In Raft a pre-vote answers a question from a candidate. Here it is sent
+// unasked, which saves half a round trip. It also gives every voter the same facts, so
+// they agree on who should stand first, and need no random timeout.
 
 import (
 	"cmp"
@@ -101,7 +101,7 @@ func (g *Group) certainWinner() *Member {
 	return nil
 }
 
-// voteUnasked begins the next term with a vote. The ballot says what log it is good for.
+// voteUnasked begins the next term by voting for m, which has not asked for it yet.
 func (g *Group) voteUnasked(m *Member) {
 	g.raiseTerm(g.term + 1)
 	g.sender = m.contact()
@@ -111,8 +111,8 @@ func (g *Group) voteUnasked(m *Member) {
 
 // keepEarlyVote keeps a vote for the next term, which would otherwise begin that term without it.
 func (g *Group) keepEarlyVote(m *message) (kept bool) {
-	b, isBallot := m.body.(*voteReply)
-	if kept = isBallot && b.granted && m.term == g.term+1 && g.leader.id == 0; kept {
+	b, isVote := m.body.(*voteReply)
+	if kept = isVote && b.granted && m.term == g.term+1 && g.leader.id == 0; kept {
 		g.election.early = &earlyVote{*b, g.sender, m.term}
 	}
 	return kept
@@ -133,9 +133,9 @@ func (g *Group) onVoteReply(b *voteReply) {
 	g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{Reject: new(!granted)})
 }
 
-// countVote holds votes back from Raft until those of voters that stay are a
-// quorum. A term that was won with a leaver's vote could be known to one voter
-// only. If that lost its disk, a recovery would use the term again (I8).
+// countVote keeps votes from Raft until those of the voters that stay are a quorum. A
+// term that was won with the vote of a leaving voter could be known to only one that
+// remains. If that one lost its disk, a recovery would use the term again (I8).
 func (g *Group) countVote() {
 	e := &g.election
 	if e.votesTerm != g.term {
@@ -156,7 +156,8 @@ func (g *Group) countVote() {
 	}
 }
 
-// stays is false of a voter whose leaving is pending, and would leave a bare quorum (see countableIndex).
+// stays reports false for a voter that a pending change takes away, if no more than 2f
+// voters would remain. See countableIndex.
 func (g *Group) stays(m *Member) bool {
 	return !slices.ContainsFunc(g.pending, func(next *Configuration) bool { return !next.isVoter(m.ID) && next.voters() <= 2*next.F })
 }
@@ -165,11 +166,12 @@ func (g *Group) knowsVoters(c preVote) bool {
 	return c.configuration != nil && c.configuration.sameVoters(g.configuration)
 }
 
+// settled reports whether the whole log is durable, and ends in the current term.
 func (g *Group) settled() bool { return g.synced == g.written && g.last().Term == g.term }
 
-// inferCommit finds that the lost leader's last entries are committed, though it
-// never said so, because a quorum has them. Whoever wins can then start without
-// waiting for a commit of its own.
+// inferCommit finds out from the pre-votes that a quorum has the lost leader's last
+// entries. They are then committed, though the leader never said so, and the winner of
+// the election can start without waiting for a commit of its own.
 func (g *Group) inferCommit() {
 	last := g.last()
 	changing := slices.ContainsFunc(g.pending, func(next *Configuration) bool { return !next.sameVoters(g.configuration) })
@@ -196,16 +198,16 @@ func (g *Group) campaign() {
 	}
 }
 
-// backs reports whether a voter has said that it would vote for this member.
+// wouldVote reports whether a voter has said that it would vote for this member.
 func (g *Group) wouldVote(m *Member) bool {
 	c, heard := g.election.heard[m.ID]
 	last := g.last()
 	return g.stays(m) && (m.ID == g.self || heard && c.free && g.live(m) && !last.before(c.last) && !last.before(c.minLog))
 }
 
-// outranks reports whether a voter should get the chance to stand first: one with
-// a copy, then one whose log ends in a later term, then the nearer to the lost
-// leader, where the demand must be. Entries of that term that it lacks are relayed.
+// outranks reports whether a voter should stand before this member does. The order is:
+// one with a copy, one whose log ends in a later term, and one that is nearer to the lost
+// leader, since the clients are probably there. If it lacks some entries, they are relayed to it.
 func (g *Group) outranks(m *Member) bool {
 	if m.ID == g.self || !g.live(m) {
 		return false
@@ -262,10 +264,9 @@ func (g *Group) onPreVote(c *preVote) {
 	}
 }
 
-// relay lets a better placed copy win the election that only this member could have
-// won, by passing on the entries that it missed. That saves a handover. A log
-// that ends in the current term is a prefix of that term's leader's, so the
-// message is one that the leader could have sent itself.
+// relay passes on the entries that a better placed member has missed, so that it can win
+// the election and no handover is needed afterwards. This is safe because a log that ends in
+// the current term is a prefix of that term's leader's log. The leader could have sent the same message.
 func (g *Group) relay(to *Member, end Position) {
 	last := g.last()
 	if last.Term != g.term || end.Index >= last.Index || !g.holds(end) {

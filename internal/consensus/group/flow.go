@@ -17,7 +17,8 @@ import (
 // windowSpan. That is several round trips of any link, so it grows until the link is full.
 const windowSpan = time.Second
 
-// flow is what has been sent to one follower, and what Raft believes has been.
+// flow tracks one follower. Entries through sent have left. Raft believes that those
+// through owed have, and the rest of them are waiting for the window to open.
 type flow struct {
 	sent, owed id.Index
 	// takenBytes is the size of the acknowledged entries, each fading with its age at takenAt.

@@ -12,10 +12,10 @@ import (
 // of, and still count as caught up.
 const maxLag = time.Second
 
-// maxSilence is how long a follower with uncommitted entries believes in a leader
-// whose node is alive. It is only a backstop, for a leader that hangs, or whose word
-// that it has stopped was lost. Pings queue behind entries, also those of other
-// groups, so it does not apply while the link is still bringing one.
+// maxSilence is how long a follower with uncommitted entries waits for a leader whose node
+// is alive. It matters only if the leader hangs, or if its notice that it stopped was lost.
+// Pings queue behind entries, also those of other groups, so the time does not run out while
+// a message from that node is still arriving.
 const maxSilence = 20 * time.Second
 
 // catchUp measures how far a follower lags, in time and by its own clock, so
@@ -86,8 +86,8 @@ func (g *Group) progress() progress {
 	}
 }
 
-// reachable is all that a follower can know of another. It hears when one stops,
-// but only the leader hears when one is back.
+// reachable is what a follower uses in place of live. It hears when another member stops,
+// but only the leader hears when that member is back.
 func (g *Group) reachable(m *Member) bool { return m.Boot != 0 && g.alive(m.Node) }
 
 func (g *Group) sendProgress(to contact) {

@@ -71,10 +71,10 @@ type Group struct {
 	writtenBytes, syncedBytes int64
 	held                      []held
 
-	self id.Member     // zero for a stranger
-	raft *raft.RawNode // nil for a stranger
-	// bar is the log that this member must reach before it can be elected, and
-	// that a candidate must reach to get its vote. See rejoin.go.
+	self id.Member     // zero while this run has no ID
+	raft *raft.RawNode // nil while this run has no ID
+	// minLog is the end of the best log that a recovery found. This member neither
+	// stands for election with a worse log, nor votes for one. See rejoin.go.
 	minLog Position
 	// absent holds members whose nodes have said that they are not running.
 	absent   map[id.Member]bool
@@ -160,7 +160,8 @@ func newGroup(options Options, now time.Duration) (*Group, error) {
 	return g, nil
 }
 
-// run handles one input, and then does all that has become due.
+// run handles one input. Then each advance method does what has become due, and
+// uses [Group.due] to ask for a wake-up at the time of its next step.
 func (g *Group) run(now time.Duration, input func()) {
 	if g.err != nil {
 		return
@@ -274,7 +275,7 @@ func (g *Group) LivenessChanged(now time.Duration, node id.Node) {
 	})
 }
 
-// doubt forgets what was known of the member on a node.
+// forgetMember forgets what the member on a node has said, because it may have restarted.
 func (g *Group) forgetMember(node id.Node) {
 	if node == g.options.Self || g.configuration == nil {
 		return

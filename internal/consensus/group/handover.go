@@ -19,9 +19,9 @@ type Swap struct{ In, Out id.Node }
 // Handover begins to pass the lead to the full voter on a node, and returns the
 // term that is to end. Proposals are refused from now on. [Group.HandedOver] tells the outcome.
 //
-// The swap is made on the way, if it is safe, and may be what gives that node its
-// vote. So the old leader commits with the voters near it to the last, and the new
-// one with those near it from the first.
+// The swap is made on the way, if it is safe, and may be what gives that node its vote.
+// So the old leader commits with voters near it until the handover, and the new leader
+// commits with voters near it from the start.
 func (g *Group) Handover(now time.Duration, node id.Node, swap Swap) (id.Term, error) {
 	if g.err != nil || g.lead == nil {
 		return 0, ErrNotLeader
@@ -96,10 +96,9 @@ func (g *Group) advanceSwap() {
 	}
 }
 
-// offer tells a member to stand at once, and is itself a vote for it, which saves
-// a round trip. That ends this member's term, and with it the lease whose promises
-// the other voters will now disregard (I9). If the offer is lost, an ordinary
-// election follows.
+// offer tells a member to stand at once. It is also a vote for that member, which saves a
+// round trip. The vote ends this member's term and its lease, so the other voters may
+// disregard what they promised it (I9). If the offer is lost, an ordinary election follows.
 func (g *Group) offer(to *Member) {
 	g.event("handover", "%s hands over to %s", g.options.Self, to.Node)
 	offer := g.packet(to.contact(), &ping{commit: g.last(), configuration: g.configuration, offer: true})
@@ -146,10 +145,10 @@ func (g *Group) readyToLead(m *Member) bool {
 		(f.match == last || f.replicating && f.sent == last && f.progress.caughtUp)
 }
 
-// needsOnlyAckOf reports whether all that is left to commit is a change of voters, and
-// all that it lacks is the transferee's acknowledgement. The transferee can count that itself,
-// a round trip sooner. The same would be safe for any entry, but this member would
-// never learn of the commit, and answers wait for those of its cuts.
+// needsOnlyAckOf reports whether the only uncommitted entry is a change of voters, and needs
+// only the transferee's acknowledgement. The transferee can count that itself, a round trip
+// sooner. This would be safe for any entry. But the old leader would never learn of the
+// commit, and its clients' answers wait for the commits of its cuts.
 func (g *Group) needsOnlyAckOf(transferee *Member) bool {
 	last := g.log.Last()
 	return g.commit == last-1 && len(g.pending) == 1 && g.pending[0].At == Position{last, g.term} &&

@@ -1,20 +1,20 @@
 package group
 
-// Members that have all restarted cannot tell among themselves whether they are
-// still the group. It may have moved to other nodes, and the disks that knew so
-// may be old or empty now. The limit of f lost disks does not help, because it
-// counts present members only. So before they go on, they need the word of
-// somebody who did not restart with them. Asking for it is called an inquiry.
+// Members that have all restarted cannot tell among themselves whether they are still
+// the group. It may have moved to other nodes, and the disks that knew so may be old or
+// empty now. The limit of f lost disks does not help, because it counts present members
+// only. So before they go on, they must hear from somebody outside. That is called an inquiry.
 //
-// An inquiry asks the catalog, and every node of the cluster, for the latest
-// configuration that they know of. A later one than this member knows forbids it to go
-// on. That none was named is proof enough in either of two cases:
+// An inquiry asks the catalog, and every node of the cluster, for the latest configuration
+// that they know of. If anyone names a later one than this member knows, it may not go on.
+// If nobody does, that settles the matter in either of two cases:
 //
-//   - At most f nodes were silent. The present group has 2f+1 voters, so one that
-//     has a sound disk has answered.
-//   - The catalog answered, and so did the voters that it lists. A leader always
-//     keeps f+1 of those as voters (see keepsRecordedVoters), so again one that
-//     has a sound disk has answered.
+//   - At most f nodes were silent. The present group has 2f+1 voters, so one that has a
+//     sound disk has answered.
+//   - The catalog answered, and so did the voters that it lists. A leader always keeps f+1
+//     of those as voters (see keepsRecordedVoters), so again one with a sound disk has answered.
+//
+// docs/guarantees.md says where this ends.
 
 import (
 	"fmt"

@@ -31,7 +31,7 @@ type follower struct {
 	replicating bool // Raft is streaming to it rather than probing
 
 	// since is the configuration that a member must know for its progress to count. One
-	// that is behind may yet learn that it was a witness, and drop its copy.
+	// that is behind may yet learn that it was made a witness, and drop its copy.
 	since    id.Index
 	heard    bool
 	progress progress
@@ -164,9 +164,11 @@ func (g *Group) onAck(a *ack) {
 }
 
 // countableIndex returns how much of an acknowledgement may count towards a commit.
-// Raft needs only that quorums overlap. To survive the loss of f disks, an entry
-// must be with f+1 members that a recovery will look to: ones that remain voters
-// after the pending change, and that know that they are voters.
+//
+// Raft needs only that quorums overlap, but here a commit must also survive the loss of f
+// disks. So the entry must be with f+1 members that a recovery will ask. That leaves out a
+// learner whose promotion is pending, and a voter whose leaving would leave at most 2f.
+// Their acknowledgements count only for the entries before that change.
 func (g *Group) countableIndex(from id.Member, index id.Index) id.Index {
 	voter := g.configuration.isVoter(from)
 	for _, next := range g.pending {
@@ -200,8 +202,8 @@ func (g *Group) advanceNotice(m *Member, f *follower) {
 	}
 }
 
-// advancePings keeps asking after a follower until it is known to lack nothing.
-// That is the one way in which all lost messages are made good.
+// advancePings pings a follower until it is known to be up to date. Its replies show
+// what it lacks, which is how every kind of lost message is made up for.
 func (g *Group) advancePings(m *Member, f *follower) {
 	if m.ID == g.self || !g.alive(m.Node) {
 		return

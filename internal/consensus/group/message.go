@@ -177,8 +177,8 @@ type progress struct {
 	readiness
 }
 
-// fitness is the part of progress that the leader acts on, and that a follower
-// therefore sends unasked when it changes.
+// readiness is the part of progress that the leader acts on. A follower sends it
+// unasked whenever it changes.
 type readiness struct {
 	checkpoint id.Index
 	hasCopy    bool
@@ -214,7 +214,7 @@ type preVote struct {
 	resigned      id.Term       // the last term in which it led
 	distance      time.Duration // from the leader that it lost
 	hasCopy       bool
-	free          bool // no promise or election holds it back
+	free          bool // it may vote now: no lease that it granted and no election is running
 	// settled says that all of its log is on its disk, and that it has seen no term
 	// later than last's. That is as good as an acknowledgement to that term's leader.
 	settled bool
@@ -241,8 +241,8 @@ func (b *voteRequest) code(c codec) {
 	c.flags(&b.handover)
 }
 
-// ballot says for itself which logs it is good for, because it may answer a
-// request that the receiver has forgotten, or has not made yet.
+// voteReply carries the end of the voter's log, and is good only for a candidate whose log
+// is as complete. It may answer a request that an earlier run made, or no request at all.
 type voteReply struct {
 	granted bool
 	last    Position
@@ -254,18 +254,18 @@ func (b *voteReply) code(c codec) {
 	b.last.code(c)
 }
 
-// news is a committed configuration, for a node that shows that it lacks it.
+// configurationNotice carries a committed configuration to a node that lacks it.
 type configurationNotice struct{ configuration *Configuration }
 
 func (*configurationNotice) tag() uint8     { return tagConfigurationNotice }
 func (b *configurationNotice) code(c codec) { c.configuration(&b.configuration) }
 
-// dismissal is news of the receiver's removal. It is answered by an absence.
+// removalNotice tells its receiver that it has been removed. The reply is an absence.
 type removalNotice struct{ configurationNotice }
 
 func (*removalNotice) tag() uint8 { return tagRemovalNotice }
 
-// hello asks for a report. From a stranger it also asks for an ID.
+// hello asks for a report. From a run that has no ID, it also asks a leader for one.
 type hello struct {
 	boot  Boot
 	round uint64
@@ -288,7 +288,7 @@ type report struct {
 	configuration *Configuration
 	pending       []*Configuration
 	lost          bool // it knows that its log may lack what it once acknowledged
-	votes         bool // it holds an ID and is not belowMinLog
+	votes         bool // it holds an ID and its log has reached its minimum
 	leads         bool
 	vouches       bool // for the hello's claim
 }
@@ -304,7 +304,7 @@ func (b *report) code(c codec) {
 	c.flags(&b.lost, &b.votes, &b.leads, &b.vouches)
 }
 
-// farewell asks the receiver to keep proof that a run has stopped cleanly.
+// stopNotice asks the receiver to keep proof that the sender has stopped cleanly.
 type stopNotice struct {
 	boot          Boot
 	configuration *Configuration
@@ -318,12 +318,13 @@ func (b *stopNotice) code(c codec) {
 	number(c, &b.resigned)
 }
 
-// receipt says that the proof is on disk.
+// stopAck says that the proof is on the sender's disk.
 type stopAck struct{ boot Boot }
 
 func (*stopAck) tag() uint8     { return tagStopAck }
 func (b *stopAck) code(c codec) { number(c, &b.boot) }
 
+// absence says that no member runs on the sending node.
 type absence struct{}
 
 func (*absence) tag() uint8 { return tagAbsence }

@@ -1,10 +1,11 @@
 package group
 
-// A member that stops cleanly may come back under its old ID, if it can show that
-// its disk is as it left it. The disk cannot show that, because a copy of it
-// would say the same for ever. So the member leaves a proof with f other voters,
-// good for one run: the first hello from its node uses it up. To fool the member,
-// its own disk and all of theirs would have to be old, which is more than f.
+// A member that stops cleanly may come back under its old ID, if it can show that its
+// disk is as it left it. The disk alone cannot show that, because an old copy of it would
+// say the same. So the member writes a claim to its own disk, and leaves a matching proof
+// with f other voters, called the holders. A proof is good for one run: the first hello
+// from the member's node uses it up. For an old disk to pass, the disks of all the holders
+// would have to be old too, which makes more than f.
 
 import (
 	"slices"

@@ -56,8 +56,8 @@ func (g *Group) receive(node id.Node, m *message) {
 	}
 }
 
-// screen reports whether a message is from a member and for this one. It tells
-// a sender that is out of date.
+// checkAddress reports whether a message is from a present member and for this one.
+// If the sender is out of date, it is sent the configuration.
 func (g *Group) checkAddress(m *message) bool {
 	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.configuration.retired(m.from)
 	c, isPreVote := m.body.(*preVote)
@@ -89,8 +89,8 @@ func (g *Group) reconcileTerm(m *message) bool {
 	case *preVote:
 		g.noteResignation(b.resigned)
 	}
-	// A follower leaves a leader that it can reach only for another leader, so a
-	// member that is cut off from one cannot unseat it.
+	// A follower that can reach its leader takes a higher term only from another leader.
+	// So a member that is cut off from the leader cannot depose it.
 	following := g.leader.id != 0 && g.lead == nil
 	if m.term > g.term && (fromLeader || handover || !following) {
 		g.raiseTerm(m.term)
@@ -177,7 +177,7 @@ func (g *Group) adopt(r *Configuration) {
 	}
 }
 
-// assume makes this run the member with the given ID.
+// takeID makes this run the member with the given ID.
 func (g *Group) takeID(member id.Member) {
 	g.dropID()
 	g.self, g.rejoin.claim = member, claim{}
@@ -186,7 +186,7 @@ func (g *Group) takeID(member id.Member) {
 	g.restartRaft()
 }
 
-// dropID makes this run a stranger.
+// dropID ends this run's part in Raft, until it takes another ID.
 func (g *Group) dropID() {
 	if g.lead != nil && g.configuration.retired(g.self) {
 		// It has committed its own removal, which nobody else knows yet.
@@ -200,8 +200,8 @@ func (g *Group) dropID() {
 	g.catchUp = catchUp{}
 }
 
-// acceptRemoval gives up the log and the copy. The configuration stays, to tell any member
-// that missed the change and might otherwise recover the old group.
+// acceptRemoval gives up the log and the copy. The configuration stays on disk, so that
+// the node can tell anyone who missed the change where the group has gone.
 func (g *Group) acceptRemoval() {
 	g.dropID()
 	g.dropCopy()

@@ -1,21 +1,22 @@
 package group
 
-// A run begins as a stranger, because its disk may have forgotten votes and
-// acknowledgements (I8). It says hello to everyone, and a leader that hears it
-// commits a configuration that gives this run a new ID.
+// A run begins without a member ID, because its disk may have forgotten votes and
+// acknowledgements (I8). It says hello to everyone. A leader that hears it commits a
+// configuration that gives this run a new ID.
 //
-// If the others are no quorum, no leader can. The stranger then uses the reports
-// that its hellos bring. Whatever it forgot is known to some other voter, unless
-// more than f have lost their disks. So once all voters have reported, it resumes
-// in a term above all of theirs, and takes the best of their logs as its bar: it
-// neither stands nor votes with less. An ordinary election follows, which only a
-// log with every committed entry can win. Each stranger decides for itself, so
-// there is no coordinator to crash.
+// If the other members are no quorum, there can be no such leader, and the run attempts
+// a recovery. Each hello is answered by a report of the receiver's term and log. Whatever
+// this run has forgotten is known to some other voter, unless more than f have lost their
+// disks. So once all voters have reported, it takes back its ID in a term above all of
+// theirs, and makes the best of their logs its minimum: it neither stands with a worse
+// log nor votes for one. An ordinary election follows, which only a log with every
+// committed entry can win. Each run decides for itself, so there is no coordinator that
+// could crash. It must also make sure that these voters are still the group: see inquiry.go.
 //
-// One round of reports is not enough. A leader could commit an entry with the
-// stranger's old acknowledgement and that of a voter which has already reported,
-// and lose its own copy before it reports. In two rounds with the same runs, it
-// either lived through both or crashed before the second began.
+// One round of reports is not enough. A leader could commit an entry with this member's
+// old acknowledgement and that of a voter which has already reported, and then lose its own
+// disk before it reports. So there must be two rounds that are answered by the same runs.
+// Such a leader then either lived through both, or crashed before the second began.
 
 import (
 	"fmt"
@@ -30,11 +31,12 @@ const (
 	// hintTimeout is how long a recovery waits for live nodes that are not
 	// voters. They matter only if they know of a later configuration.
 	hintTimeout = time.Second
-	// electionTimeout is how long a stranger waits for a quorum of the others to
-	// elect a leader, which they cannot do if they are cut off from each other.
+	// electionTimeout is how long a run waits for a quorum of the others to elect a
+	// leader before it recovers. They cannot elect one if they are cut off from each other.
 	electionTimeout = 5 * time.Second
 )
 
+// rejoin is what a run keeps while it collects reports.
 type rejoin struct {
 	began      time.Duration
 	round      uint64
@@ -54,8 +56,8 @@ func (g *Group) beginRejoin() {
 	g.takeClaim()
 }
 
-// rejoining is also true of a belowMinLog member without a leader, in case the log
-// that set its bar is gone.
+// rejoining reports whether this run is collecting reports. A member that is below its
+// minimum log and has no leader goes on doing so, in case the log that set the minimum is lost.
 func (g *Group) rejoining() bool {
 	return g.stopping == nil && !g.removed && (g.self == 0 || g.belowMinLog() && g.leader.id == 0)
 }
@@ -166,12 +168,12 @@ func (g *Group) advanceRejoin() {
 	if !g.rejoining() {
 		return
 	}
-	if g.advanceClaim(); !g.rejoining() {
-		return
-	}
 	s := &g.rejoin
 	s.reports[g.options.Self] = g.report()
 	complete := g.reportsSuffice()
+	if g.advanceClaim(); !g.rejoining() {
+		return
+	}
 	if complete && s.claim.boot == 0 && g.recoveryNeeded() {
 		if current := g.confirmCurrent(); !g.roundsAgree() {
 			s.resend.reset()
@@ -194,8 +196,8 @@ func (g *Group) advanceRejoin() {
 	}
 }
 
-// judge reports whether this round's reports are enough to recover from, and
-// notes why not.
+// reportsSuffice reports whether this round's reports are enough to recover from. If
+// not, it notes the reason for the status.
 func (g *Group) reportsSuffice() bool {
 	s := &g.rejoin
 	if g.configuration == nil {
@@ -219,7 +221,8 @@ func (g *Group) reportsSuffice() bool {
 		!slices.ContainsFunc(g.knownPeers(), func(c contact) bool { return s.reports[c.node] == nil })
 }
 
-// shortfall says why the reports may not cover all that was committed under r.
+// whyIncomplete says why the reports may not cover all that was committed under r.
+// It is empty if they do.
 func (s *rejoin) whyIncomplete(r *Configuration) string {
 	var silent, lost []string
 	for _, m := range r.Members {
@@ -240,6 +243,7 @@ func (s *rejoin) whyIncomplete(r *Configuration) string {
 	return ""
 }
 
+// recoveryNeeded reports whether no leader is to be expected that could give this run an ID.
 func (g *Group) recoveryNeeded() bool {
 	s := &g.rejoin
 	for _, r := range s.reports {
@@ -252,6 +256,7 @@ func (g *Group) recoveryNeeded() bool {
 	})
 }
 
+// roundsAgree reports whether the same run of each voter answered this round and the last.
 func (g *Group) roundsAgree() bool {
 	s := &g.rejoin
 	for _, r := range g.knownConfigurations() {
@@ -264,14 +269,15 @@ func (g *Group) roundsAgree() bool {
 	return true
 }
 
-// recover resumes under the configuration's ID, or lowers the bar if it has already.
+// recover takes back this node's ID. If the run has done so already, it only lowers its minimum log.
 func (g *Group) recover() {
 	term, minLog := g.term, Position{}
 	for _, r := range g.knownConfigurations() {
 		for _, m := range r.Members {
 			if report := g.rejoin.reports[m.Node]; m.Voter {
 				term = max(term, report.term)
-				// A voter to be has been in no quorum, or it would know (see countableIndex).
+				// Only the logs of present voters count. One that is about to be promoted has
+				// been part of no quorum yet (see countableIndex), and could not stand.
 				if r == g.configuration && minLog.before(report.last) {
 					minLog = report.last
 				}

@@ -1,9 +1,9 @@
 package group
 
-// A removed member that missed the news would go on believing in its last leader,
-// and answering from a copy that no longer moves. So every member that sees a node
-// leave the configuration tells it, until it says that it has gone. One that is down is
-// told when it comes back, because a node that was paused may have noticed nothing.
+// A member that missed its own removal would go on believing in its last leader, and
+// answering from a copy that no longer changes. So every member that sees a node leave
+// the configuration tells that node, until it replies that it has gone. A node that is
+// down is told when it comes back, because one that was paused may have noticed nothing.
 
 import (
 	"slices"
