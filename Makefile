@@ -57,7 +57,7 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: test-examples moves soak soak-deploys soak-disks large-bodies fuzz placesim
+.PHONY: test-examples moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim
 
 ## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
 test-examples: example-images
@@ -83,6 +83,10 @@ soak-deploys: can-run
 ## soak-disks: storms in which disks also hang or are very slow
 soak-disks: can-run
 	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithStalledDisks -rounds 16 -faults 15
+
+## soak-former: the same storms, and between them the service leaves its nodes, which return on old or empty disks
+soak-former: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithFormerMembers -rounds 16 -faults 12
 
 ## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
 large-bodies: can-run

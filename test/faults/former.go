@@ -7,12 +7,76 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/test/rig"
 )
+
+// FormerMembers moves the service off all its voters' nodes, which then start together on
+// old or empty disks, perhaps cut off from the rest. They are no members, so it harms nobody.
+// It needs a whole service and room for a second group: see [Nemesis.ReturnFormerMembers].
+var FormerMembers = Fault{Name: "former-members", sign: `msg="NODE is no longer a member`, bitesOnReturn: true, strike: formerMembers}
+
+// ReturnFormerMembers strikes [FormerMembers], sometimes without the catalog, and settles.
+// It returns how many faults it struck.
+func (n *Nemesis) ReturnFormerMembers() (struck int) {
+	n.cluster.T.Helper()
+	b := n.Strike(FormerMembers, string(n.service.AwaitRedundant().Primary.Node))
+	if n.heads() {
+		n.Strike(CatalogGone, b.node)
+	}
+	Together(n.cluster, n.cluster.Start, b.former...)
+	n.upTo(longCalm)
+	n.awaitWrites()
+	struck = len(n.blows)
+	n.Settle()
+	AwaitCleanup(n.service, b.former...)
+	return struck
+}
+
+// formerMembers leaves the nodes down, with the disks that they will return on.
+func formerMembers(b *Blow) (mend func()) {
+	c := b.cluster
+	for _, member := range b.service.AwaitRedundant().Members {
+		if member.Voter {
+			b.former = append(b.former, string(member.Node))
+		}
+	}
+	if b.heads() { // so that the disks hold each other's proofs of a clean stop
+		Together(c, c.Stop, b.former...)
+	}
+	Together(c, c.SaveDisk, b.former...)
+	Together(c, c.Start, b.former...)
+	b.service.AwaitRedundant()
+	Abandon(b.service, b.former...)
+	for _, node := range b.former {
+		if b.random.IntN(4) == 0 {
+			Together(c, c.Wipe, node)
+		} else {
+			Together(c, c.RestoreDisk, node)
+		}
+	}
+	for _, node := range b.former {
+		c.Run("node", "drain", "--undo", node)
+	}
+	if b.heads() {
+		return nil
+	}
+	b.notef("%v are cut off from the other nodes", b.former)
+	return b.lay(func() {
+		for _, machine := range c.Nodes() {
+			for _, node := range b.former {
+				if !slices.Contains(b.former, machine.Name) {
+					c.Must(c.Cut(b.context(), node, machine.Name, false))
+				}
+			}
+		}
+	})
+}
 
 // Together does the same to several nodes at once.
 func Together(c *rig.Cluster, action func(context.Context, string) error, nodes ...string) {
@@ -50,6 +114,9 @@ func AwaitCleanup(s *rig.Service, nodes ...string) {
 			var reported status.Service
 			if err := c.At(node).TryJSON(&reported, "status", s.Name); err != nil || !reported.Redundant {
 				return errors.Join(err, fmt.Errorf("its status is %+v", reported))
+			}
+			if reported.Member(id.Node(node)).Up {
+				return nil // the group has taken it in again
 			}
 			dir := filepath.Join(cluster.Node(node).Dir, "services", fmt.Sprintf("%s@%d", s.Name, reported.Incarnation))
 			if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {

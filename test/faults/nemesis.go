@@ -104,6 +104,8 @@ type Blow struct {
 	// measure looks for the effect of a fault that has no sign, and proven is set once it has been seen.
 	measure func() bool
 	proven  bool
+	// former are the nodes that [FormerMembers] has made the service leave.
+	former []string
 }
 
 // Strike lays a fault on a node, where it stays until it is mended.
