@@ -76,6 +76,8 @@ forbade a failover, which could then end the flood early ([bugs.md](bugs.md)). S
 109 MB of encoder workspaces instead: a `sync.Pool` had kept one for nearly every CPU, though at most eight are in use.
 They are now on a short stack. The test's flat limit of 640 MiB was still passed, and was itself wrong: the index and
 the tree of blocks grow with the state, and Go's collector doubles them. The limit now has a term for that.
+It went by the disk in use, and so also raised the limit of the full-size flood, to as much as 685 MiB. That had no such reason, since
+its state is 256 MiB and the rest of its disk is backlog. Now only the full-size VACUUM has the term, and all else is held to 640 MiB.
 
 In a flood about 260 MB are live, nearly all in the volume's cache and in bounded queues, and the rest was the collector's
 headroom. So a node now runs with `GOGC=70`, unless that variable is set. The three hardest tests at their usual sizes went

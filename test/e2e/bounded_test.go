@@ -26,6 +26,8 @@ type bounded struct {
 	t       *testing.T
 	samples func() []rig.Sample
 	keys    atomic.Int64
+	// largeState lets the bound on memory grow with the disk that is used.
+	largeState bool
 }
 
 // deployBounded gives the witness a disk that is far smaller than what passes through its log.
@@ -63,7 +65,7 @@ func (b *bounded) checkUsage() {
 		peak := rig.Peak(samples, node)
 		b.t.Logf("%s took at most %d MiB of memory and %d MiB of disk", node, peak.MemoryBytes/mebibyte, peak.DiskBytes/mebibyte)
 		limit := nodeMemoryBytes + peak.DiskBytes/storedPerMemoryByte
-		if !*fullSize {
+		if !b.largeState {
 			limit = min(limit, usualMemoryBytes)
 		}
 		if peak.MemoryBytes == 0 {

@@ -30,7 +30,7 @@ const (
 	leastFreeBytes  = 32 * mebibyte
 	// The index and the tree of blocks come on top: 21 MB for each GB, and as much again for the collector.
 	storedPerMemoryByte = 24
-	// At the usual sizes they are small, and a backlog on disk must not raise the bound.
+	// Unless the state has gigabytes they are small, and a backlog on disk must not raise the bound.
 	usualMemoryBytes = 640 * mebibyte
 
 	writerNode, standbyNode, witnessNode = "paris-1", "amsterdam-1", "london-1"
@@ -66,6 +66,7 @@ func TestBoundsHoldThroughAVacuumAndAnUpload(t *testing.T) {
 	t.Parallel()
 	temporaries := rig.Spec{"scratch": []string{"tmp"}, "env": map[string]string{"SQLITE_TMPDIR": "/data/tmp"}}
 	b := deployBounded(t, "16GiB", temporaries, "--import", fragmentedDatabase(t, sized(128, 2048)))
+	b.largeState = *fullSize
 	clients := b.Load(load.Config{Rate: 100, Patience: rig.Patience, MaxInFlight: maxInFlight})
 	clients.Writes(20)
 	b.succeed(b.write(writerNode, "POST /vacuum"))
