@@ -29,6 +29,10 @@ Wrong guesses:
 - Five load generators in one process ran out of its 20,000 file descriptors during an outage, and took the harness
   down with them. Each is now bounded.
 
+**A round trip that was changed without a word.** Commit 93d609a made the far site of the recovery tests 60 ms away instead of 20, and gave
+no reason. The only thing in those tests that depends on it is their set-up, which waits for the backup to be placed at the near site. So it
+was probably meant to outweigh the noise in a busy machine's first measurements. It is 20 ms again, and the set-up moves a copy that is misplaced.
+
 ## Can the tests fail?
 
 Each of these was put into the program with `go build -overlay`, and one or two of the cluster tests run against it.
