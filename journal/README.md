@@ -18,6 +18,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The log](log.md) | How do thousands of groups share one disk's syncs? |
 | [Witnesses](witnesses.md) | How much log must a member with no state keep? |
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |
+| [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 

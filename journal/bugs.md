@@ -86,7 +86,7 @@ random runs then found a paused one that never noticed that it had been.
 
 A run resumed by proof and crashed before its first sync, and the proof's holder came back with an old disk. Nothing was lost,
 but a crashed member had its old ID. Found by `test/sim`, once in 12,000 seeds. Regression test:
-`TestAClaimIsOffTheDiskBeforeItIsUsed`.
+the script `clean_stop`.
 
 ## gateway: a node with an empty disk answered without a session token
 
@@ -380,7 +380,7 @@ before it starts another, so the service stayed down for as long as that member 
 
 A ballot for the next term is kept without beginning that term. If its sender then lost its disk, no report showed the term, so it could
 resume in that very term and vote for another. It takes a lost disk within a partition, and no seed of the simulation found it. Found by
-reading. Regression test: `TestAReportCoversTheTermOfAnEarlyBallot`.
+reading. Regression test: the script `early_vote`.
 
 ## primary: a backlog killed a slow app, over and over
 
@@ -461,11 +461,11 @@ All three runs passed: the failed read itself was seen only once.
   could have been elected. No write was at risk, since a leaver's acknowledgements were already not counted. Now its vote is not either.
 - **Found by** the simulation, at seed 84398 of 100,000.
 - **The first fix** still passed a leaver's ballot on to Raft, where it could stand in for the candidate's own unsynced vote. A review
-  found that, and no test holds it.
+  found that. The script `leaving_voter_cannot_elect` in the group's `testdata` holds it.
 - **Its price,** found by reading: with f of 2 or more, a group with a removal pending, one voter down and another still catching up
   after a recovery waits for the one that is down.
 - **A wrong guess:** to heed the term in every report, not only voters'. That seed still failed.
-- **Test:** `TestALeaderThatCommitsItsOwnRemovalTellsTheOthers`, which used to rely on just such an election.
+- **Test:** the script `leader_commits_own_removal`, which used to rely on just such an election.
 
 ## follow: a leader that never committed dropped a cut that another then finished
 
@@ -524,3 +524,6 @@ Regression tests: `TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoO
 - **What.** The rest between two starts was three times as long as the last start, which had been waiting for the disk. It is now 10 s at most.
 - **Found by** `make soak-disks`, in two of its first six rounds (seeds 171191969 and 171191970, with `-faults 8`).
 - **Test:** `TestAReaderCatchesUpSoonAfterItsDiskThaws`.
+## group: former members formed a second group
+
+See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotReviveTheGroup`, `TestAFormerLoneMemberDoesNotReviveTheGroup`.

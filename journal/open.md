@@ -12,6 +12,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 - **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
 
+- **Former members can still form a second group** in the three cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
+  nothing then makes one of the two give way. To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork.
+- **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
 - **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
   has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change
@@ -31,6 +34,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 ## Overload
 
 ## Failovers and moves
+
+- A handover drops its swap of voters if the floor has just risen past what the incoming voter has acknowledged, so the new primary's first commits
+  wait for distant voters. `TestAHandoverCarriesTheQuorumAcrossInOneTrip` misses its count of trips at about one seed in 150. To try: hold the floor back during a move.
 
 ## Cost of a request
 

@@ -6,7 +6,7 @@ witness elect a leader without it. The code is `rejoin.go` and `proof.go` in `in
 
 ## The choice
 
-Every run starts as a *stranger*, with no ID, and says hello to all the nodes that it has heard of. There are three ways in.
+Every run starts with no ID, and says hello to all the nodes that it has heard of. There are three ways in.
 
 1. **A leader gives it a new ID.** One entry removes the old voter and adds a learner, bound to a random number that the run
    drew at its start, so no other run can take that ID. The learner keeps its log and its checkpoint, and Raft replaces
@@ -16,7 +16,8 @@ Every run starts as a *stranger*, with no ID, and says hello to all the nodes th
 3. **The others are no quorum.** When all voters have reported, twice, and at most f of them know their logs to be lost, it
    resumes in a term above all of theirs. It neither stands nor votes with a log worse than the best that it was told of.
 
-Otherwise it waits, and its status names the nodes that are silent or empty.
+Otherwise it waits, and its status names the nodes that are silent or empty. If all members have restarted, the last two ways also need
+[an inquiry](former-members.md). The worst log that a member will accept is called its *minimum log* in the code, and its bar below.
 
 ## Options thought through, and not built
 

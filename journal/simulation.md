@@ -72,9 +72,12 @@ Five more failures were wrong assumptions of the simulation:
 
 ## Running it
 
-    go test ./test/sim                                                                # 60 seeds of each kind, and the scripts
+    go test ./test/sim                                                                # 60 new seeds of each kind, and the scripts
     go test ./test/sim -run 'TestServiceKeepsItsPromises$' -timeout 0 -v -seeds 100000
     go test ./test/sim -run 'TestServiceKeepsItsPromises$' -v -seed 4612 -seeds 1 -events
+
+Each run draws new seeds and logs the flags that replay them. For a long time the default was seed 1 by mistake, so CI repeated the same 60.
+The scripted tests still use seed 1, because they count the round trips of one schedule.
 
 A seed names a run of one version of the code. A change to the faults, or to what the group sends, deals all of them anew,
 so each bug has a scripted test and none relies on its seed.

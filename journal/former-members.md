@@ -1,0 +1,51 @@
+# Former members
+
+**The problem.** A service had left three nodes. They started together, one on an old disk, one on an empty one and one on the disk that it
+had when it lost power, and elected a second primary. It took writes and won the gateways. With f = 0, one old disk was enough. An outside
+check found it. The simulation could not have, because it counted a former member's disk among the f that may be harmed.
+
+A [recovery](rejoin.md) asks all voters of the configuration that it knows, and trusts that at most f have forgotten. But nobody repairs the disk of
+a node that has left, so any number of those can forget. The same goes for proofs of a clean stop: members that stop together hold each
+other's, and copies of their disks vouch for each other for ever. Seen from inside, such a set is exactly a group whose members have all
+restarted. No rule among themselves can tell the two apart, so somebody else must be asked.
+
+## Options
+
+| | Why not alone |
+|---|---|
+| Keep a record on the removed node | That was the old defence. It is on the very disk that goes back in time. |
+| Go by the catalog's mirror | The mirror is on that disk too. Reading the catalog soon after the start was a race, and the recovery won it. |
+| Read the catalog itself | A whole group must be able to restart without it. And its record lags: a group may move while it is down. |
+| Ask every node | Sound if all but f answer. In a fleet more than f are always down, and no f = 0 service could ever restart. |
+| Tell a majority of nodes of each change, and ask a majority | The former members are part of both majorities. Each node would keep a record for every service. |
+| Let the second group form, and make it lose when the two meet | It has acknowledged writes by then. |
+
+## The choice
+
+Ask both the catalog and every node, and go on if nobody knows a later configuration and *either* source is complete. `inquiry.go` in
+`internal/consensus/group` decides, and `replica/inquiry` does the asking, in one call to each peer for all the services that wait.
+
+The catalog's answer is complete only if a group cannot get far ahead of its record. So a leader keeps f+1 of the voters that the catalog
+lists, and the asker must hear from those. This is the price: without the catalog a group can replace f voters and no more. The other way was
+to let it move freely, and accept a second group whenever the catalog had missed a move and the present members were cut off. A delay was
+preferred to a wrong answer.
+
+A member that rejoins a working group asks nobody. Nor does one whose proof is held by members that have IDs, since each of those has either
+run all along or passed this check. So only the restart of a whole group pays: a read of the catalog and a round trip to the farthest node,
+up to 2 s more if a node is down, and 2 s more if the catalog is.
+
+[docs/guarantees.md](../docs/guarantees.md#former-members) lists what remains possible.
+
+## Wrong guesses
+
+- *"Once former members have given up their copies, the matter is closed."* With the catalog down, their mirrors named only each other, so their
+  gateways and `status` found nobody. A node that has left now names the voters that it last heard of.
+- *"A node's list of the cluster says who must answer."* The list on an old disk may predate the present members. Nodes that are connected
+  to the asker, or that any answer names, now count too.
+
+## Evidence
+
+- `TestFormerMembersDoNotReviveTheGroup` and `TestAFormerLoneMemberDoesNotReviveTheGroup`, on real processes under load.
+- `TestFormerMembersNeverReviveTheGroup` in the simulation keeps a group moving, and brings back all the nodes that it has left. In 100 seeds,
+  15 whole groups and 179 quorums of former members returned. The planted bug `SkipsInquiries` is found.
+- `make soak-former`, and the scripts `inquiry`, `former_lone_member` and `former_members_with_proofs` in `internal/consensus/group/testdata`.
