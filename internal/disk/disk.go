@@ -44,3 +44,9 @@ type File interface {
 	Punch(offset, length int64) error
 	Sync() error
 }
+
+// HasDir reports whether there is known to be a directory at path.
+func HasDir(fs FS, path string) bool {
+	_, err := fs.List(path)
+	return err == nil
+}

@@ -1,16 +1,8 @@
 // Package replica is a node's part in the services that it holds.
 //
-// The types nest by lifetime. A [Host] lasts as long as the node and has one
-// member for each service. A member has a stay for each time that it joins its
-// group; a failure ends the stay, and never the node. A stay's log drives its
-// machine, which holds a store while the member has a full copy, and a tenure
-// for each term in which it leads. A tenure keeps a primary running, and takes
-// it from one release to the next. Each of them owns its goroutines, and has ended
-// them when it stops. While a member sleeps, its store and tenure are closed: see
-// sleep.go and shelf.go.
-//
-// What needs none of those types has a package of its own below this one. A Host
-// answers the questions of [census] and the commands of [operator], which any node may put.
+// A [Host] keeps the table of members, starts and stops them as the catalog and the
+// other nodes call for, passes on their messages and requests, answers an operator's
+// commands, and has the one timer that all of them share. Package member says what each does.
 //
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
@@ -19,76 +11,39 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
-	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/placement"
-	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/control/telemetry"
-	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/diskspace"
-	"github.com/driftwell/driftwell/internal/replica/inquiry"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/store"
 )
 
-// Catalog is the node's mirror of the catalog. Its reads never block, except Fetch.
-type Catalog interface {
-	inquiry.Catalog
-	// Changed returns a channel that is closed at the next change, and NodesChanged
-	// one for the next change of a node.
-	Changed() <-chan struct{}
-	NodesChanged() <-chan struct{}
-	ChangedSince(seen uint64) (names []string, now uint64)
-	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error
-	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
-	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
-	Connected() bool
-	Grant(ctx context.Context, permit placement.Permit) error
-	Release(ctx context.Context, permit placement.Permit) error
-}
+const (
+	tickInterval = time.Second
+	// minScrubGap keeps scrubbing cheap however many members there are.
+	minScrubGap = 2 * time.Second
+)
 
-// Config is what a Host works with.
-type Config struct {
-	Self id.Node
-	Site id.Site
-	// Dir holds the node's log and volumes, and belongs to the Host.
-	Dir     string
-	Peers   *peer.Mesh
-	Runtime *container.Runtime
-	Images  *image.Store
-	Spool   *exchange.Spool
-	Vault   *release.Vault
-	Catalog Catalog
-	Events  *event.Log
-	Logger  *slog.Logger
-}
+// These are package member's, named here so that a caller needs one import.
+type (
+	Config   = member.Config
+	Founding = member.Founding
+)
 
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
-	Config
-	logs      logKeeper
-	spares    diskspace.RetainedCopies
-	atlas     *telemetry.Surveyor
-	inquiries *inquiry.Service
-	turns     turns
-	activity  fair.Activity
+	*member.Node
 
 	mu      sync.RWMutex
-	members map[id.Service]*member
+	members map[id.Service]*member.Member
 	// founding holds the names whose files belong to a Create or a Recover.
 	founding map[string]bool
 	// justFounded holds those that have ceased to, until their records are looked at.
@@ -99,17 +54,17 @@ type Host struct {
 
 // NewHost returns a Host that answers its peers. It must then be run.
 func NewHost(cfg Config) (*Host, error) {
-	h := &Host{
-		Config: cfg, logs: logKeeper{dir: filepath.Join(cfg.Dir, "log")}, spares: diskspace.RetainedCopies{Dir: filepath.Join(cfg.Dir, "spares")},
-		turns: newTurns(), members: map[id.Service]*member{}, founding: map[string]bool{},
-	}
-	if err := (disk.OS{}).MkdirAll(h.servicesDir()); err != nil {
+	node, err := member.NewNode(cfg)
+	if err != nil {
 		return nil, err
 	}
-	h.atlas = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: h.Site, Peers: h.Peers, Nodes: h.Catalog.Nodes, FreeDiskBytes: h.freeBytes})
-	h.inquiries = inquiry.New(h.Peers, h.Catalog, h.logs.get)
+	h := &Host{Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}}
 	h.Peers.OnMessage(h.receive)
-	h.Peers.OnChange(h.livenessChanged)
+	h.Peers.OnChange(func(node id.Node) {
+		for _, m := range h.allMembers() {
+			m.LivenessChanged(node)
+		}
+	})
 	h.handlePeers()
 	return h, nil
 }
@@ -118,7 +73,7 @@ func NewHost(cfg Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) error {
 	var chores sync.WaitGroup
 	chores.Go(func() { h.keepTime(ctx) })
-	chores.Go(func() { h.makeRounds(ctx) })
+	chores.Go(func() { h.keepScrubbing(ctx) })
 	chores.Go(func() { h.followNodes(ctx) })
 	h.followServices(ctx)
 
@@ -127,14 +82,48 @@ func (h *Host) Run(ctx context.Context) error {
 	h.mu.Unlock()
 	members := h.allMembers()
 	for _, m := range members {
-		m.stop(errShutdown)
+		m.Stop(true)
 	}
 	for _, m := range members {
-		<-m.done
+		<-m.Done()
 	}
 	chores.Wait()
-	h.inquiries.Stop()
-	return h.logs.close()
+	h.Inquiries.Stop()
+	return h.Logs.Close()
+}
+
+func (h *Host) keepTime(ctx context.Context) {
+	for notify.Sleep(ctx, tickInterval) {
+		h.SweepRetained(member.RetainedReserveBytes)
+		freeBytes := h.FreeBytes()
+		for _, m := range h.allMembers() {
+			m.Tick(freeBytes)
+		}
+		if err := h.Logs.Reclaim(); err != nil {
+			h.Logger.Warn("reclaiming the log's space", "error", err)
+		}
+	}
+}
+
+// keepScrubbing has one member after another look for damage in what nobody reads (I5).
+func (h *Host) keepScrubbing(ctx context.Context) {
+	for began := time.Now(); notify.Sleep(ctx, max(minScrubGap, store.ScrubRest-time.Since(began))); {
+		began = time.Now()
+		for _, m := range h.allMembers() {
+			if !notify.Sleep(ctx, max(minScrubGap, m.Scrub(ctx))) {
+				return
+			}
+		}
+	}
+}
+
+// Serve implements [exchange.Server].
+func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	m := h.member(req.Service)
+	if m == nil {
+		return nil, &exchange.Refused{Code: exchange.NotMember, Reason: errNotMember.Error(), Members: h.Inquiries.LastVoters(req.Service)}
+	}
+	return m.Serve(ctx, req)
 }
 
 // StepDown hands over every service whose primary is here, as far as it can. It
@@ -142,52 +131,28 @@ func (h *Host) Run(ctx context.Context) error {
 func (h *Host) StepDown() {
 	var leaving sync.WaitGroup
 	for _, m := range h.allMembers() {
-		if s := m.stay.Load(); s != nil {
-			leaving.Go(s.leave)
-		}
+		leaving.Go(m.StepDown)
 	}
 	leaving.Wait()
 }
 
-// join returns the node's member of a service that exists, starting one if need be.
-func (h *Host) join(service id.Service) *member {
-	record, ok := h.Catalog.Service(service.Name)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if m := h.members[service]; m != nil {
-		return m
-	}
-	if !ok || record.ID != service || record.State == catalog.Deleted || h.founding[service.Name] {
-		return nil
-	}
-	return h.start(newMember(h, record), false)
-}
-
-// start runs m, unless the Host has stopped. The caller holds mu.
-func (h *Host) start(m *member, found bool) *member {
-	if h.stopped {
-		return nil
-	}
-	m.ctx, m.stop = context.WithCancelCause(context.Background())
-	m.life.found, m.attendant = found, notify.NewWorker(m.attend)
-	h.members[m.id] = m
-	context.AfterFunc(m.ctx, m.attendant.Raise)
-	m.attendant.Raise()
-	return m
-}
-
-// retire forgets a member that has ended, and erases its copy if its group removed it.
-func (h *Host) retire(m *member, removed bool) {
-	defer close(m.done)
-	if removed {
-		// The log stays: its last roster keeps former members from reviving an old group.
-		if err := errors.Join(h.spares.Keep(m.id, m.volumeDir()), os.RemoveAll(m.dir())); err != nil {
-			m.logger.Warn("erasing a copy that left its group", "error", err)
+// Stats returns the figures of this node's members.
+func (h *Host) Stats() (all []status.MemberStats) {
+	for _, m := range h.allMembers() {
+		if r := m.Report(); r.Role != "" {
+			all = append(all, r.MemberStats)
 		}
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	delete(h.members, m.id)
+	return all
+}
+
+// ImagesInUse returns the digests of the images that this node's members need,
+// which its mirror of the catalog may not know of yet.
+func (h *Host) ImagesInUse() (digests []string) {
+	for _, m := range h.allMembers() {
+		digests = append(digests, m.ImagesInUse()...)
+	}
+	return digests
 }
 
 func (h *Host) receive(from id.Node, topic string, msg []byte) {
@@ -199,47 +164,40 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 	if m == nil && driver.Opens(msg) {
 		m = h.join(service)
 	}
-	if m != nil {
-		if s := m.stay.Load(); s != nil {
-			s.receive(from, msg)
-			return
-		}
-	}
-	if driver.Opens(msg) {
+	if (m == nil || !m.Receive(from, msg)) && driver.Opens(msg) {
 		h.Peers.Send(from, topic, driver.Absence())
 	}
 }
 
-func (h *Host) livenessChanged(node id.Node) {
-	for _, m := range h.allMembers() {
-		if s := m.stay.Load(); s != nil {
-			s.livenessChanged(node)
-		}
+// join returns the node's member of a service that exists, and starts one if need be.
+func (h *Host) join(service id.Service) *member.Member {
+	record, ok := h.Catalog.Service(service.Name)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.members[service] == nil && ok && record.ID == service && record.State != catalog.Deleted && !h.founding[service.Name] && !h.stopped {
+		h.start(member.New(h.Node, record), false)
 	}
+	return h.members[service]
 }
 
-func (h *Host) member(service id.Service) *member {
+// start runs m. The caller holds mu.
+func (h *Host) start(m *member.Member, found bool) {
+	h.members[m.ID] = m
+	m.Start(found, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.members, m.ID)
+	})
+}
+
+func (h *Host) member(service id.Service) *member.Member {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return h.members[service]
 }
 
-func (h *Host) allMembers() []*member {
+func (h *Host) allMembers() []*member.Member {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return slices.Collect(maps.Values(h.members))
-}
-
-func (h *Host) servicesDir() string { return filepath.Join(h.Dir, "services") }
-
-func (h *Host) serviceDir(service id.Service) string {
-	return filepath.Join(h.servicesDir(), service.String())
-}
-
-func (h *Host) volumeDir(service id.Service) string {
-	return filepath.Join(h.serviceDir(service), "volume")
-}
-
-func (h *Host) mountsDir(service id.Service) string {
-	return filepath.Join(h.Dir, "mounts", service.String())
 }

@@ -1,98 +1,186 @@
 package replica
 
+// These answer the calls of other nodes: an [operator.Client]'s commands, and what members ask of each other.
+
 import (
 	"context"
+	"encoding/hex"
 	"errors"
+	"io"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/rollout"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/transfer"
 )
 
-// What hosts ask of each other, besides their groups' messages and an operator's commands.
-const (
-	methodStage = "replica.stage"
+var errNotMember = errors.New("this node holds no part of the service")
 
-	// A stream begins with a line that names its subject.
-	methodCopy  = "replica.copy"
-	methodImage = "replica.image"
-)
-
-// callTimeout bounds a call that the other node can answer at once.
-const callTimeout = status.Timeout
-
-// streamBufferBytes batches the small writes of a tar.
-const streamBufferBytes = 256 << 10
-
-var (
-	errNotMember  = errors.New("this node holds no part of the service")
-	errNoCopy     = errors.New("this node holds no sound copy of the service")
-	errNotPrimary = errors.New("this node is not the primary")
-)
+type nothing = struct{}
 
 func (h *Host) handlePeers() {
 	handle(h, status.Method, h.report)
-	handle(h, operator.MethodLogs, h.localLogs)
-	handle(h, operator.MethodPin, h.pinCopies)
+	handle(h, telemetry.DemandMethod, h.addDemand)
+	handle(h, rollout.MethodStage, h.stageImage)
+	handle(h, operator.MethodLogs, h.output)
 	handle(h, operator.MethodDigest, h.digest)
-	handle(h, operator.MethodPlan, h.commitRequest)
-	handle(h, operator.MethodCommitted, h.committed)
-	handle(h, telemetry.DemandMethod, h.hearDemand)
-	handle(h, operator.MethodPlacement, h.localPlacement)
-	handle(h, operator.MethodRetire, h.commitTombstone)
 	handle(h, operator.MethodSurvey, h.surveyRemains)
 	handle(h, operator.MethodRecover, h.refound)
+	handle(h, operator.MethodCommitted, h.committedVersion)
+	handle(h, operator.MethodPin, h.pinCopies)
+	handle(h, operator.MethodRetire, h.retire)
+	handle(h, operator.MethodPlan, h.requestPlan)
+	handle(h, operator.MethodPlacement, h.placement)
 	handle(h, operator.MethodRelease, h.acceptRelease)
-	handle(h, methodStage, h.stageImage)
-	handle(h, operator.MethodHistory, h.committedBook)
-	h.Peers.HandleStreamAbout(methodCopy, h.sendCopy)
+	handle(h, operator.MethodHistory, h.releaseHistory)
+	h.Peers.HandleStreamAbout(member.MethodCopy, h.sendCopy)
+	h.Peers.HandleStreamAbout(sandbox.MethodImage, h.sendImage)
 	h.Peers.HandleStreamAbout(operator.MethodExport, h.sendExport)
 	h.Peers.HandleStreamAbout(operator.MethodSnapshot, h.sendSnapshot)
-	h.Peers.HandleStreamAbout(methodImage, h.sendImage)
 }
 
 func handle[Req, Resp any](h *Host, method string, f func(context.Context, Req) (Resp, error)) {
 	peer.HandleJSON(h.Peers, method, func(ctx context.Context, _ id.Node, req Req) (Resp, error) { return f(ctx, req) })
 }
 
-func (h *Host) stay(service id.Service) (*stay, error) {
+func (h *Host) withStore(service id.Service, f func(*store.Store) error) error {
 	if m := h.member(service); m != nil {
-		if s := m.stay.Load(); s != nil {
-			return s, nil
+		return m.WithStore(f)
+	}
+	return lifecycle.ErrNoCopy
+}
+
+// asLeader returns what f does, if this node leads the service.
+func asLeader[Reply any](h *Host, service id.Service, f func(*member.Lead) (Reply, error)) (reply Reply, err error) {
+	m := h.member(service)
+	if m == nil {
+		return reply, leader.ErrNotPrimary
+	}
+	err = m.WithLead(func(l *member.Lead) (err error) { reply, err = f(l); return err })
+	return reply, err
+}
+
+func (h *Host) report(_ context.Context, service id.Service) (r status.Report, err error) {
+	if m := h.member(service); m != nil {
+		r = m.Report()
+	} else {
+		r.LastVoters = h.Inquiries.LastVoters(service)
+	}
+	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
+	r.FreeBytes, r.RoomBytes, r.RTTs = h.FreeBytes(), h.RoomFor(service), map[id.Node]time.Duration{}
+	for _, n := range h.Catalog.Nodes() {
+		r.RTTs[n.Name] = h.Peers.RTT(n.Name)
+	}
+	return r, nil
+}
+
+func (h *Host) addDemand(_ context.Context, report telemetry.DemandReport) (nothing, error) {
+	for name, count := range report.Counts {
+		record, _ := h.Catalog.Service(name)
+		if m := h.member(record.ID); m != nil {
+			m.AddDemand(report.Site, report.Span, count)
 		}
+	}
+	return nothing{}, nil
+}
+
+func (h *Host) stageImage(ctx context.Context, r rollout.StageRequest) (nothing, error) {
+	if m := h.member(r.Service); m != nil {
+		return nothing{}, m.StageImage(ctx, r.Digest, r.From)
+	}
+	return nothing{}, errNotMember
+}
+
+func (h *Host) output(_ context.Context, r operator.LogsRequest) ([]operator.LogLine, error) {
+	if m := h.member(r.Service); m != nil {
+		return m.OutputAfter(r.After[h.Self]), nil
 	}
 	return nil, errNotMember
 }
 
-// hold keeps a service's store and tenure open, even if its member sleeps.
-func (h *Host) hold(service id.Service) (release func()) {
-	s, err := h.stay(service)
+func (h *Host) pinCopies(_ context.Context, r operator.PinRequest) (nothing, error) {
+	return asLeader(h, r.Service, func(l *member.Lead) (nothing, error) {
+		return nothing{}, l.Propose(entry.Entry{Kind: entry.Verify, Payload: []byte(r.Name)}.Encode())
+	})
+}
+
+func (h *Host) digest(ctx context.Context, r operator.PinRequest) (reply operator.DigestReply, err error) {
+	err = h.withStore(r.Service, func(s *store.Store) error {
+		view, err := s.PinnedView(ctx, r.Name)
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		sum, err := view.Digest(ctx)
+		if store.IsDamage(err) {
+			reply = operator.DigestReply{Version: view.Version(), Damage: err.Error()}
+			return nil
+		}
+		reply = operator.DigestReply{Version: view.Version(), Digest: hex.EncodeToString(sum[:])}
+		return err
+	})
+	return reply, err
+}
+
+func (h *Host) committedVersion(ctx context.Context, service id.Service) (id.Version, error) {
+	return asLeader(h, service, func(l *member.Lead) (id.Version, error) { return l.CommittedVersion(ctx) })
+}
+
+func (h *Host) retire(ctx context.Context, service id.Service) (nothing, error) {
+	return asLeader(h, service, func(l *member.Lead) (nothing, error) { return nothing{}, l.Retire(ctx) })
+}
+
+func (h *Host) requestPlan(ctx context.Context, r operator.PlanRequest) (operator.PlanReply, error) {
+	return asLeader(h, r.Service, func(l *member.Lead) (operator.PlanReply, error) { return l.Reconciler.Request(ctx, r.Request) })
+}
+
+func (h *Host) placement(ctx context.Context, r operator.PlacementRequest) (operator.Placement, error) {
+	return asLeader(h, r.Service, func(l *member.Lead) (operator.Placement, error) { return l.Reconciler.Placement(ctx, r.Order) })
+}
+
+func (h *Host) acceptRelease(_ context.Context, r operator.ReleaseRequest) (operator.ReleaseReply, error) {
+	return asLeader(h, r.Service, func(l *member.Lead) (operator.ReleaseReply, error) {
+		granted, err := l.Rollout.Accept(r.Request, r.ImageAt)
+		if refusal, ok := errors.AsType[release.Refusal](err); ok {
+			return operator.ReleaseReply{Refusal: refusal}, nil
+		}
+		return operator.ReleaseReply{Number: granted.Number, Unchanged: granted.State == release.Current && granted.Request != r.ID}, err
+	})
+}
+
+func (h *Host) releaseHistory(ctx context.Context, service id.Service) (operator.HistoryReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
+	defer cancel()
+	return asLeader(h, service, func(l *member.Lead) (operator.HistoryReply, error) {
+		return operator.HistoryReply{History: l.Store.Releases().History, Phase: l.Rollout.Phase()}, l.Confirm(ctx)
+	})
+}
+
+func (h *Host) sendCopy(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	service, err := id.ParseService(subject)
 	if err != nil {
-		return func() {}
+		return err
 	}
-	s.machine.shelf.hold()
-	return s.machine.shelf.release
+	return h.withStore(service, func(s *store.Store) error { return transfer.Send(ctx, s.Volume, stream) })
 }
 
-// store and tenure return what is good for a few seconds. Longer work needs a hold.
-func (h *Host) store(service id.Service) (*store, error) {
-	defer h.hold(service)()
-	if s, err := h.stay(service); err == nil {
-		if store := s.machine.store.Load(); store != nil {
-			return store, nil
-		}
+func (h *Host) sendImage(_ context.Context, digest string, stream io.ReadWriteCloser) error {
+	pack, err := h.Images.Open(digest)
+	if err != nil {
+		return err
 	}
-	return nil, errNoCopy
-}
-
-func (h *Host) tenure(service id.Service) (*tenure, error) {
-	defer h.hold(service)()
-	if s, err := h.stay(service); err == nil {
-		if t := s.machine.tenure.Load(); t != nil {
-			return t, nil
-		}
-	}
-	return nil, errNotPrimary
+	_, err = io.Copy(stream, pack)
+	return errors.Join(err, pack.Close())
 }

@@ -5,82 +5,86 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// quietWait is how long a snapshot or an export waits for running writes to finish.
-const quietWait = 5 * time.Second
+// streamBufferBytes batches the small writes of a tar.
+const streamBufferBytes = 256 << 10
+
+func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	service, err := id.ParseService(subject)
+	if err != nil {
+		return err
+	}
+	_, err = asLeader(h, service, func(l *member.Lead) (nothing, error) {
+		if err := l.Confirm(ctx); err != nil {
+			return nothing{}, err
+		}
+		view, w := l.Store.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
+		defer view.Close()
+		if err := archive.Export(ctx, view, w); err != nil {
+			return nothing{}, err
+		}
+		return nothing{}, w.Flush()
+	})
+	return err
+}
 
 func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
 	var request operator.SnapshotRequest
 	if err := json.Unmarshal([]byte(subject), &request); err != nil {
 		return err
 	}
-	defer h.hold(request.Service)()
-	s, err := h.store(request.Service)
-	if err != nil {
-		return err
+	m := h.member(request.Service)
+	if m == nil {
+		return lifecycle.ErrNoCopy
 	}
-	if err := s.await(ctx, func() bool { return s.version() >= request.AtLeast }); err != nil {
-		return err
-	}
-	view := s.quietView(ctx)
-	defer view.Close()
-	w := bufio.NewWriterSize(stream, streamBufferBytes)
-	if err := s.member.writeCode(ctx, view, w); err != nil {
-		return err
-	}
-	// The view's layer is private, so this hides the book and its secrets from the snapshot alone.
-	if err := release.Remove(view); err != nil {
-		return err
-	}
-	if err := archive.Export(ctx, view, w); err != nil {
-		return err
-	}
-	if err := archive.ExportSystem(ctx, view, w); err != nil {
-		return err
-	}
-	return w.Flush()
-}
-
-// quietView returns the committed version, if possible one that holds no part of
-// an unfinished write. Any other is still a state that kill -9 could have left (I1).
-func (s *store) quietView(ctx context.Context) (view *volume.View) {
-	ctx, cancel := context.WithTimeout(ctx, quietWait)
-	defer cancel()
-	if s.await(ctx, func() bool {
-		if view = s.volume.View(); uint64(view.Version()) == s.quiet.Load() {
-			return true
+	return m.WithStore(func(s *store.Store) error {
+		if err := s.Await(ctx, func() bool { return s.Version() >= request.AtLeast }); err != nil {
+			return err
 		}
-		view.Close()
-		return false
-	}) != nil {
-		return s.volume.View()
-	}
-	return view
+		view, w := s.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
+		defer view.Close()
+		if err := writeCode(ctx, m.Sandbox, view, w); err != nil {
+			return err
+		}
+		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
+		if err := release.Remove(view); err != nil {
+			return err
+		}
+		if err := archive.Export(ctx, view, w); err != nil {
+			return err
+		}
+		if err := archive.ExportSystem(ctx, view, w); err != nil {
+			return err
+		}
+		return w.Flush()
+	})
 }
 
 // writeCode writes the manifest and the image of the release that goes with a view.
-func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) (err error) {
-	book, err := release.Load(view)
+func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, w io.Writer) (err error) {
+	history, err := release.Load(view)
 	if err != nil {
 		return err
 	}
-	current := book.Current()
-	m.doubtImage(ctx, current.ImageDigest) // it may have rotted since it arrived, which only a restore would show
-	if _, err := m.image(ctx, current.ImageDigest); err != nil {
+	current := history.Current()
+	box.CheckImage(ctx, current.ImageDigest) // otherwise only a restore would show that it is damaged
+	if _, err := box.Image(ctx, current.ImageDigest); err != nil {
 		return err
 	}
-	pack, err := m.host.Images.Open(current.ImageDigest)
+	pack, err := box.Images.Open(current.ImageDigest)
 	if err != nil {
 		return err
 	}
@@ -91,7 +95,7 @@ func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) 
 	}
 	stateBytes, _, _ := view.Usage()
 	manifest, err := json.Marshal(operator.Manifest{
-		Service: m.id, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
+		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
 		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(),
 	})
 	if err != nil {
@@ -102,40 +106,4 @@ func (m *member) writeCode(ctx context.Context, view *volume.View, w io.Writer) 
 	}
 	_, err = io.Copy(w, pack)
 	return err
-}
-
-// restoreLedger gives a new incarnation the request IDs of the snapshot that it
-// begins from, so that a retry of a write in that snapshot does not run again.
-func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
-	// A ledger is a little over its budget when it is full.
-	err := archive.ImportSystem(ctx, head, tar, 2*budgetBytes+streamBufferBytes)
-	if err == nil {
-		err = ledger.Rebase(head)
-	}
-	if err != nil {
-		return fmt.Errorf("restore the request IDs, which must fit limits.ledger: %w", err)
-	}
-	return nil
-}
-
-func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
-	service, err := id.ParseService(subject)
-	if err != nil {
-		return err
-	}
-	defer h.hold(service)()
-	t, err := h.tenure(service)
-	if err != nil {
-		return err
-	}
-	view, err := t.view(ctx)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	w := bufio.NewWriterSize(stream, streamBufferBytes)
-	if err := archive.Export(ctx, view, w); err != nil {
-		return err
-	}
-	return w.Flush()
 }

@@ -36,7 +36,7 @@ func (n *node) scheduleForesight() {
 			return
 		}
 		for _, e := range entries {
-			ok, err := follower.Foresee(group.Position{Index: e.Index - 1, Term: e.Term}.Mark(), e.Data, e.Mark)
+			ok, err := follower.Speculate(group.Position{Index: e.Index - 1, Term: e.Term}.Mark(), e.Data, e.Mark)
 			if !n.check(err) || !ok {
 				return
 			}

@@ -86,6 +86,8 @@ type Config struct {
 	WAL     *wal.WAL
 	Network Network
 	Machine Machine
+	// Clock times leases (I9). Default [bootclock.Now].
+	Clock func() time.Duration
 	// Speculate, if set, is shown a follower's entries in order before they commit, which they
 	// may never do, at the same time as any call to the Machine. previous is the mark that
 	// the entry before has if it is of the same term. After false the entry may be shown again.
@@ -140,15 +142,15 @@ func FoundingMark() []byte { return group.Origin.Mark() }
 
 // Found starts a new group, with this node as its one voter.
 func Found(config Config) (*Driver, error) {
-	return start(config, func(c group.Options) (*group.Group, error) {
-		return group.Found(c, config.Site, config.F, bootclock.Now())
+	return start(config, func(c group.Options, now time.Duration) (*group.Group, error) {
+		return group.Found(c, config.Site, config.F, now)
 	})
 }
 
 // Start runs this node's part in an existing group. Its disk may be good, old,
 // damaged or empty, and it need not be a member.
 func Start(config Config) (*Driver, error) {
-	return start(config, func(c group.Options) (*group.Group, error) { return group.Start(c, bootclock.Now()) })
+	return start(config, group.Start)
 }
 
 // Opens reports whether a message deserves a Driver on a node that runs none.
@@ -161,7 +163,10 @@ func Appends(msg []byte) bool { return group.Appends(msg) }
 // It may be sent at any time while there is no Driver.
 func Absence() []byte { return group.Absence() }
 
-func start(config Config, open func(group.Options) (*group.Group, error)) (*Driver, error) {
+func start(config Config, open func(group.Options, time.Duration) (*group.Group, error)) (*Driver, error) {
+	if config.Clock == nil {
+		config.Clock = bootclock.Now
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -177,7 +182,7 @@ func start(config Config, open func(group.Options) (*group.Group, error)) (*Driv
 	g, err := open(group.Options{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
-	})
+	}, config.Clock())
 	if err != nil {
 		return nil, fmt.Errorf("start group %s: %w", config.Service, err)
 	}
@@ -193,7 +198,7 @@ func (d *Driver) with(input func(now time.Duration)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.ctx.Err() == nil {
-		input(bootclock.Now())
+		input(d.config.Clock())
 		d.flush()
 		d.stepped.wake()
 	}
@@ -228,7 +233,7 @@ func (d *Driver) flush() {
 	// for every entry.
 	if at := g.Deadline(); at < d.timerAt {
 		d.timerAt = at
-		d.timer.Reset(at - bootclock.Now())
+		d.timer.Reset(at - d.config.Clock())
 	}
 }
 

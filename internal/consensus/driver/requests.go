@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -20,7 +19,7 @@ func (d *Driver) await(ctx context.Context, request func(now time.Duration) (don
 			d.mu.Unlock()
 			return ErrNotLeader
 		}
-		done, err := request(bootclock.Now())
+		done, err := request(d.config.Clock())
 		d.flush()
 		if done || err != nil {
 			d.mu.Unlock()
@@ -62,7 +61,7 @@ func (d *Driver) Propose(term id.Term, data []byte) error {
 // answers them without a lock or a message.
 func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 	// The clock is read after the lease, so that a pause between them is safe.
-	lease, began := d.lease.Load(), bootclock.Now()
+	lease, began := d.lease.Load(), d.config.Clock()
 	if lease.Term == term && began < lease.Until {
 		if began >= lease.RenewAt {
 			d.renewLease()
@@ -77,7 +76,7 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 		if lease.Term != term || term == 0 {
 			return ErrNotLeader
 		}
-		if lease.Confirms(term, began, bootclock.Now()) {
+		if lease.Confirms(term, began, d.config.Clock()) {
 			return nil
 		}
 		// The lease that answered the first request may have run out already.

@@ -1,9 +1,9 @@
 package diskspace
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -21,8 +21,12 @@ const retainFor = 24 * time.Hour
 // checked against the sender's checksum. So its space counts as free, and losing
 // one costs only time. It is safe for concurrent use.
 type RetainedCopies struct {
-	Dir string
-	mu  sync.Mutex
+	Disk disk.FS
+	Dir  string
+
+	mu sync.Mutex
+	// keptAt is when Sweep first saw each copy, by its name.
+	keptAt map[string]time.Time
 }
 
 func (s *RetainedCopies) path(service id.Service) string {
@@ -33,11 +37,11 @@ func (s *RetainedCopies) path(service id.Service) string {
 func (s *RetainedCopies) Keep(service id.Service, volumeDir string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !disk.Exists(volumeDir) {
+	if !disk.HasDir(s.Disk, volumeDir) {
 		return nil
 	}
-	path, now := s.path(service), time.Now()
-	return errors.Join(os.MkdirAll(s.Dir, 0o700), os.RemoveAll(path), os.Rename(volumeDir, path), os.Chtimes(path, now, now))
+	delete(s.keptAt, service.String())
+	return errors.Join(s.Disk.MkdirAll(s.Dir), s.Disk.RemoveAll(s.path(service)), s.Disk.Rename(volumeDir, s.path(service)))
 }
 
 // Take undoes Keep, unless there is a newer volume. It first calls distrust,
@@ -45,37 +49,34 @@ func (s *RetainedCopies) Keep(service id.Service, volumeDir string) error {
 func (s *RetainedCopies) Take(service id.Service, volumeDir string, distrust func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !disk.Exists(s.path(service)) || disk.Exists(volumeDir) {
+	if !disk.HasDir(s.Disk, s.path(service)) || disk.HasDir(s.Disk, volumeDir) {
 		return nil
 	}
 	if err := distrust(); err != nil {
 		return err
 	}
-	return os.Rename(s.path(service), volumeDir)
+	return s.Disk.Rename(s.path(service), volumeDir)
 }
 
 // Sweep erases each copy that is too old or unwanted. It asks about the oldest first.
 func (s *RetainedCopies) Sweep(unwanted func(id.Service) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	entries, err := os.ReadDir(s.Dir)
+	names, err := s.Disk.List(s.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return keptSince(a).Compare(keptSince(b)) })
-	for _, entry := range entries {
-		service, malformed := id.ParseService(entry.Name())
-		if malformed != nil || time.Since(keptSince(entry)) >= retainFor || unwanted(service) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(s.Dir, entry.Name())))
+	keptAt := map[string]time.Time{}
+	for _, name := range names {
+		keptAt[name] = cmp.Or(s.keptAt[name], time.Now())
+	}
+	s.keptAt = keptAt
+	slices.SortFunc(names, func(a, b string) int { return keptAt[a].Compare(keptAt[b]) })
+	for _, name := range names {
+		service, malformed := id.ParseService(name)
+		if malformed != nil || time.Since(keptAt[name]) >= retainFor || unwanted(service) {
+			err = errors.Join(err, s.Disk.RemoveAll(filepath.Join(s.Dir, name)))
 		}
 	}
 	return err
-}
-
-func keptSince(entry fs.DirEntry) time.Time {
-	info, err := entry.Info()
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
 }

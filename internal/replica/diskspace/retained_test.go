@@ -13,13 +13,13 @@ import (
 )
 
 func TestRetainedCopiesGoAfterADayOrOldestFirst(t *testing.T) {
-	s := &RetainedCopies{Dir: filepath.Join(t.TempDir(), "spares")}
+	s := &RetainedCopies{Disk: disk.OS{}, Dir: filepath.Join(t.TempDir(), "spares"), keptAt: map[string]time.Time{}}
 	service := func(name string) id.Service { return id.Service{Name: name, Incarnation: 1} }
 	for name, age := range map[string]time.Duration{"new": 0, "old": time.Hour, "expired": retainFor} {
-		since := time.Now().Add(-age)
-		if err := errors.Join(s.Keep(service(name), t.TempDir()), os.Chtimes(s.path(service(name)), since, since)); err != nil {
+		if err := s.Keep(service(name), t.TempDir()); err != nil {
 			t.Fatal(err)
 		}
+		s.keptAt[service(name).String()] = time.Now().Add(-age)
 	}
 	var asked []string
 	err := s.Sweep(func(spare id.Service) bool {

@@ -10,7 +10,7 @@
 //   - The mark never passes a tombstone, so a restarted member meets it again.
 //
 // The package starts no goroutines and reads no clock. A Follower is not safe for
-// concurrent use, except for Checkpoint and Foresee.
+// concurrent use, except for Checkpoint and Speculate.
 package follow
 
 import (
@@ -29,9 +29,9 @@ var ErrDiverged = errors.New("the copy has diverged from its log")
 
 // Follower applies committed entries to one volume.
 type Follower struct {
-	volume   *volume.Volume
-	applier  *patch.Applier
-	foreseen foresight
+	volume     *volume.Volume
+	applier    *patch.Applier
+	speculated speculation
 
 	version id.Version
 	mark    []byte // the log's, of the last entry that the volume reflects
@@ -110,9 +110,9 @@ func (f *Follower) Lead() {
 // Reset drops the head and all that is not committed (I4). If that interrupts a
 // cut, it returns true, and the caller must apply the entries since Mark again.
 func (f *Follower) Reset() (interrupted bool) {
-	f.foreseen.decoding.Lock()
-	defer f.foreseen.decoding.Unlock()
-	f.foreseen.drop()
+	f.speculated.decoding.Lock()
+	defer f.speculated.decoding.Unlock()
+	f.speculated.drop()
 	interrupted = f.unfinished != 0 || f.setAside
 	f.applier.Reset()
 	f.volume.Rollback()
@@ -126,21 +126,21 @@ func (f *Follower) Apply(term id.Term, data, logMark []byte) (entry.Entry, error
 	if f.retired {
 		return entry.Entry{Kind: entry.Tombstone}, nil
 	}
-	if f.foreseen.take(logMark) {
+	if f.speculated.take(logMark) {
 		return f.commit(term, data, logMark, true)
 	}
-	f.foreseen.decoding.Lock()
-	defer f.foreseen.decoding.Unlock()
-	if f.foreseen.take(logMark) { // it was being decoded just then
+	f.speculated.decoding.Lock()
+	defer f.speculated.decoding.Unlock()
+	if f.speculated.take(logMark) { // it was being decoded just then
 		return f.commit(term, data, logMark, true)
 	}
-	if f.foreseen.drop() {
+	if f.speculated.drop() {
 		f.discard()
 		f.volume.Rollback()
 	}
 	e, err := f.commit(term, data, logMark, f.sealed)
 	if err == nil && !f.sealed && !f.retired {
-		f.foreseen.frontier = logMark
+		f.speculated.frontier = logMark
 	}
 	return e, err
 }

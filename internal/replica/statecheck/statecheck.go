@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
@@ -91,19 +91,25 @@ type Watcher struct {
 // New returns a Watcher that has no app yet.
 func New(cfg Config) *Watcher { return &Watcher{cfg: cfg} }
 
+// App is a running container. See package app.
+type App interface {
+	primary.App
+	Written(skip func(path string) bool) (map[string]container.Stamp, error)
+}
+
 // Watched is an app that is watched from the moment that it is healthy.
 type Watched struct {
-	*app.App
+	App
 	watcher *Watcher
 	verdict func() error
 }
 
 // Watch returns started, watched. It counts as healthy only if verdict then returns nil.
-func (w *Watcher) Watch(started *app.App, verdict func() error) Watched {
+func (w *Watcher) Watch(started App, verdict func() error) Watched {
 	return Watched{started, w, verdict}
 }
 
-// WaitHealthy is [app.App.WaitHealthy], and also lists the files that the app has before any request.
+// WaitHealthy is the app's own, and also lists the files that the app has before any request.
 func (a Watched) WaitHealthy(ctx context.Context) error {
 	if err := a.App.WaitHealthy(ctx); err != nil {
 		return err

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/member"
+)
+
+// sweepRetryDelay is the pause after the files of an ended service could not be erased.
+const sweepRetryDelay = 5 * time.Second
+
+// followServices looks at each record when it changes, and at no others.
+func (h *Host) followServices(ctx context.Context) {
+	var seen uint64
+	for sweep := true; ctx.Err() == nil; {
+		changed, founded := h.Catalog.Changed(), h.founded.Wait()
+		var names []string
+		names, seen = h.Catalog.ChangedSince(seen)
+		var records []catalog.Service
+		for _, name := range append(names, h.takeFounded()...) {
+			if record, ok := h.Catalog.Service(name); ok {
+				records = append(records, record)
+				sweep = sweep || record.State == catalog.Deleted || record.ID.Incarnation > 1
+			}
+		}
+		var retry <-chan time.Time
+		if sweep {
+			err := h.sweepEnded()
+			if sweep = err != nil; sweep {
+				h.Logger.Warn("following the catalog", "error", err)
+				retry = time.After(sweepRetryDelay)
+			}
+		}
+		for _, record := range records {
+			h.followRecord(record)
+		}
+		select {
+		case <-changed:
+		case <-founded:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *Host) takeFounded() (names []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	names, h.justFounded = h.justFounded, nil
+	return names
+}
+
+// followRecord starts the member that this node may have, or tells it of the change.
+func (h *Host) followRecord(record catalog.Service) {
+	if m := h.member(record.ID); m != nil && record.State != catalog.Deleted {
+		m.RecordChanged(record)
+	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || disk.HasDir(h.Disk, h.Files(record.ID).Dir) {
+		h.join(record.ID)
+	}
+}
+
+// followNodes tells members of changes to their groups' nodes, such as a drain.
+func (h *Host) followNodes(ctx context.Context) {
+	known := map[id.Node]catalog.Node{}
+	for ctx.Err() == nil {
+		changed, gone := h.Catalog.NodesChanged(), known
+		known = map[id.Node]catalog.Node{}
+		var news []id.Node
+		for _, n := range h.Catalog.Nodes() {
+			if known[n.Name] = n; gone[n.Name] != n {
+				news = append(news, n.Name)
+			}
+			delete(gone, n.Name)
+		}
+		for node := range gone {
+			news = append(news, node)
+		}
+		for _, m := range h.allMembers() {
+			for _, node := range news {
+				m.NodeChanged(node)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sweepEnded stops the members whose incarnation is over, and erases what they leave.
+func (h *Host) sweepEnded() error {
+	for _, m := range h.allMembers() {
+		if record, ok := h.Catalog.Service(m.ID.Name); ok && member.IsOver(m.ID, record) {
+			m.Stop(false)
+			<-m.Done()
+		}
+	}
+	var errs []error
+	for _, service := range h.onDisk() {
+		if record, ok := h.Catalog.Service(service.Name); ok && h.mayErase(service, record) {
+			errs = append(errs, h.erase(service))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// mayErase spares what a recovery came from until the new incarnation is safe without it.
+func (h *Host) mayErase(service id.Service, record catalog.Service) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return member.IsOver(service, record) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
+}
+
+// recovering reports whether record comes from a recovery whose group has yet to
+// be founded, or to reach full redundancy. A deploy is ready only after both.
+func recovering(record catalog.Service) bool {
+	return record.State == catalog.Ready && (record.Revision == 1 || len(record.Members) < record.Spec.Voters())
+}
+
+// onDisk returns the services of which this node has a directory or a log.
+func (h *Host) onDisk() []id.Service {
+	names, err := h.Disk.List(h.ServicesDir())
+	if err != nil {
+		h.Logger.Warn("listing the node's services", "error", err)
+	}
+	if logs, err := h.Logs.Get(); err == nil {
+		names = append(names, logs.Names()...)
+	}
+	slices.Sort(names)
+	var services []id.Service
+	for _, name := range slices.Compact(names) {
+		if service, err := id.ParseService(name); err == nil {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+func (h *Host) erase(service id.Service) error {
+	err := errors.Join(
+		h.Disk.RemoveAll(h.Files(service).Dir),
+		h.Disk.RemoveAll(h.MountsDir(service)),
+		h.Logs.Remove(service.String()),
+	)
+	if err != nil {
+		return fmt.Errorf("erase %s: %w", service, err)
+	}
+	return nil
+}

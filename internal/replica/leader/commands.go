@@ -1,0 +1,151 @@
+package leader
+
+// Handover, sleep and deploy each drain the primary, so they take turns in the state machine's queue.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+)
+
+// DrainTimeouts are how long successive attempts hold new writes for the sake of
+// running ones. The first is short, since one slow write soon ends.
+var DrainTimeouts = [...]time.Duration{200 * time.Millisecond, time.Second, longestDrain}
+
+const (
+	longestDrain = 3 * time.Second
+	// offerTimeout bounds the rest of a handover: one commit and one election.
+	offerTimeout = 3 * time.Second
+	// lastCutPoll is how often a primary that is falling asleep looks whether its last cut is applied.
+	lastCutPoll = 5 * time.Millisecond
+)
+
+// ErrUndrained means that a command did nothing, because writes were still running.
+var ErrUndrained = errors.New("the running writes did not finish")
+
+// inTurn runs a command when it is the only one.
+func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() error) (err error) {
+	var c *lifecycle.Command
+	l.step(func() { c = l.life.Enqueue(kind) })
+	defer l.step(func() { l.life.Finish(c, err) })
+	ctx, stop := notify.Either(ctx, l.ctx)
+	defer stop()
+	if err := l.await(ctx, func() bool { return l.life.Running(c) }); err != nil {
+		return err
+	}
+	return run()
+}
+
+// drain holds p's new writes and waits for its running ones. The caller must call resume.
+func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resume func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if resume, err = p.Drain(ctx); err != nil {
+		err = fmt.Errorf("%w: %w", ErrUndrained, err)
+	}
+	return resume, err
+}
+
+// HandOver makes another full copy the primary. If it succeeds, the term is about to end.
+func (l *Leader) HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.transfer(ctx, to, swap, why, drainTimeout) })
+}
+
+// StepDown hands over to the nearest full copy that can lead now, and that fits unless that is nil.
+func (l *Leader) StepDown(ctx context.Context, why error, fits func(id.Node) bool) error {
+	to, err := l.nearestCopy(fits)
+	if err != nil {
+		return err
+	}
+	return l.HandOver(ctx, to, driver.Swap{}, why.Error(), longestDrain)
+}
+
+func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
+	members := l.cfg.Group.Status().Members
+	slices.SortFunc(members, func(a, b driver.MemberStatus) int { return cmp.Compare(l.cfg.RTT(a.Node), l.cfg.RTT(b.Node)) })
+	for _, m := range members {
+		if m.Node != l.cfg.Self && m.Voter && m.Up && m.HasCopy && m.CaughtUp && (fits == nil || fits(m.Node)) {
+			return m.Node, nil
+		}
+	}
+	return "", errors.New("no other full copy is ready to lead")
+}
+
+// transfer is the body of a handover. The log is the fence (I10): the group asks the
+// transferee to lead only once the last cut that was made here is committed.
+func (l *Leader) transfer(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
+	if p := l.Primary(); p != nil {
+		resume, err := drain(ctx, p, drainTimeout)
+		defer resume()
+		if err != nil {
+			return err
+		}
+	}
+	l.cfg.OnOffer(to)
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	return l.cfg.Group.Handover(ctx, to, swap)
+}
+
+// sleep has the primary stopped once its last cut is applied, unless the member wakes.
+// From that cut on the primary is drained, so a write that comes too late has not run
+// (I3) and a read gets no answer (I2). Both are refused, and then wake the next primary.
+func (l *Leader) sleep() error {
+	return l.drainAndStop(l.ctx, longestDrain, nil, func(*primary.Primary) error {
+		if l.OutsideState().Found() {
+			l.cfg.KeepAwake() // stopping the app would erase that data
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, longestDrain)
+		defer cancel()
+		for !l.appliedAll() {
+			if l.cfg.Awake() || !notify.Sleep(ctx, lastCutPoll) {
+				return ErrUndrained
+			}
+		}
+		return nil
+	})
+}
+
+// Replace lets the running writes finish and commit, so that none is left in doubt, and
+// then has the primary replaced by a trial start. The caller must keep the member awake.
+func (l *Leader) Replace(ctx context.Context, next *Trial, drainTimeout time.Duration) error {
+	return l.inTurn(ctx, lifecycle.Deploy, func() error {
+		return l.drainAndStop(ctx, drainTimeout, next, func(p *primary.Primary) error { return p.AwaitCommits(ctx) })
+	})
+}
+
+func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *Trial, awaitLastCut func(*primary.Primary) error) error {
+	p := l.Primary()
+	if p == nil {
+		return ErrUndrained
+	}
+	resume, err := drain(ctx, p, timeout)
+	defer resume()
+	if err == nil {
+		err = awaitLastCut(p)
+	}
+	if err != nil {
+		return err
+	}
+	var stopping bool
+	l.step(func() {
+		if stopping = l.life.Drained(); stopping {
+			l.nextTrial = next
+		}
+	})
+	if !stopping {
+		return ErrUndrained
+	}
+	<-p.Done()
+	return nil
+}

@@ -1,0 +1,233 @@
+// Package leader runs the primary on a member that leads its group, and hands the
+// lead over. A [lifecycle.Leader] decides when; this package carries that out.
+//
+// A Leader lasts for at most one term. [Leader.Run] owns its goroutines: one that
+// supervises the app, and one for each outstanding action.
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/replica/store"
+)
+
+// ErrNotPrimary refuses what only a leader can do.
+var ErrNotPrimary = errors.New("this node is not the primary")
+
+// Group is the service's group. See [driver.Driver].
+type Group interface {
+	Propose(term id.Term, data []byte) error
+	Confirm(ctx context.Context, term id.Term) error
+	Handover(ctx context.Context, to id.Node, swap driver.Swap) error
+	Status() driver.Status
+}
+
+// Config is what a Leader works with. The caller keeps ownership of all of it.
+type Config struct {
+	Self    id.Node
+	Term    id.Term
+	Group   Group
+	Store   *store.Store
+	Sandbox *sandbox.Sandbox
+	Space   *diskspace.Budget
+	Pace    *fair.Pace
+	Clock   func() time.Duration
+	RTT     func(id.Node) time.Duration
+
+	// Changed is broadcast when Awake changes. The Leader broadcasts it when its primary does.
+	Changed *notify.Signal
+	Awake   func() bool
+	// KeepAwake counts as a use of the service.
+	KeepAwake func()
+	// TakeTurn waits until the node can start another container.
+	TakeTurn func(ctx context.Context) (leave func())
+	// RoomForWrite returns why the member cannot take a write.
+	RoomForWrite func(req *exchange.Request, stateBytes int64) error
+	// OnOffer is told the transferee of each handover, just before the group asks it to lead.
+	OnOffer func(transferee id.Node)
+	// Imported says that the state has just been imported, so nothing is known of which parts the app uses.
+	Imported bool
+	Memory   *Memory
+}
+
+// Memory is what a member's leaders pass on to each other.
+type Memory struct {
+	// gaveUpAt is when one last handed over because the app kept failing.
+	gaveUpAt time.Time
+	// opensStateAtStart says whether the last app to serve here opened its state before it was healthy.
+	opensStateAtStart atomic.Bool
+}
+
+// Leader is the leading role of one member. It is safe for concurrent use.
+type Leader struct {
+	cfg        Config
+	ctx        context.Context
+	goroutines sync.WaitGroup
+	primary    atomic.Pointer[primary.Primary]
+	watcher    atomic.Pointer[statecheck.Watcher]
+	// appFailed wakes the supervisor.
+	appFailed chan struct{}
+
+	// Only the actions that start and stop a primary use these.
+	mount sandbox.Mount
+	// onTrial is what the running primary is trying, if anything.
+	onTrial *Trial
+	// announced is set from a primary's start until the service sleeps, so that restarts are not reported as starts.
+	announced bool
+
+	mu        sync.Mutex
+	life      lifecycle.Leader
+	timer     *time.Timer
+	nextTrial *Trial
+	stepped   notify.Signal
+}
+
+// New returns a Leader that lasts until ctx ends. It must then be run.
+func New(ctx context.Context, cfg Config) *Leader {
+	l := &Leader{cfg: cfg, ctx: ctx, appFailed: make(chan struct{}, 1)}
+	l.timer = time.AfterFunc(lifecycle.Never, l.poll)
+	if cfg.Store.Retired() {
+		l.life.Retire()
+	}
+	return l
+}
+
+// Run returns once its context has ended, the app is dead and the volume is back at its committed version.
+func (l *Leader) Run() {
+	l.goroutines.Go(l.supervise)
+	_ = l.cfg.Changed.Until(l.ctx, func() bool { l.poll(); return false })
+	l.step(l.life.Stop)
+	_ = l.await(context.Background(), l.life.Stopped)
+	l.goroutines.Wait()
+}
+
+// step gives the state machine an event, and begins the actions that it asks for.
+func (l *Leader) step(event func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.cfg.Clock()
+	l.life.SetAwake(l.cfg.Awake())
+	if p := l.Primary(); p != nil && p.Err() != nil {
+		l.life.PrimaryFailed()
+	}
+	event()
+	for action, ok := l.life.Next(now); ok; action, ok = l.life.Next(now) {
+		l.goroutines.Go(func() { l.perform(action) })
+	}
+	if deadline := l.life.Deadline(); deadline == lifecycle.Never {
+		l.timer.Stop()
+	} else {
+		l.timer.Reset(deadline - now)
+	}
+	l.stepped.Broadcast()
+}
+
+// poll is a step with no event but the passing of time, and the changes that step looks for itself.
+func (l *Leader) poll() { l.step(func() {}) }
+
+// await waits for a condition of the state machine.
+func (l *Leader) await(ctx context.Context, holds func() bool) error {
+	return l.stepped.Until(ctx, func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return holds()
+	})
+}
+
+func (l *Leader) perform(action lifecycle.Action) {
+	var started *primary.Primary
+	var err error
+	switch action.Kind {
+	case lifecycle.StartPrimary:
+		started, err = l.startPrimary(action.Trial)
+	case lifecycle.StopPrimary:
+		err = l.stopPrimary(action.Clean)
+	case lifecycle.ProposeBarrier:
+		if action.Err != nil {
+			l.cfg.Sandbox.Record("primary-restarted", fmt.Sprintf("going back to the last committed version: %v", action.Err))
+		}
+		err = l.Propose(entry.Entry{Kind: entry.Barrier}.Encode())
+	case lifecycle.Sleep:
+		err = l.sleep()
+	case lifecycle.StepDown:
+		var to id.Node
+		if to, err = l.nearestCopy(nil); err == nil {
+			err = l.transfer(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", action.Err), longestDrain)
+		}
+	}
+	l.step(func() { l.life.Done(l.cfg.Clock(), action.Kind, err) })
+	if started != nil {
+		<-started.Done()
+		l.poll()
+	}
+}
+
+// Primary returns the running primary, or nil between two.
+func (l *Leader) Primary() *primary.Primary { return l.primary.Load() }
+
+// Applied must be told of each entry after the store has applied it.
+func (l *Leader) Applied(kind entry.Kind) {
+	switch kind {
+	case entry.Barrier:
+		l.step(l.life.BarrierApplied)
+	case entry.Tombstone:
+		l.step(l.life.Retire)
+	}
+}
+
+// StopIfIdle reports whether the Leader has nothing to do and nothing in the log that
+// is not applied. If so it starts nothing more, and the caller must end its context.
+func (l *Leader) StopIfIdle() (idle bool) {
+	if l.appliedAll() {
+		l.step(func() { idle = l.life.StopIfIdle() })
+	}
+	return idle
+}
+
+func (l *Leader) appliedAll() bool {
+	status := l.cfg.Group.Status()
+	return status.Applied == status.Last
+}
+
+// Propose appends an entry without waiting for it to commit. A service that floods
+// the log waits here for its neighbours' sake, as it would for a narrow link.
+func (l *Leader) Propose(data []byte) error {
+	if delay := l.cfg.Pace.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
+		return ErrNotPrimary
+	}
+	return l.cfg.Group.Propose(l.cfg.Term, data)
+}
+
+// Confirm succeeds if no other member can have become the leader before the call (I9).
+func (l *Leader) Confirm(ctx context.Context) error { return l.cfg.Group.Confirm(ctx, l.cfg.Term) }
+
+// Retire commits the service's tombstone.
+func (l *Leader) Retire(ctx context.Context) error {
+	if err := l.Propose(entry.Entry{Kind: entry.Tombstone}.Encode()); err != nil {
+		return err
+	}
+	ctx, stop := notify.Either(ctx, l.ctx)
+	defer stop()
+	return l.cfg.Changed.Until(ctx, l.cfg.Store.Retired)
+}
+
+// CommittedVersion returns a version that holds every write that was acknowledged before the call.
+func (l *Leader) CommittedVersion(ctx context.Context) (id.Version, error) {
+	return l.cfg.Store.Version(), l.Confirm(ctx)
+}

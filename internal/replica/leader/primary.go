@@ -1,0 +1,145 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// A new primary's cache is warmed with up to maxWarmBytes of what has changed lately.
+	maxWarmBytes = 1 << 30
+	// After an import it is filled up to the machine's memory divided by importWarmShare.
+	importWarmShare = 3
+)
+
+// Trial is the first start of a release as the primary. Nothing is cut until its app
+// is healthy, and that cut also makes the release current (I12).
+type Trial struct {
+	Release release.Release
+	// Succession is what its start is compared with.
+	Succession statecheck.Succession
+	// Output gets a copy of what the app prints.
+	Output io.Writer
+	// Ended is told why that primary ended. It must not block.
+	Ended func(error)
+}
+
+// startPrimary runs the current release, or else the one that a deploy is waiting to try.
+func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
+	code := l.cfg.Store.Releases().Current
+	if trial {
+		l.mu.Lock()
+		l.onTrial, code = l.nextTrial, l.nextTrial.Release
+		l.mu.Unlock()
+	}
+	if !l.announced {
+		l.announced = true
+		l.cfg.Sandbox.Record("primary-started", fmt.Sprintf("starting the app at version %d", l.cfg.Store.Version()))
+	}
+	launcher, err := l.cfg.Sandbox.Launcher(l.ctx, code, sandbox.Primary)
+	if err != nil {
+		return nil, l.endTrial(err)
+	}
+	l.cfg.Store.Volume.SetQuota(code.Spec.Resources.DiskBytes)
+	if err := l.cfg.Store.Lead(func(head *volume.View, quiet bool) (store.Primary, error) {
+		p, err = l.launch(launcher, head, quiet)
+		return p, err
+	}); err != nil {
+		l.cfg.Store.RollBack()
+		return nil, l.endTrial(err)
+	}
+	l.primary.Store(p)
+	l.cfg.Changed.Broadcast()
+	return p, nil
+}
+
+func (l *Leader) launch(launcher app.Launcher, head *volume.View, quiet bool) (*primary.Primary, error) {
+	box, imported := l.cfg.Sandbox, l.cfg.Imported
+	mount, err := box.Mount(sandbox.Primary, head, capture.Options{
+		Locks: launcher.Spec.Readers == spec.ReadersLive, OverdraftBytes: capture.UsualOverdraftBytes,
+		Crowded: l.cfg.Space.Crowded, Hot: func() []volume.Extent { return hotBlocks(l.cfg.Store.Volume, imported) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.mount, l.cfg.Imported, launcher.HeldFor = mount, false, mount.HeldFor
+	var promote func() error
+	var succession statecheck.Succession
+	if l.onTrial != nil {
+		succession = l.onTrial.Succession
+		launcher.Output = io.MultiWriter(launcher.Output, l.onTrial.Output)
+		promote = func() error {
+			return release.Edit(head, func(h release.History) (release.History, error) { return h.Promote(launcher.Release), nil })
+		}
+	}
+	p, err := primary.Start(primary.Config{
+		Service: box.Service, Release: launcher.Release, Spec: launcher.Spec, Callers: l.cfg.Store.Releases().History.Callers(),
+		Group: l, Proven: promote, Head: head, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !quiet,
+		Launch:       l.watchedLaunch(launcher, mount, succession),
+		RoomForWrite: l.cfg.RoomForWrite, RoomForEntry: l.cfg.Space.ForProposal, Report: l.report,
+	})
+	if err != nil {
+		return nil, errors.Join(err, mount.Close())
+	}
+	return p, nil
+}
+
+// hotBlocks guesses what a new primary's app will use first.
+func hotBlocks(v *volume.Volume, imported bool) []volume.Extent {
+	if imported {
+		return v.Blocks(int(container.MachineBytes() / importWarmShare / volume.BlockSize))
+	}
+	return v.Recent(maxWarmBytes / volume.BlockSize)
+}
+
+// stopPrimary returns why the primary ended, once all trace of it is gone.
+func (l *Leader) stopPrimary(asleep bool) error {
+	p := l.Primary()
+	p.Stop()
+	err := errors.Join(p.Err(), l.mount.Close())
+	l.primary.Store(nil)
+	l.cfg.Changed.Broadcast()
+	l.cfg.Store.RollBack()
+	if l.mount = nil; asleep {
+		l.announced = false
+		l.cfg.Sandbox.Record("asleep", fmt.Sprintf("stopped the app at version %d, until the next request", l.cfg.Store.Version()))
+	}
+	return l.endTrial(err)
+}
+
+// endTrial tells a deploy why its primary ended, and returns that reason as the state machine must see it.
+func (l *Leader) endTrial(why error) error {
+	if l.onTrial != nil {
+		l.onTrial.Ended(why)
+		l.onTrial = nil
+	}
+	if _, unproven := errors.AsType[*primary.UnprovenError](why); unproven {
+		return fmt.Errorf("%w: %w", lifecycle.ErrRejected, why)
+	}
+	return why
+}
+
+// Amend lets edit change the files that the app does not see, and returns nil once that
+// is committed. It waits for a primary, so the caller must keep the member awake. After
+// an error the change may still commit, but not later than the start of the next primary.
+func (l *Leader) Amend(ctx context.Context, edit func(head *volume.View) error) error {
+	var p *primary.Primary
+	if err := l.cfg.Changed.Until(ctx, func() bool { p = l.Primary(); return p != nil && p.Err() == nil }); err != nil {
+		return err
+	}
+	return p.Amend(ctx, edit)
+}

@@ -1,0 +1,109 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+)
+
+// An app that keeps failing may be failing only on this node. These count its
+// failures in a row, which come ever further apart: the last takes about six seconds.
+const (
+	checkImageAfter = 3
+	giveUpAfter     = 8
+)
+
+// giveUpInterval keeps an app that fails everywhere from being passed from copy to
+// copy for ever, which would also start its back-off afresh each time.
+const giveUpInterval = 5 * time.Minute
+
+// supervise first repairs the image of an app that keeps failing, if it is damaged,
+// and then lets another copy try. It wakes only when the app fails.
+func (l *Leader) supervise() {
+	for checked := false; ; {
+		select {
+		case <-l.appFailed:
+		case <-l.ctx.Done():
+			return
+		}
+		p := l.Primary()
+		if p == nil {
+			continue
+		}
+		switch stats := p.Stats(); {
+		case stats.AppFailures < checkImageAfter:
+			checked = false
+		case !checked:
+			checked = true
+			l.cfg.Sandbox.CheckImage(l.ctx, l.cfg.Store.Releases().Current.ImageDigest)
+		case stats.AppFailures >= giveUpAfter && stats.AppError != nil && time.Since(l.cfg.Memory.gaveUpAt) >= giveUpInterval:
+			// A handover that succeeds may end the context before it returns.
+			if err := l.StepDown(l.ctx, fmt.Errorf("the app keeps failing here: %w", stats.AppError), nil); err != nil && l.ctx.Err() == nil {
+				l.cfg.Sandbox.Logger.Info("no other copy can try the app", "error", err)
+			} else {
+				l.cfg.Memory.gaveUpAt = time.Now()
+			}
+		}
+	}
+}
+
+// report records an event of the primary's.
+func (l *Leader) report(kind, message string) {
+	l.cfg.Sandbox.Record(kind, message)
+	select {
+	case l.appFailed <- struct{}{}:
+	default:
+	}
+}
+
+// watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.
+func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succession statecheck.Succession) func() (primary.App, error) {
+	watcher := statecheck.New(statecheck.Config{
+		Spec: launcher.Spec, Mount: mount, HasData: l.hasData, Report: l.cfg.Sandbox.Record,
+		Writes: func() (writes uint64) {
+			if p := l.Primary(); p != nil {
+				writes = p.Stats().Writes
+			}
+			return writes
+		},
+	})
+	l.watcher.Store(watcher)
+	return func() (primary.App, error) {
+		defer l.cfg.TakeTurn(l.ctx)()
+		started, err := l.cfg.Sandbox.Platform.Start(launcher, mount)
+		if err != nil {
+			return nil, err
+		}
+		launcher.Untried = false
+		return watcher.Watch(started, func() error {
+			err := succession.Judge(launcher.Spec, mount.Stats())
+			if err == nil {
+				l.cfg.Memory.opensStateAtStart.Store(mount.Stats().Files > 0)
+			}
+			return err
+		}), nil
+	}
+}
+
+func (l *Leader) hasData() bool { return l.cfg.Store.Stats().DataBytes > 0 }
+
+// OutsideState returns the data that only the running app's container holds.
+func (l *Leader) OutsideState() statecheck.Finding {
+	if l.Primary() == nil {
+		return statecheck.Finding{}
+	}
+	return l.watcher.Load().Check()
+}
+
+// Succession returns what the start of a pending release is compared with.
+func (l *Leader) Succession(pending release.Release) statecheck.Succession {
+	if pending.Forced || !l.hasData() {
+		return statecheck.Succession{}
+	}
+	return statecheck.Succession{State: l.cfg.Store.Releases().Current.Spec.State, OpensAtStart: l.cfg.Memory.opensStateAtStart.Load()}
+}

@@ -1,0 +1,208 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// suspension is what is known of a suspended copy without opening it.
+type suspension struct {
+	mark  []byte
+	stats volume.Stats
+}
+
+// perform carries out an action that was decided in view v, and reports its end together with its effect on the view.
+func (m *Member) perform(action lifecycle.Action, v view) {
+	var err error
+	effect := func(*view) {}
+	switch action.Kind {
+	case lifecycle.Load:
+		var r *run
+		var s *store.Store
+		r, s, err = m.load()
+		effect = func(v *view) { m.loaded, v.store = r, s }
+	case lifecycle.Join:
+		if err = m.loaded.join(v.store, action.Found); err == nil {
+			m.failure.Store(nil)
+			effect = func(v *view) { v.run = m.loaded }
+		}
+	case lifecycle.HandOff:
+		m.StepDown()
+	case lifecycle.Leave:
+		v.run.leave(action.Clean)
+	case lifecycle.EndRun:
+		m.recordFailure(action.Err)
+		effect = func(v *view) { m.loaded, v.run, v.standing = nil, nil, &standing{nodes: v.standing.nodes} }
+	case lifecycle.Announce:
+		m.announceAbsence()
+	case lifecycle.Exit:
+		m.exit(action.Removed)
+	case lifecycle.StartLeader:
+		lead := m.startLead(v.run, v.store, action.Term)
+		effect = func(v *view) { v.lead = lead }
+	case lifecycle.StopLeader:
+		v.lead.stop()
+		effect = func(v *view) { v.lead = nil }
+	case lifecycle.Close:
+		m.closeStore(v.store, action.Clean)
+		m.releases.Store(nil)
+		effect = func(v *view) { v.store, v.suspended = nil, nil }
+	case lifecycle.Erase:
+		err = m.node.retained.Keep(m.ID, m.files.VolumeDir())
+	case lifecycle.Suspend:
+		var suspended *suspension
+		if suspended, err = m.suspend(v); err == nil {
+			effect = func(v *view) { v.store, v.lead, v.suspended = nil, nil, suspended }
+		}
+	case lifecycle.Resume:
+		var s *store.Store
+		if s, err = m.resume(v); err != nil {
+			err = fmt.Errorf("open a sleeping copy: %w", err)
+		}
+		effect = func(v *view) { v.store, v.suspended = s, nil }
+	}
+	m.step(func() {
+		effect(&m.next)
+		m.life.Done(m.node.Clock(), action.Kind, err)
+	})
+}
+
+// load begins a run, and opens the copy if there is a sound one.
+func (m *Member) load() (*run, *store.Store, error) {
+	m.releases.Store(nil)
+	r, err := m.newRun()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer m.node.opens.Enter(m.ctx, m.busyness.Load)()
+	var s *store.Store
+	v, err := m.files.Open(m.volumeOptions())
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil, lifecycle.ErrNoCopy
+	} else if err == nil {
+		s, err = m.openStore(m.ctx, r, v)
+	}
+	if store.IsDamage(err) {
+		m.recordFailure(err)
+		err = lifecycle.ErrNoCopy
+	}
+	return r, s, err
+}
+
+func (m *Member) volumeOptions() volume.Options {
+	return volume.Options{
+		QuotaBytes: m.Spec().Resources.DiskBytes,
+		MaySpill:   func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
+	}
+}
+
+// openStore takes ownership of v.
+func (m *Member) openStore(ctx context.Context, r *run, v *volume.Volume) (*store.Store, error) {
+	record, _ := m.node.Catalog.Service(m.ID.Name)
+	s, err := store.New(ctx, store.Config{
+		Sandbox: m.Sandbox, Log: r.space.Log, PublishedRelease: record.Release, Fail: r.fail,
+		HasCopy:    func() bool { return r.group().Status().HasCopy },
+		AwaitAwake: func(ctx context.Context) bool { return m.changed.Until(ctx, m.awake) == nil && ctx.Err() == nil },
+		Checkpointed: func(mark []byte) {
+			if d := r.group(); d != nil {
+				d.Checkpointed(mark)
+			}
+		},
+		OnReleases: func(releases *store.Releases) {
+			if before := m.releases.Swap(releases); before == nil && releases.Current.ReadersWithdrawn {
+				m.Record("readers-withdrawn", release.ReadersNotice)
+			}
+			m.changed.Broadcast()
+		},
+	}, v)
+	if err != nil {
+		m.releases.Store(nil)
+	}
+	return s, err
+}
+
+func (m *Member) closeStore(s *store.Store, checkpoint bool) {
+	if s == nil {
+		return
+	}
+	if err := s.Close(checkpoint); err != nil {
+		m.logger.Warn("closing the volume", "error", err)
+	}
+}
+
+// takeTurn waits until the node can open or close another volume, or until something is waiting for this one.
+func (m *Member) takeTurn(rank func() int64) (leave func()) {
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	m.step(func() { m.hurry = cancel })
+	defer m.step(func() { m.hurry = nil })
+	return m.node.opens.Enter(ctx, rank)
+}
+
+// suspend closes a sleeping member's copy, so that what an idle member costs does not grow with its state.
+func (m *Member) suspend(v view) (*suspension, error) {
+	const afterAllOthers = -1
+	defer m.takeTurn(func() int64 { return afterAllOthers })()
+	var idle bool
+	if m.step(func() { idle = m.life.Idle() }); !idle || !v.store.AtRest() {
+		return nil, lifecycle.ErrBusy
+	}
+	mark, err := v.store.Checkpoint()
+	if err != nil || v.lead != nil && !v.lead.stopIfIdle() {
+		return nil, lifecycle.ErrBusy // the store's own checkpoints deal with an error
+	}
+	defer m.closeStore(v.store, false)
+	return &suspension{mark: mark, stats: v.store.Stats()}, nil
+}
+
+func (m *Member) resume(v view) (*store.Store, error) {
+	defer m.takeTurn(m.busyness.Load)()
+	opened, err := m.files.Open(m.volumeOptions())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", volume.ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	// The group believes that this member has applied everything up to the mark (I5, I6).
+	if follower, err := follow.New(opened); err != nil || !bytes.Equal(follower.Mark(), v.suspended.mark) {
+		return nil, errors.Join(fmt.Errorf("%w: it is not as it was left", volume.ErrDamaged), opened.Close())
+	}
+	return m.openStore(m.ctx, v.run, opened)
+}
+
+// recordFailure tells the tenant why a run ended, if it failed, and keeps a damaged volume from being opened again.
+func (m *Member) recordFailure(err error) {
+	if err == nil {
+		return
+	}
+	last := m.failure.Swap(&err)
+	if store.IsDamage(err) {
+		m.Record("copy-damaged", fmt.Sprintf("stopped answering, and will rebuild its copy from another: %v", err))
+		if err := m.files.Distrust(); err != nil {
+			m.logger.Warn("marking the volume as damaged", "error", err) // its checksums will tell again
+		}
+	} else if last == nil || (*last).Error() != err.Error() {
+		m.Record("member-failed", fmt.Sprintf("stopped answering, and will rejoin when it can: %v", err))
+	}
+}
+
+func (m *Member) exit(removed bool) {
+	defer close(m.done)
+	if m.cancel(); removed {
+		// The log stays: its last configuration keeps former members from reviving an old group.
+		if err := errors.Join(m.node.retained.Keep(m.ID, m.files.VolumeDir()), m.node.Disk.RemoveAll(m.files.Dir)); err != nil {
+			m.logger.Warn("erasing a copy that left its group", "error", err)
+		}
+	}
+	m.onExit()
+}

@@ -1,0 +1,133 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/state/transfer/pace"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// MethodCopy opens a stream whose subject is a service, and over which [transfer.Send] serves its volume.
+const MethodCopy = "replica.copy"
+
+// copyStallTimeout gives up on a source that is up but sends nothing.
+const copyStallTimeout = 30 * time.Second
+
+var errCopyStalled = errors.New("the source has stopped sending")
+
+// fetch builds a new copy from one of the nodes. It reuses whichever blocks it can verify, of the old volume or of a retained one.
+func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err error) {
+	defer r.node.fetches.Enter(ctx, r.busyness.Load)()
+	defer r.copying.Store(nil)
+	// The image comes first, because an image must leave more of the disk free than a copy.
+	if record, ok := r.node.Catalog.Service(r.ID.Name); ok && record.ImageDigest != "" {
+		_, _ = r.Sandbox.Image(ctx, record.ImageDigest, from...) // opening the copy tries again, and reports a failure
+	}
+	err = errors.New("no member with a full copy is reachable")
+	for _, source := range backupsFirst(from, r.driver.Status().Leader) {
+		var v *volume.Volume
+		if v, err = r.fetchFrom(ctx, source); err == nil {
+			return r.openStore(ctx, r, v)
+		}
+		if ctx.Err() != nil || isFull(err) {
+			break
+		}
+		r.logger.Warn("copy failed", "from", source, "error", err)
+	}
+	return nil, err
+}
+
+// backupsFirst spares the primary's disk and links, if another can send the copy.
+func backupsFirst(sources []id.Node, primary id.Node) []id.Node {
+	if i := slices.Index(sources, primary); i >= 0 {
+		return slices.Concat(sources[:i], sources[i+1:], sources[i:i+1])
+	}
+	return sources
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, diskspace.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
+}
+
+func (r *run) fetchFrom(ctx context.Context, source id.Node) (*volume.Volume, error) {
+	n, dir := r.node, r.files.VolumeDir()
+	if err := n.retained.Take(r.ID, dir, r.files.Distrust); err != nil {
+		return nil, fmt.Errorf("reuse a dropped copy: %w", err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(copyStallTimeout, func() { cancel(errCopyStalled) })
+	stalled.Stop() // until the old blocks have been read, and the source is asked
+	defer stalled.Stop()
+
+	voter := slices.ContainsFunc(r.driver.Status().Members, func(o driver.MemberStatus) bool { return o.Node == n.Self && o.Voter })
+	began := time.Now()
+	var last transfer.Progress
+	v, err := transfer.Receive(ctx, n.Disk, dir,
+		transfer.Options{Volume: r.volumeOptions(), Pace: n.paceFrom(source, voter)},
+		func(ctx context.Context) (io.ReadWriteCloser, error) {
+			stream, err := n.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
+			return watchedStream{stream, stalled}, err
+		},
+		func(p transfer.Progress) { last = p; r.copying.Store(&p) })
+	if isFull(err) {
+		n.SweepRetained(math.MaxInt64)
+		// A volume that the transfer has not begun on may be the last one left.
+		if last.Round > 0 {
+			err = errors.Join(err, n.Disk.RemoveAll(dir))
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("copy from %s: %w", source, err)
+	}
+	if err := r.files.Trust(); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	version, _, _ := v.Committed()
+	r.Record("copied", fmt.Sprintf("built a full copy at version %d from %s in %v: %d bytes received, %d reused",
+		version, source, time.Since(began).Round(time.Millisecond), last.WireBytes, last.ReusedBytes))
+	return v, nil
+}
+
+// watchedStream puts off a timer each time that it is read.
+type watchedStream struct {
+	io.ReadWriteCloser
+	stalled *time.Timer
+}
+
+func (s watchedStream) Read(p []byte) (int, error) {
+	s.stalled.Reset(copyStallTimeout)
+	return s.ReadWriteCloser.Read(p)
+}
+
+// paceFrom keeps a copy from filling either the link or the disk.
+func (n *Node) paceFrom(source id.Node, voter bool) transfer.Pace {
+	reserveBytes := int64(diskspace.CopyReserveBytes)
+	if voter {
+		reserveBytes = diskspace.VoterCopyReserveBytes
+	}
+	pacer := pace.New(func() time.Duration {
+		n.Peers.Heed(source)
+		return n.Peers.LatestRTT(source)
+	})
+	return func(ctx context.Context, bytes int) (arrived func(), err error) {
+		if n.FreeBytes() < reserveBytes {
+			if n.SweepRetained(RetainedReserveBytes); n.FreeBytes() < reserveBytes {
+				return nil, diskspace.ErrDiskFull
+			}
+		}
+		return pacer.Admit(ctx, bytes)
+	}
+}

@@ -1,0 +1,155 @@
+package member
+
+// A group begins from a volume that is prepared before its first member starts.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// startSlack is how long a founder may take to start its app, beyond the app's own limit.
+const startSlack = time.Minute
+
+// Founding is what a new service begins with.
+type Founding struct {
+	// First asks for its first release.
+	First release.Request
+	// State, if set, is a tar archive of its files.
+	State io.Reader
+	// Restored says that State goes on with the ledger of a snapshot.
+	Restored bool
+}
+
+// CreateVolume prepares the volume of a new service. After an error it leaves no files.
+func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
+	if err := m.files.Make(); err != nil {
+		return err
+	}
+	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), m.volumeOptions())
+	if err == nil {
+		err = errors.Join(m.fill(ctx, v, founding), v.Close())
+	}
+	if err != nil {
+		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
+	}
+	return nil
+}
+
+func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) error {
+	img, err := m.node.Images.Get(founding.First.Code.ImageDigest)
+	if err != nil {
+		return err
+	}
+	head, err := v.Head()
+	if err != nil {
+		return err
+	}
+	if err := archive.Furnish(ctx, head, archive.Furniture{
+		Stream: founding.State, ImageRoot: img.Root, State: m.Spec().State, Scratch: m.Spec().Scratch,
+		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
+	}); err != nil {
+		return fmt.Errorf("prepare the state directory: %w", err)
+	}
+	if founding.Restored {
+		if err := restoreLedger(ctx, head, founding.State, m.Spec().Limits.LedgerBytes); err != nil {
+			return err
+		}
+	}
+	if err := release.Found(founding.First, time.Now()).Store(head); err != nil {
+		return err
+	}
+	cut, err := head.Seal()
+	if err != nil {
+		return err
+	}
+	if cut != nil {
+		cut.Release()
+	}
+	return follow.Found(v, driver.FoundingMark())
+}
+
+// restoreLedger gives a new incarnation the request IDs of the snapshot that it
+// begins from, so that a retry of a write in that snapshot does not run again.
+func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
+	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
+	err := archive.ImportSystem(ctx, head, tar, 2*budgetBytes+slackBytes)
+	if err == nil {
+		err = ledger.Rebase(head)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the request IDs, which must fit limits.ledger: %w", err)
+	}
+	return nil
+}
+
+// Salvage makes an earlier incarnation's volume this member's, with all that its
+// log holds. Nobody knows which of those entries committed, so none is dropped.
+func (m *Member) Salvage(old id.Service) error {
+	n, files := m.node, m.node.Files(old)
+	v, err := volume.Open(n.Disk, files.VolumeDir(), m.volumeOptions())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(m.applyTail(v, old), v.Close()); err != nil {
+		return err
+	}
+	if err := n.Disk.Rename(files.Dir, m.files.Dir); err != nil {
+		return err
+	}
+	return n.Disk.SyncDir(n.ServicesDir())
+}
+
+func (m *Member) applyTail(v *volume.Volume, old id.Service) error {
+	logs, err := m.node.Logs.Get()
+	if err != nil {
+		return err
+	}
+	follower, err := follow.New(v)
+	if err != nil {
+		return err
+	}
+	if err := follower.ApplyTail(logs.Log(old.String())); err != nil {
+		m.Record("recovered", fmt.Sprintf("the log is of no use past version %d: %v", follower.Version(), err))
+	}
+	return follow.Found(v, driver.FoundingMark())
+}
+
+// AwaitHealthy gives the app of a member that has just founded its group one chance to start.
+func (m *Member) AwaitHealthy(ctx context.Context) error {
+	defer m.Engage()()
+	for deadline := time.Now().Add(m.Spec().Limits.StartTimeout + startSlack); time.Now().Before(deadline); {
+		if failure := m.failure.Load(); failure != nil {
+			return *failure
+		}
+		if p := m.view.Load().primary(); p != nil {
+			if stats := p.Stats(); stats.AppError != nil {
+				return m.AppError(stats.AppError)
+			} else if stats.Healthy {
+				return nil
+			}
+		}
+		if !notify.Sleep(ctx, operator.ProgressPoll/10) {
+			return context.Cause(ctx)
+		}
+	}
+	return m.AppError(errors.New("the app could not be started"))
+}
+
+// AppError adds the last that the app printed to an error.
+func (m *Member) AppError(err error) error {
+	return &operator.AppError{Err: err, Output: m.Sandbox.Output.Tail(sandbox.ErrorLines)}
+}

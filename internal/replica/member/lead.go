@@ -1,0 +1,93 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
+	"github.com/driftwell/driftwell/internal/replica/rollout"
+	"github.com/driftwell/driftwell/internal/replica/store"
+)
+
+// stepDownTimeout bounds the handover of a primary whose node is stopping.
+const stepDownTimeout = 5 * time.Second
+
+// Lead is all that runs on a member while it leads with its copy open. A term has a new one after each suspension.
+type Lead struct {
+	*leader.Leader
+	Reconciler *reconcile.Reconciler
+	Rollout    *rollout.Rollout
+	Store      *store.Store
+
+	cancel context.CancelCauseFunc
+	parts  sync.WaitGroup
+}
+
+func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
+	if r.term != term {
+		r.term, r.downSince = term, map[id.Node]time.Time{}
+	}
+	n := m.node
+	ctx, cancel := context.WithCancelCause(context.Background())
+	l := &Lead{Store: s, cancel: cancel}
+	l.Leader = leader.New(ctx, leader.Config{
+		Self: n.Self, Term: term, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Pace: &m.pace, Clock: n.Clock, RTT: n.Peers.RTT,
+		Changed: &m.changed, Awake: m.awake, KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
+		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
+		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },
+	})
+	l.Rollout = rollout.New(ctx, rollout.Config{
+		Leader: l.Leader, Store: s, Sandbox: m.Sandbox, Catalog: n.Catalog, Crowded: r.space.Crowded, Engage: m.Engage, Changed: &m.changed,
+		Members: func() []id.Node { return r.driver.Status().Nodes() },
+	})
+	l.Reconciler = reconcile.New(ctx, reconcile.Config{
+		Service: m.ID, Self: n.Self, Site: n.Site, Group: r.driver, Leader: l.Leader, Store: s, Catalog: n.Catalog, Peers: n.Peers, Space: r.space,
+		Topology: n.surveyor.Topology, Demand: &m.demand, DownSince: r.downSince,
+		Changed: &m.changed, Spec: m.Spec, Awake: m.awake, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
+	})
+	r.imported = false
+	l.parts.Go(l.Run)
+	l.parts.Go(l.Rollout.Run)
+	l.parts.Go(l.Reconciler.Run)
+	return l
+}
+
+// stop returns when the app is dead and the volume is back at its committed version.
+func (l *Lead) stop() {
+	l.cancel(leader.ErrNotPrimary)
+	l.parts.Wait()
+}
+
+// stopIfIdle stops only if the next Lead could begin in the same term (I6), and would have nothing to do.
+func (l *Lead) stopIfIdle() bool {
+	idle := l.Reconciler.AtRest() && l.StopIfIdle()
+	if idle {
+		l.stop()
+	}
+	return idle
+}
+
+// primary returns the one that is running on this member, or nil.
+func (v *view) primary() *primary.Primary {
+	if v.lead == nil {
+		return nil
+	}
+	return v.lead.Primary()
+}
+
+// StepDown hands over because the node is stopping, if the member leads and is in use. That spares clients a failover.
+func (m *Member) StepDown() {
+	v := m.view.Load()
+	if v.lead == nil || !v.awake {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout)
+	defer cancel()
+	if err := v.lead.StepDown(ctx, ErrStopping, nil); err != nil {
+		m.logger.Warn("stopping without a handover", "error", err)
+	}
+}

@@ -1,0 +1,332 @@
+// Package member is one node's part in one service. A [lifecycle.Member] decides what
+// it does next, and this package carries that out. It owns the group's driver, the
+// store while there is an open copy, and a [Lead] while the member leads.
+//
+// Every event goes through [Member.step], which runs the state machine under a lock,
+// starts a goroutine for each action, and publishes an immutable view of the result.
+// Requests read only that view. An idle member has no goroutine and no timer.
+//
+// # Lock order
+//
+// A lock may be taken while one to its left is held, and never the other way round:
+//
+//	run.observing, Store.mu → Driver.mu → Member.mu, Leader.mu
+//
+// Member.mu and Leader.mu guard only the two state machines. Nothing blocks, does I/O or
+// calls another part while it holds either. Any other lock is private to its type.
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// ErrStopping is why a member hands over when its node stops.
+var ErrStopping = errors.New("the node is stopping")
+
+// Member is one node's part in one service. It is safe for concurrent use.
+type Member struct {
+	ID      id.Service
+	Sandbox *sandbox.Sandbox
+
+	node   *Node
+	files  *store.Files
+	logger *slog.Logger
+	pace   fair.Pace
+	demand reconcile.Demand
+	// outputSeries tells this member's output from that of an earlier one on the node.
+	outputSeries string
+	// ctx ends when the member is told to stop, and done is closed once it has let go of everything.
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+	onExit func()
+
+	mu   sync.Mutex
+	life lifecycle.Member
+	// loaded is the present run, which the view shows only once it has joined.
+	loaded *run
+	// next is the view that the step in progress will publish.
+	next    view
+	stepped sync.Cond
+	timer   *time.Timer
+	timerAt time.Duration
+	// hurry ends the wait for a turn at opening or closing a volume.
+	hurry context.CancelFunc
+
+	view     atomic.Pointer[view]
+	busyness atomic.Int64
+	// changed is broadcast when the view, the primary, the plan, the spec or a member's liveness may have changed.
+	changed notify.Signal
+
+	// publishedSpec is the catalog's, and releases the copy's while there is one.
+	publishedSpec atomic.Pointer[spec.Spec]
+	releases      atomic.Pointer[store.Releases]
+	// stagedImage is the last that the member was asked to fetch for a deploy.
+	stagedImage atomic.Pointer[string]
+	// failure is why the last run ended or could not begin, until the next has begun.
+	failure      atomic.Pointer[error]
+	leaderMemory leader.Memory
+}
+
+// view is a member's state at one moment. It never changes once it is published.
+type view struct {
+	state lifecycle.State
+	awake bool
+	// run is nil between runs. store is nil unless the copy is open, and lead unless the member also leads.
+	run       *run
+	store     *store.Store
+	lead      *Lead
+	suspended *suspension
+	standing  *standing
+}
+
+// standing is what the group last said. Between runs it is the last run's.
+type standing struct {
+	// nodes are the members, and leader the last that was known.
+	nodes   []id.Node
+	leader  status.Place
+	witness bool
+	// mayAnswer is set once the member has a copy and has caught up (I8).
+	mayAnswer bool
+}
+
+// New returns a member that has not started.
+func New(node *Node, record catalog.Service) *Member {
+	m := &Member{
+		ID: record.ID, node: node, files: node.Files(record.ID), logger: node.Logger.With("service", record.ID.String()),
+		pace: fair.Pace{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
+		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
+	}
+	m.Sandbox = &sandbox.Sandbox{
+		Service: m.ID, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
+		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
+		Creating: func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.stepped.L = &m.mu
+	m.view.Store(new(m.next))
+	m.publishedSpec.Store(new(record.Spec))
+	if record.State == catalog.Creating || record.Spec.Sleep == 0 {
+		m.life.Use(1)
+	}
+	return m
+}
+
+// Start has the member join its group, or with found begin one from the volume on disk.
+// No other method that reports an event may be called before it. onExit is called at the member's end.
+func (m *Member) Start(found bool, onExit func()) {
+	m.onExit = onExit
+	m.step(func() {
+		if m.life.Found = found; found {
+			m.life.Use(1)
+		}
+	})
+}
+
+// Stop has the member end. A clean stop hands over first, and lets the next run keep this one's ID.
+func (m *Member) Stop(clean bool) {
+	m.step(func() { m.life.Stop(clean) })
+	m.cancel()
+}
+
+// Done is closed when the member has ended, because it was stopped or its group removed it.
+func (m *Member) Done() <-chan struct{} { return m.done }
+
+// step gives the state machine an event, begins the actions that it asks for, and publishes the result.
+func (m *Member) step(event func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stepLocked(event)
+}
+
+func (m *Member) stepLocked(event func()) {
+	event()
+	now := m.node.Clock()
+	for action, ok := m.life.Next(now); ok; action, ok = m.life.Next(now) {
+		go m.perform(action, m.next)
+	}
+	if m.hurry != nil && m.life.Urgent() {
+		m.hurry()
+	}
+	if at := m.life.Deadline(); at < m.timerAt {
+		if m.timer != nil {
+			m.timer.Stop()
+		}
+		m.timerAt, m.timer = at, time.AfterFunc(at-now, func() { m.step(func() { m.timerAt = lifecycle.Never }) })
+	}
+	m.busyness.Store(m.life.Busyness())
+	if m.next.state, m.next.awake = m.life.State(), m.life.Awake(); m.next != *m.view.Load() {
+		m.view.Store(new(m.next))
+		m.changed.Broadcast()
+	}
+	m.stepped.Broadcast()
+}
+
+// stepUntil is step, and then waits for a condition of the state machine. It returns the view at that moment.
+func (m *Member) stepUntil(event func(), holds func() bool) *view {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for m.stepLocked(event); !holds(); {
+		m.stepped.Wait()
+	}
+	return m.view.Load()
+}
+
+// hold opens the copy if it is suspended, and keeps it from being suspended until release.
+// The parts of a Lead must not call it, since suspending a copy waits for them.
+func (m *Member) hold(need lifecycle.Need) *view {
+	return m.stepUntil(func() { m.life.Hold(need) }, m.life.Settled)
+}
+
+func (m *Member) release(need lifecycle.Need) { m.step(func() { m.life.Release(need) }) }
+
+// WithStore calls f with the member's copy, which stays open even if the member sleeps.
+func (m *Member) WithStore(f func(*store.Store) error) error {
+	defer m.release(lifecycle.Operation)
+	if v := m.hold(lifecycle.Operation); v.store != nil {
+		return f(v.store)
+	}
+	return lifecycle.ErrNoCopy
+}
+
+// WithLead is like WithStore, but for a member that leads.
+func (m *Member) WithLead(f func(*Lead) error) error {
+	defer m.release(lifecycle.Operation)
+	if v := m.hold(lifecycle.Operation); v.lead != nil {
+		return f(v.lead)
+	}
+	return leader.ErrNotPrimary
+}
+
+// Use counts signs that the service is in use, and wakes the member.
+func (m *Member) Use(count int64) {
+	v := m.view.Load()
+	if m.step(func() { m.life.Use(count) }); !v.awake {
+		m.heed(v)
+	}
+}
+
+// Engage keeps the member awake until done is called.
+func (m *Member) Engage() (done func()) {
+	m.step(m.life.Engage)
+	return func() { m.step(m.life.Disengage) }
+}
+
+func (m *Member) awake() bool { return m.view.Load().awake }
+
+// heed has the loss of another member's node noticed quickly.
+func (m *Member) heed(v *view) {
+	for _, node := range v.standing.nodes {
+		m.node.Peers.Heed(node)
+	}
+}
+
+// AddDemand takes in the requests that one site's gateway has counted.
+func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Demand) {
+	m.demand.Add(site, span, count)
+	m.Use(int64(count.Total()))
+}
+
+// RecordChanged reports a change to the service's record in the catalog.
+func (m *Member) RecordChanged(record catalog.Service) {
+	m.publishedSpec.Store(new(record.Spec))
+	m.alert()
+}
+
+// NodeChanged reports a change to a node's record in the catalog, such as a drain.
+func (m *Member) NodeChanged(node id.Node) {
+	if slices.Contains(m.view.Load().standing.nodes, node) {
+		m.alert()
+	}
+}
+
+// LivenessChanged reports that a node has gone down or come up. It never blocks.
+func (m *Member) LivenessChanged(node id.Node) {
+	if r := m.view.Load().run; r != nil {
+		r.driver.LivenessChanged(node)
+		m.NodeChanged(node)
+		m.changed.Broadcast()
+	}
+}
+
+// alert has a leader look at its group, even if it sleeps.
+func (m *Member) alert() {
+	m.step(m.life.Alert)
+	m.changed.Broadcast()
+}
+
+// Spec returns the current release's. A member without a copy has only the catalog's word.
+func (m *Member) Spec() *spec.Spec {
+	if r := m.releases.Load(); r != nil {
+		return &r.Current.Spec
+	}
+	return m.publishedSpec.Load()
+}
+
+// Record adds an event to the service's account of what happened.
+func (m *Member) Record(kind, message string) { m.node.Events.Record(m.ID.Name, kind, message) }
+
+// contacts returns the nodes that may be members.
+func (m *Member) contacts() []id.Node {
+	nodes := slices.Clone(m.view.Load().standing.nodes)
+	if record, ok := m.node.Catalog.Service(m.ID.Name); ok && record.ID == m.ID {
+		nodes = append(nodes, record.Members...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (m *Member) announceAbsence() {
+	for _, node := range m.contacts() {
+		if node != m.node.Self {
+			m.node.Peers.Send(node, m.ID.String(), driver.Absence())
+		}
+	}
+}
+
+func (m *Member) imageSources() []id.Node {
+	sources := m.contacts()
+	for _, node := range m.node.Catalog.Nodes() {
+		sources = append(sources, node.Name)
+	}
+	return sources
+}
+
+// StageImage fetches the image of a release that is about to be deployed.
+func (m *Member) StageImage(ctx context.Context, digest string, from id.Node) error {
+	m.stagedImage.Store(&digest)
+	_, err := m.Sandbox.Image(ctx, digest, from)
+	return err
+}
+
+// ImagesInUse returns the digests of the images that the member needs.
+func (m *Member) ImagesInUse() (digests []string) {
+	if staged := m.stagedImage.Load(); staged != nil {
+		digests = append(digests, *staged)
+	}
+	if r := m.releases.Load(); r != nil {
+		digests = append(digests, r.History.Images()...)
+	}
+	return digests
+}

@@ -1,0 +1,143 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/bootclock"
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/inquiry"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
+	"github.com/driftwell/driftwell/internal/replica/rollout"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/threads"
+)
+
+const (
+	// maxFetches is above what permits allow a site, so large copies never keep small ones waiting.
+	maxFetches = 8
+	// RetainedReserveBytes is the free disk that retained copies must leave. It is more than a node writes between two ticks.
+	RetainedReserveBytes = 1 << 30
+)
+
+// Catalog is the node's mirror of the catalog. Its reads never block, except Fetch.
+type Catalog interface {
+	inquiry.Catalog
+	reconcile.Catalog
+	rollout.Catalog
+	// Changed returns a channel that is closed at the next change.
+	Changed() <-chan struct{}
+	ChangedSince(seen uint64) (names []string, now uint64)
+	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
+}
+
+// Config is what a node's members work with.
+type Config struct {
+	Self id.Node
+	Site id.Site
+	// Dir holds the node's log and volumes. Nothing else may use them.
+	Dir     string
+	Peers   *peer.Mesh
+	Runtime *container.Runtime
+	Images  sandbox.Images
+	Spool   *exchange.Spool
+	Vault   *release.Vault
+	Catalog Catalog
+	Events  interface {
+		Record(service, kind, message string)
+	}
+	Logger *slog.Logger
+
+	// These default to the machine's own. Clock must be as [bootclock.Now] is (I9).
+	Disk     disk.FS
+	Platform sandbox.Platform
+	Clock    func() time.Duration
+}
+
+// Node is what all the members on one node share. It does not know them.
+type Node struct {
+	Config
+	Logs      Logs
+	Inquiries *inquiry.Service
+	retained  diskspace.RetainedCopies
+	surveyor  *telemetry.Surveyor
+	activity  fair.Activity
+	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
+	opens, starts, fetches *fair.Turnstile
+}
+
+// NewNode prepares the node's directory.
+func NewNode(cfg Config) (*Node, error) {
+	if cfg.Disk == nil {
+		cfg.Disk = disk.OS{}
+	}
+	if cfg.Platform == nil {
+		cfg.Platform = sandbox.Linux{}
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = bootclock.Now
+	}
+	cpus := threads.Most()
+	n := &Node{
+		Config: cfg, Logs: Logs{disk: cfg.Disk, dir: filepath.Join(cfg.Dir, "log")},
+		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")},
+		opens:    fair.NewTurnstile(max(4, cpus)), starts: fair.NewTurnstile(max(2, cpus)), fetches: fair.NewTurnstile(maxFetches),
+	}
+	n.surveyor = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes})
+	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
+	return n, n.Disk.MkdirAll(n.ServicesDir())
+}
+
+// ServicesDir has a directory for each service of which the node holds a part.
+func (n *Node) ServicesDir() string { return filepath.Join(n.Dir, "services") }
+
+// Files returns a service's directory.
+func (n *Node) Files(service id.Service) *store.Files {
+	return &store.Files{Disk: n.Disk, Dir: filepath.Join(n.ServicesDir(), service.String())}
+}
+
+// MountsDir is where a service's state is mounted.
+func (n *Node) MountsDir(service id.Service) string {
+	return filepath.Join(n.Dir, "mounts", service.String())
+}
+
+// FreeBytes is zero for a disk that cannot even be asked.
+func (n *Node) FreeBytes() int64 {
+	free, _ := n.Disk.Free(n.Dir)
+	return free
+}
+
+// RoomFor returns the disk that a copy of a service could have on this node.
+func (n *Node) RoomFor(service id.Service) int64 {
+	return n.FreeBytes() + disk.UsedBytes(n.retained.Dir) + disk.UsedBytes(n.Files(service).VolumeDir())
+}
+
+// SweepRetained erases the retained copies that cannot be of use, and as many others as it takes to have wantedBytes free.
+func (n *Node) SweepRetained(wantedBytes int64) {
+	err := n.retained.Sweep(func(service id.Service) bool {
+		record, known := n.Catalog.Service(service.Name)
+		return known && (IsOver(service, record) || !record.Spec.AllowsSite(n.Site)) || n.FreeBytes() < wantedBytes ||
+			slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
+	})
+	if err != nil {
+		n.Logger.Warn("erasing copies that were dropped", "error", err)
+	}
+}
+
+// IsOver reports whether the record of a name says that an incarnation of it has ended.
+func IsOver(service id.Service, record catalog.Service) bool {
+	return service.Incarnation < record.ID.Incarnation || service == record.ID && record.State == catalog.Deleted
+}

@@ -1,0 +1,100 @@
+package member
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+)
+
+// Report describes the member, without waking it or opening its copy.
+func (m *Member) Report() (r status.Report) {
+	r.Service = m.ID
+	v := m.view.Load()
+	if v.run == nil {
+		if failure := m.failure.Load(); failure != nil {
+			r.Problem = (*failure).Error()
+		}
+		return r
+	}
+	r.Running, r.Group, r.Asleep = true, v.run.driver.Status(), !v.awake
+	r.Problem, r.LogBytes = r.Group.Problem, r.Group.LogBytes
+	r.Role = status.RoleOf(r.Group.Kind, r.Group.HasCopy)
+	r.Indexing = r.Role == status.RoleCopying
+	if s := v.suspended; s != nil {
+		r.Version, r.StateBytes, r.DiskBytes = s.stats.Version, s.stats.StateBytes, s.stats.DiskBytes
+	} else if s := v.store; s != nil {
+		stats, codec := s.Stats(), s.Encoder.Stats()
+		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
+		r.Indexing, r.IndexBytes, r.IndexReady, r.DeltaFallbacks = s.Indexing(), codec.IndexBytes, codec.IndexReady, codec.Fallbacks
+		r.Reader, r.Release = status.ReaderStats(s.Reader.Stats()), s.Releases().Current.Number
+	}
+	if p := v.run.copying.Load(); p != nil {
+		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
+	}
+	if v.state == lifecycle.Leading {
+		m.describeLead(v, &r)
+	}
+	return r
+}
+
+func (m *Member) describeLead(v *view, r *status.Report) {
+	r.Role, r.Lag = status.RolePrimary, map[id.Node]uint64{}
+	voters, copies, f := 0, 0, m.Spec().F
+	for _, other := range r.Group.Members {
+		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))
+		if other.Up && other.Voter && other.CaughtUp {
+			if voters++; other.Kind == driver.Full && other.HasCopy {
+				copies++
+			}
+		}
+	}
+	r.Redundant = voters > 2*f && copies > f
+	if releases := m.releases.Load(); releases != nil && releases.Current.ReadersWithdrawn {
+		r.Warnings = append(r.Warnings, release.ReadersNotice)
+	}
+	if v.lead != nil {
+		r.Plan = v.store.Plan()
+		if outside := v.lead.OutsideState(); outside.Found() {
+			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
+		}
+	}
+	p := v.primary()
+	if r.Asleep = r.Asleep && p == nil; r.Asleep {
+		r.Serving, r.Problem = true, ""
+		return
+	}
+	if r.Problem = "the app is starting"; p == nil {
+		return
+	}
+	stats := p.Stats()
+	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
+	r.Cuts, r.UnquietCuts, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Healthy
+	if err := v.run.space.ForWrite(0); err != nil {
+		r.Problem = "writes are refused: " + err.Error()
+	} else if stats.AppError != nil {
+		r.Problem = stats.AppError.Error()
+	} else if stats.Healthy {
+		r.Problem = ""
+	}
+}
+
+// OutputAfter returns what the service's containers have printed on this node since a position.
+func (m *Member) OutputAfter(last operator.LogPosition) (lines []operator.LogLine) {
+	if last.Series != m.outputSeries {
+		last.Number = 0
+	}
+	var latest time.Time
+	for _, line := range m.Sandbox.Output.After(last.Number) {
+		// A clock that was set back must not reorder them. Round drops the monotonic reading.
+		if line.Time.Round(0).After(latest) {
+			latest = line.Time.Round(0)
+		}
+		lines = append(lines, operator.LogLine{Node: m.node.Self, Series: m.outputSeries, Number: line.Number, Time: latest, Source: line.Source, Text: line.Text})
+	}
+	return lines
+}

@@ -1,0 +1,274 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+)
+
+// smallCommitBytes tells a commit that a client waits for from a part of a flood.
+const smallCommitBytes = 64 << 10
+
+// run is a member from its joining the group until it stops or fails. It implements
+// [driver.Machine], by turning the driver's calls into the state machine's events.
+type run struct {
+	*Member
+	logs  *wal.WAL
+	space *diskspace.Budget
+
+	// joined is closed once driver is set. The driver can call the run before that.
+	joined chan struct{}
+	driver *driver.Driver
+	// observer reads the group's status after each change. observing keeps those readings in order.
+	observer  *notify.Worker
+	observing sync.Mutex
+
+	freshness reader.Freshness
+	// offer is the last handover that this member tried, and copying the progress of a fetch.
+	offer   atomic.Pointer[offer]
+	copying atomic.Pointer[transfer.Progress]
+	// diskFullAt is when the reconciler was last woken because the disk is full.
+	diskFullAt atomic.Int64
+
+	// Only the action that starts a leader uses these. imported is set until the first leader of a new group.
+	imported  bool
+	term      id.Term
+	downSince map[id.Node]time.Time
+	// Only Tick uses these.
+	retainedBytes int64
+	frugal        bool
+}
+
+// offer is a handover's transferee, and the term in which it is to lead.
+type offer struct {
+	node id.Node
+	term id.Term
+}
+
+func (m *Member) newRun() (*run, error) {
+	freeBytes := m.node.FreeBytes()
+	if freeBytes < diskspace.FloorBytes {
+		return nil, diskspace.ErrDiskFull
+	}
+	if err := m.files.Make(); err != nil {
+		return nil, err
+	}
+	logs, err := m.node.Logs.Get()
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
+	r.space = &diskspace.Budget{FreeBytes: m.node.FreeBytes, Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
+	r.retainedBytes, r.observer = r.space.RetainBytes(freeBytes), notify.NewWorker(r.observe)
+	return r, nil
+}
+
+func (r *run) join(s *store.Store, found bool) (err error) {
+	defer close(r.joined)
+	config := driver.Config{
+		Self: r.node.Self, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
+		WAL: r.logs, Network: network{r.node.Peers, r.ID.String()}, Machine: r, Speculate: r.speculate,
+		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
+		Contacts: r.contacts, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
+	}
+	if s != nil {
+		config.Mark = s.Mark()
+	}
+	start := driver.Start
+	if r.imported = found; found {
+		start = driver.Found
+	}
+	r.driver, err = start(config)
+	r.observer.Raise()
+	return err
+}
+
+func (r *run) leave(clean bool) {
+	r.driver.Stop(clean)
+	r.observer.Stop()
+}
+
+// group returns the driver, or nil if it could not be started.
+func (r *run) group() *driver.Driver {
+	<-r.joined
+	return r.driver
+}
+
+// fail ends the run, unless it has ended already. It never blocks.
+func (r *run) fail(err error) {
+	r.step(func() {
+		if r.loaded == r {
+			r.life.Fail(err)
+		}
+	})
+}
+
+// observe tells the state machine how the member stands in its group.
+func (r *run) observe() {
+	if r.group() == nil {
+		return
+	}
+	r.observing.Lock()
+	defer r.observing.Unlock()
+	group, err := r.driver.Status(), r.driver.Err()
+	r.step(func() {
+		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
+		if len(s.nodes) == 0 {
+			s.nodes = r.next.standing.nodes
+		}
+		for _, m := range group.Members {
+			if m.Node == group.Leader {
+				s.leader = status.Place{Node: m.Node, Site: m.Site}
+			}
+		}
+		r.next.standing = s
+		r.life.Observe(r.node.Clock(), lifecycle.Standing{Witness: s.witness, Admitted: group.Admitted, Removed: group.Removed})
+		r.life.Fail(err)
+	})
+}
+
+// network carries one group's messages.
+type network struct {
+	*peer.Mesh
+	topic string
+}
+
+func (n network) Send(to id.Node, msg []byte) { n.Mesh.Send(to, n.topic, msg) }
+
+// Receive takes a message of the group's, and reports whether the member is running. It
+// drops entries for which the disk has no space, and the leader sends them again.
+func (m *Member) Receive(from id.Node, msg []byte) (running bool) {
+	v := m.view.Load()
+	if v.run == nil {
+		return false
+	}
+	if v.standing.witness {
+		m.Use(1) // it has no other sign of its group's life
+	}
+	appends := driver.Appends(msg)
+	if appends && len(msg) <= smallCommitBytes {
+		m.pace.Work()
+	}
+	if !appends || v.run.space.ForEntry(len(msg)) == nil {
+		v.run.driver.Receive(from, msg)
+	}
+	return true
+}
+
+// Apply implements [driver.Machine].
+func (r *run) Apply(committed driver.Entry) error {
+	v := r.hold(lifecycle.Background)
+	defer r.release(lifecycle.Background)
+	kind, err := entry.Kind(0), store.ErrClosed
+	if v.store != nil {
+		kind, err = v.store.Apply(committed)
+	}
+	// The driver finishes a batch that it began before the member became a witness.
+	if errors.Is(err, store.ErrClosed) && !r.driver.Status().HasCopy {
+		return nil
+	}
+	if err != nil || committed.Data == nil {
+		return err
+	}
+	if v.lead != nil {
+		v.lead.Applied(kind)
+	}
+	switch kind {
+	case entry.Part:
+		r.Use(1)
+	case entry.Plan, entry.Placement, entry.Tombstone:
+		r.changed.Broadcast()
+	}
+	return nil
+}
+
+// speculate is the driver's [driver.Config.Speculate]. It does not open a suspended copy.
+func (r *run) speculate(previous []byte, e driver.Entry) (bool, error) {
+	var s *store.Store
+	r.step(func() {
+		if r.life.Settled() && r.next.store != nil {
+			s = r.next.store
+			r.life.Hold(lifecycle.Background)
+		}
+	})
+	if s == nil {
+		return false, nil
+	}
+	defer r.release(lifecycle.Background)
+	return s.Speculate(previous, e)
+}
+
+// Lead implements [driver.Machine].
+func (r *run) Lead(term id.Term) { r.step(func() { r.life.Lead(term) }) }
+
+// Follow implements [driver.Machine].
+func (r *run) Follow() { r.stepUntil(r.life.Follow, func() bool { return !r.life.HasLeader() }) }
+
+// Fetch implements [driver.Machine].
+func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error) {
+	r.observe() // or else an older standing, as a witness, could have the new copy erased
+	r.stepUntil(r.life.WantFetch, r.life.Fetching)
+	s, err := r.fetch(ctx, from)
+	if err == nil {
+		mark = s.Mark()
+	}
+	r.step(func() { r.next.store = s; r.life.Fetched(s != nil) })
+	return mark, err
+}
+
+// Tick must be called about once a second, by one goroutine. It is all that the passing of time does to a member.
+func (m *Member) Tick(freeBytes int64) {
+	before, sleepAfter := m.view.Load(), m.Spec().Sleep
+	unavailable := before.awake && before.run != nil && before.unavailable()
+	m.step(func() { m.life.Tick(m.node.Clock(), sleepAfter, unavailable) })
+	v := m.view.Load()
+	fellAsleep := before.awake && !v.awake
+	if fellAsleep {
+		m.Sandbox.Output.Shrink(sleepingOutputBytes)
+	}
+	r := v.run
+	if r == nil {
+		return
+	}
+	if r.frugal = !v.awake && (r.frugal || fellAsleep && r.allUp()); v.awake {
+		m.heed(v)
+	}
+	r.fitLogTo(freeBytes)
+	if err := r.logs.Err(); err != nil {
+		r.fail(fmt.Errorf("the node's log failed: %w", err))
+	}
+}
+
+// unavailable reports whether the app cannot be used just now, for an election or its own start.
+func (v *view) unavailable() bool {
+	if p := v.primary(); p != nil {
+		stats := p.Stats()
+		return !stats.Healthy && stats.AppFailures == 0
+	}
+	return v.lead != nil || v.run.driver.Status().Leader == ""
+}
+
+func (r *run) allUp() bool {
+	for _, m := range r.driver.Status().Members {
+		if !m.Up {
+			return false
+		}
+	}
+	return true
+}

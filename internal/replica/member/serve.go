@@ -1,0 +1,185 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+)
+
+// minLocalWait is the least that a read on the primary's node waits for the
+// reader. The alternative, the primary's own container, costs a cut and a commit.
+const minLocalWait = 5 * time.Millisecond
+
+var errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this member has no copy that may answer the read"}
+
+// Serve answers as the primary or from a reader, or else names the primary. While there is
+// none it holds the request, so that the gateway learns of the next the moment this member does.
+func (m *Member) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	m.pace.Work()
+	if v := m.view.Load(); !v.awake {
+		m.heed(v)
+	}
+	m.hold(lifecycle.Request)
+	defer m.release(lifecycle.Request)
+	var expired <-chan time.Time
+	var ended *primary.Primary
+	for {
+		changed, v := m.changed.Wait(), m.view.Load()
+		if err := m.refuse(v, req); err != nil {
+			return nil, err
+		}
+		if p := v.primary(); p != nil && p != ended {
+			answer, err := v.serveAsPrimary(ctx, p, req)
+			if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.NotPrimary {
+				return m.sign(answer, status.Place{Node: m.node.Self, Site: m.node.Site}), err
+			}
+			ended = p
+		}
+		if req.Nearby {
+			answer, err := m.view.Load().readCopy(ctx, req)
+			return m.sign(answer, m.view.Load().standing.leader), err
+		}
+
+		refusal := v.run.redirect(req)
+		if refusal.Code == exchange.NotPrimary {
+			return nil, refusal
+		}
+		if expired == nil {
+			expired = time.After(req.MaxWait)
+		}
+		select {
+		case <-changed:
+		case <-expired:
+			return nil, refusal
+		case <-ctx.Done():
+			return nil, refusal
+		}
+	}
+}
+
+// refuse returns why the member can do nothing at all with a request, or nil.
+func (m *Member) refuse(v *view, req *exchange.Request) error {
+	switch releases := m.releases.Load(); {
+	case v.run == nil:
+		return &exchange.Refused{Code: exchange.NotMember, Reason: "this node's member is restarting", Members: m.contacts()}
+	case v.store != nil && v.store.Retired():
+		return &exchange.Refused{Code: exchange.Deleted, Reason: "the service has been deleted"}
+	case releases != nil && req.Release < releases.Current.Number:
+		// The request was routed by an earlier spec. Its gateway learns the current one without the catalog.
+		return &exchange.Refused{
+			Code: exchange.Outdated, Reason: fmt.Sprintf("the service has gone on to release %d", releases.Current.Number),
+			Release: releases.Current.Number, Spec: releases.SpecJSON,
+		}
+	}
+	return nil
+}
+
+// sign says where an answer, if there is one, was made and where the primary is.
+func (m *Member) sign(answer *exchange.Answer, primary status.Place) *exchange.Answer {
+	if answer != nil {
+		answer.ServedBy, answer.Primary, answer.PrimaryNode = m.node.Site, primary.Site, primary.Node
+	}
+	return answer
+}
+
+// redirect says why a member without a primary of its own cannot take req.
+func (r *run) redirect(req *exchange.Request) *exchange.Refused {
+	peers, group := r.node.Peers, r.driver.Status()
+	refusal, leader := &exchange.Refused{Members: group.Nodes()}, group.Leader
+	if offer := r.offer.Load(); offer != nil && leader == "" && offer.term == group.Term && peers.Alive(offer.node) {
+		leader = offer.node // it will have been elected by the time that the request reaches it
+	}
+	switch {
+	case leader == r.node.Self:
+		refusal.Code, refusal.Reason = exchange.Starting, "the primary is starting"
+	case leader != "" && leader != req.Unreachable:
+		refusal.Code, refusal.Reason, refusal.Primary = exchange.NotPrimary, "the primary is on another node", leader
+	case leader != "" && peers.Alive(leader):
+		refusal.Code, refusal.Reason = exchange.CanRelay, "the primary cannot be reached from the gateway's node"
+	case group.Problem != "":
+		refusal.Code, refusal.Reason = exchange.NoQuorum, group.Problem
+	default:
+		refusal.Code, refusal.Reason = exchange.NoQuorum, "the service has no primary that this site can reach"
+	}
+	return refusal
+}
+
+// serveAsPrimary tries the reader first for a read, so that it does not wait for other
+// clients' writes to commit. The primary's own container takes whatever that refuses.
+func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
+	if !req.Write {
+		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil {
+			return answer, nil
+		}
+	}
+	return p.Serve(ctx, req)
+}
+
+func (v *view) readBesidePrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
+	commitTime, committing := p.CommitTime()
+	live := v.store.Reader.Live()
+	local := *req
+	local.MaxWait = max(minLocalWait, commitTime)
+	switch {
+	case req.Need.Linearizable && live:
+		return v.readLeased(ctx, &local)
+	case live || committing || req.Nearby || req.Need.MaxStaleness > 0:
+		return v.readCopy(ctx, &local)
+	}
+	// The primary has no commit to wait for, so a snapshot would only cost memory.
+	return nil, errNoReader
+}
+
+// readLeased shows all that is committed, and checks the lease after the read that it covers (I9).
+func (v *view) readLeased(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	answer, err := v.store.Reader.Serve(ctx, req, max(req.Need.MinVersion, v.store.Version()))
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	if err := v.lead.Confirm(ctx); err != nil {
+		answer.Body.Close()
+		return nil, err
+	}
+	answer.Timing.Commit = time.Since(began)
+	return answer, nil
+}
+
+// readCopy answers a read from the reader on this member's committed state, or refuses.
+func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable {
+		return nil, errNoReader
+	}
+	atLeast := req.Need.MinVersion
+	if bound := req.Need.MaxStaleness; bound > 0 {
+		version, ok := v.run.freshness.Within(v.run.node.Clock(), bound, v.run.askCommitted)
+		if !ok {
+			return nil, &exchange.Refused{
+				Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound", Version: v.store.Version(),
+			}
+		}
+		atLeast = max(atLeast, version)
+	}
+	return v.store.Reader.Serve(ctx, req, atLeast)
+}
+
+// askCommitted asks the leader for its [leader.Leader.CommittedVersion].
+func (r *run) askCommitted() (id.Version, error) {
+	to := r.driver.Status().Leader
+	if to == "" {
+		return 0, leader.ErrNotPrimary
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), status.Timeout)
+	defer cancel()
+	return peer.CallJSON[id.Version](ctx, r.node.Peers, to, operator.MethodCommitted, r.ID)
+}

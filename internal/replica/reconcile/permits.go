@@ -1,0 +1,161 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	permitTimeout = 4 * time.Second
+	permitRenewal = catalog.PermitTTL / 4
+	// An urgent copy of less than smallCopyBytes takes about as long as asking for a permit.
+	smallCopyBytes = 16 << 20
+)
+
+// permits holds the catalog's permit for each of a group's copies in transit (I11).
+type permits struct {
+	cfg *Config
+
+	mu   sync.Mutex
+	held map[id.Node]heldPermit
+}
+
+type heldPermit struct {
+	placement.Permit
+	// at is when it was last asked for. begun is set once the copy has been seen.
+	at    time.Time
+	begun bool
+}
+
+// obtain returns nil if a copy to that node may begin. Only the planner's copies
+// wait for a catalog that cannot be reached.
+func (p *permits) obtain(ctx context.Context, to id.Node, site id.Site, urgent bool) error {
+	if urgent && p.small() {
+		return nil
+	}
+	p.mu.Lock()
+	held, known := p.held[to]
+	p.mu.Unlock()
+	if known && !held.begun && time.Since(held.at) < permitRenewal {
+		return nil // the planner has just obtained it, and asking again may cross an ocean several times
+	}
+	// The permits that are kept for repairs go to the services that are in use.
+	permit := p.describe(ctx, to, site, urgent && p.cfg.Awake())
+	err := p.grant(ctx, permit)
+	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
+		return fmt.Errorf("no permit for a copy at %s: %w", to, err)
+	}
+	p.mu.Lock()
+	p.held[to] = heldPermit{Permit: permit, at: time.Now()}
+	p.mu.Unlock()
+	p.cfg.Changed.Broadcast()
+	return nil
+}
+
+func (p *permits) small() bool { return p.cfg.Store.Stats().StateBytes < smallCopyBytes }
+
+// describe expects the copy to come from the nearest backup, as the member will choose.
+func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urgent bool) placement.Permit {
+	permit := placement.Permit{Service: p.cfg.Service, Node: node, From: p.cfg.Site, To: site, Urgent: urgent}
+	var sources []id.Site
+	for _, m := range p.cfg.Group.Status().Members {
+		if m.Node != p.cfg.Self && m.Kind == driver.Full && m.HasCopy && m.Up {
+			sources = append(sources, m.Site)
+		}
+	}
+	if len(sources) > 0 {
+		permit.From = p.cfg.Topology(ctx).Network.Nearest(site, sources)
+	}
+	return permit
+}
+
+func (p *permits) grant(ctx context.Context, permit placement.Permit) error {
+	if !p.cfg.Catalog.Connected() {
+		return catalog.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+	defer cancel()
+	return p.cfg.Catalog.Grant(ctx, permit)
+}
+
+// keep renews permits while their copies last, and then releases them. It takes
+// over those of an earlier leader. A copy that has begun goes on even if its
+// permit cannot be renewed.
+func (p *permits) keep(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := p.cfg.Changed.Wait()
+		var poll <-chan time.Time
+		if p.update(ctx) {
+			poll = time.After(awakePoll)
+		}
+		select {
+		case <-changed:
+		case <-poll:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// update reports whether any permits were held.
+func (p *permits) update(ctx context.Context) bool {
+	copying := slices.DeleteFunc(p.cfg.Group.Status().Members, func(m driver.MemberStatus) bool {
+		return m.Kind != driver.Full || m.HasCopy || !m.Up
+	})
+	p.mu.Lock()
+	for _, m := range copying {
+		held, known := p.held[m.Node]
+		if !known && p.small() {
+			continue
+		}
+		if !known {
+			// It is first asked for at the renewal, by when a member that only seemed to lack a copy has said so.
+			held = heldPermit{Permit: placement.Permit{Node: m.Node, To: m.Site}, at: time.Now()}
+		}
+		held.begun = true
+		p.held[m.Node] = held
+	}
+	all := slices.Collect(maps.Values(p.held))
+	p.mu.Unlock()
+
+	for _, held := range all {
+		goesOn := slices.ContainsFunc(copying, func(m driver.MemberStatus) bool { return m.Node == held.Node })
+		switch due := time.Since(held.at) >= permitRenewal; {
+		case goesOn && due:
+			p.renew(ctx, held)
+		case !goesOn && (held.begun || due):
+			p.release(ctx, held)
+		}
+	}
+	return len(all) > 0
+}
+
+func (p *permits) renew(ctx context.Context, held heldPermit) {
+	held.Permit, held.at = p.describe(ctx, held.Node, held.To, true), time.Now()
+	if err := p.grant(ctx, held.Permit); err != nil && ctx.Err() == nil {
+		p.cfg.Logger.Info("a copy goes on without its permit", "to", held.Node, "error", err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.held[held.Node] = held
+}
+
+func (p *permits) release(ctx context.Context, held heldPermit) {
+	p.mu.Lock()
+	delete(p.held, held.Node)
+	p.mu.Unlock()
+	if held.From != "" && p.cfg.Catalog.Connected() {
+		ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+		defer cancel()
+		_ = p.cfg.Catalog.Release(ctx, held.Permit) // it runs out by itself otherwise
+	}
+}

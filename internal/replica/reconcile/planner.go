@@ -1,0 +1,258 @@
+package reconcile
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// Without demand, the planner looks again after pendingPoll if it wants a step,
+	// and after surplusPoll if there are copies to give back. Otherwise it sleeps.
+	pendingPoll = 5 * time.Second
+	surplusPoll = time.Minute
+	// minMemoryBytes is what a copy is taken to need, if the spec asks for less.
+	minMemoryBytes = 256 << 20
+)
+
+// Demand is what a member has been told of its service's requests. Every member is
+// told, so that a new leader knows as much as the last. It is safe for concurrent use.
+type Demand struct {
+	mu       sync.Mutex
+	history  placement.History
+	reported notify.Signal
+}
+
+// Add takes in the requests that one site's gateway counted over a span that has just ended.
+func (d *Demand) Add(site id.Site, span time.Duration, count placement.Demand) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.history.Add(time.Now(), site, span, count)
+	d.reported.Broadcast()
+}
+
+// planning is the planner, and how far its memory is in the log.
+type planning struct {
+	placement.Planner
+	// proposed is the memory as it last went into the log.
+	proposed []byte
+	// denial is why the last permit was not granted.
+	denial   string
+	deniedAt time.Time
+}
+
+// load takes over the memory that the last leader left.
+func (p *planning) load(committed []byte) {
+	if p.proposed = committed; json.Unmarshal(committed, &p.Memory) != nil {
+		p.Memory = placement.Memory{}
+	}
+}
+
+func (r *Reconciler) automatic() bool { return r.cfg.Spec().Placement == spec.PlacementAuto }
+
+// keepPlanning consults the planner after each report of demand, and turns its steps into plans.
+func (r *Reconciler) keepPlanning() {
+	// A new leader looks once by itself, for a pin or for copies to give back.
+	reported, due := r.cfg.Demand.reported.Wait(), time.After(pendingPoll)
+	for pending := false; r.cfg.Changed.Until(r.ctx, r.automatic) == nil; {
+		select {
+		case <-reported:
+		case <-due:
+			idle := false
+			_ = r.betweenSteps(r.ctx, func(context.Context) error { idle = !pending && r.plannerIdle(r.survey()); return nil })
+			if idle {
+				continue
+			}
+		case <-r.ctx.Done():
+			return
+		}
+		reported, due = r.cfg.Demand.reported.Wait(), time.After(surplusPoll)
+		seen, err := r.Placement(r.ctx, placement.Order{})
+		if pending = len(seen.Steps) > 0; pending && !seen.Orders.Paused {
+			due = time.After(pendingPoll)
+		}
+		if step, ok := seen.Due(); ok {
+			err = r.adopt(step, seen.Orders)
+		}
+		if err != nil && r.ctx.Err() == nil {
+			r.cfg.Logger.Info("a planned step was not taken", "error", err)
+		}
+		notify.Sleep(r.ctx, placement.ReportInterval*3/4)
+	}
+}
+
+// plannerIdle reports whether only demand could give the planner something to do.
+func (r *Reconciler) plannerIdle(g mover.Group) bool {
+	pin := r.planning.Memory.Orders.Pin
+	return len(copies(g)) <= g.F+1 && (pin == "" || pin == r.cfg.Site)
+}
+
+func copies(g mover.Group) (places []status.Place) {
+	for _, n := range g.Nodes {
+		if n.Full {
+			places = append(places, status.Place{Node: n.Name, Site: n.Site})
+		}
+	}
+	return places
+}
+
+// Placement gives the planner an operator's order, unless that is zero, and returns what it then sees.
+func (r *Reconciler) Placement(ctx context.Context, order placement.Order) (seen operator.Placement, err error) {
+	if order != (placement.Order{}) {
+		if err := r.betweenSteps(ctx, func(ctx context.Context) error { return r.commitOrders(ctx, order.Apply) }); err != nil {
+			return seen, err
+		}
+		r.cfg.Record("placement-ordered", order.String())
+	}
+	topology := r.cfg.Topology(ctx)
+	err = r.betweenSteps(ctx, func(context.Context) error { seen = r.look(topology); return nil })
+	return seen, err
+}
+
+func (r *Reconciler) look(topology telemetry.Topology) operator.Placement {
+	g, p := r.survey(), &r.planning
+	seen := operator.Placement{
+		Name: r.cfg.Service.Name, Automatic: r.automatic(), Primary: status.Place{Node: r.cfg.Self, Site: r.cfg.Site},
+		Copies: copies(g), Orders: p.Memory.Orders,
+	}
+	if !seen.Automatic {
+		return seen
+	}
+	situation := r.situation(g, topology)
+	r.cfg.Demand.mu.Lock()
+	seen.Outlook = p.Look(situation)
+	r.cfg.Demand.mu.Unlock()
+	_ = r.saveMemory() // the next look tries again
+	for i := range seen.Steps {
+		if step := &seen.Steps[i]; step.Waiting == "" && step.Copy != "" && time.Since(p.deniedAt) < permitRenewal {
+			step.Waiting = p.denial
+		}
+	}
+	return seen
+}
+
+// saveMemory proposes the planner's memory if it has changed, and does not wait.
+func (r *Reconciler) saveMemory() error {
+	encoded, err := json.Marshal(&r.planning.Memory)
+	if err != nil || bytes.Equal(encoded, r.planning.proposed) {
+		return err
+	}
+	if err = r.cfg.Leader.Propose(entry.Entry{Kind: entry.Placement, Payload: encoded}.Encode()); err == nil {
+		r.planning.proposed = encoded
+	}
+	return err
+}
+
+func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) placement.Situation {
+	declared, stateBytes := r.cfg.Spec().Resources, r.stateBytes()
+	s := placement.Situation{
+		Now: time.Now(), Network: topology.Network, History: &r.cfg.Demand.history,
+		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: obstacle(g),
+		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
+	}
+	for _, n := range g.Nodes {
+		free, known := topology.Free[n.Name]
+		full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
+		s.Nodes = append(s.Nodes, placement.Node{
+			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
+		})
+	}
+	return s
+}
+
+func holding(n mover.Node) placement.Holding {
+	switch {
+	case !n.Member:
+		return placement.Nothing
+	case !n.Full:
+		return placement.Log
+	case n.Down >= mover.ReplaceCopyAfter:
+		return placement.Lost
+	case n.HasCopy && n.Down == 0 && n.CaughtUp:
+		return placement.Ready
+	}
+	return placement.Arriving
+}
+
+// obstacle says why the group can take no new plan. A planned copy that has
+// begun needs its plan no longer, so cheap steps never wait for one (I11).
+func obstacle(g mover.Group) string {
+	begun := slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Name == g.Plan.Add && n.Full })
+	switch {
+	case g.DataAtRisk != "":
+		return g.DataAtRisk
+	case !g.Redundant():
+		return "the group's repair comes first"
+	case slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Member && n.Draining && n.Down == 0 }):
+		return "a member is being drained"
+	case g.Plan != mover.Plan{} && (g.Plan.Reason == "" || !begun):
+		return "another change is under way"
+	}
+	return ""
+}
+
+// adopt commits the plan for one of the planner's steps, unless the group or its orders have changed meanwhile.
+func (r *Reconciler) adopt(step placement.Step, orders placement.Orders) error {
+	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	defer cancel()
+	var denied error
+	if step.Copy != "" {
+		denied = r.permits.obtain(ctx, step.Copy, step.CopySite, false)
+	}
+	return r.betweenSteps(ctx, func(ctx context.Context) error {
+		p := &r.planning
+		if denied != nil {
+			p.denial, p.deniedAt = denied.Error(), time.Now()
+			p.Refused()
+			return denied
+		}
+		if obstacle(r.survey()) != "" || !p.Memory.Orders.Equal(orders) {
+			return nil
+		}
+		p.Took(time.Now(), step)
+		if err := r.saveMemory(); err != nil {
+			return err
+		}
+		r.cfg.Record("planned-"+string(step.Kind), step.String())
+		return r.commitPlan(ctx, step.Plan())
+	})
+}
+
+// commitOrders changes the operator's orders to the planner, and returns once that is committed.
+func (r *Reconciler) commitOrders(ctx context.Context, change func(placement.Orders) placement.Orders) error {
+	r.planning.Memory.Orders = change(r.planning.Memory.Orders)
+	if err := r.saveMemory(); err != nil {
+		return err
+	}
+	r.cfg.Demand.reported.Broadcast()
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return r.cfg.Changed.Until(ctx, func() bool { return bytes.Equal(r.cfg.Store.Placement(), r.planning.proposed) })
+}
+
+// deferTo keeps the planner from undoing what an operator has asked for.
+func (r *Reconciler) deferTo(ctx context.Context, request mover.Request) error {
+	if !r.automatic() {
+		return nil
+	}
+	return r.commitOrders(ctx, func(o placement.Orders) placement.Orders {
+		if request.Verb == mover.MovePrimary {
+			return o.Moved(time.Now(), request.Site)
+		}
+		return o.Copied(time.Now(), request.Site, request.Verb == mover.AddCopyAt)
+	})
+}

@@ -1,0 +1,69 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+// Every node is told of each hint. So a sleeping service's hint may wait this long for
+// each node, which spreads out the changes after the loss of a site, and merges some.
+const hintDelayPerNode = 50 * time.Millisecond
+
+// keepPublishing keeps the catalog up to date. Only the removal of a voter may wait for it.
+func (r *Reconciler) keepPublishing() {
+	for r.ctx.Err() == nil {
+		changed := r.cfg.Changed.Wait()
+		err := errors.Join(r.publishHints(), r.cfg.PublishRelease(r.ctx))
+		if r.published.Store(err == nil); err != nil {
+			notify.Sleep(r.ctx, retryDelay)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// hints returns the members and the voters, and whether the catalog has them or the primary wrong.
+func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bool) {
+	group := r.cfg.Group.Status()
+	members = slices.Sorted(slices.Values(group.Nodes()))
+	voting = catalog.Voting{Voters: group.Configuration.VoterNodes(), Index: group.Configuration.At.Index, Term: group.Configuration.At.Term}
+	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
+	return members, voting, record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
+}
+
+// passOnRecord tells the group which voters the catalog lists.
+func (r *Reconciler) passOnRecord() {
+	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); record.ID == r.cfg.Service {
+		r.cfg.Group.Recorded(record.Voting.Voters)
+	}
+}
+
+func (r *Reconciler) publishHints() error {
+	r.passOnRecord()
+	if _, _, stale := r.hints(); !stale {
+		return nil
+	}
+	r.published.Store(false)
+	if !r.cfg.Awake() {
+		notify.Sleep(r.ctx, rand.N(time.Duration(len(r.cfg.Catalog.Nodes())+1)*hintDelayPerNode))
+	}
+	defer r.passOnRecord()
+	members, voting, _ := r.hints()
+	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	defer cancel()
+	// A deposed leader that has yet to hear of it must not overwrite its successor's hints.
+	if err := r.cfg.Leader.Confirm(ctx); err != nil {
+		return err
+	}
+	return r.cfg.Catalog.PublishMembers(ctx, r.cfg.Service, r.cfg.Self, members, voting)
+}

@@ -1,0 +1,354 @@
+// Package reconcile keeps a leader's group in shape. It describes the group to the
+// mover and takes the mover's steps, turns the planner's advice and an operator's
+// requests into plans, holds the permits for copies, and keeps the catalog's hints right.
+//
+// One goroutine owns the survey and the planner, and takes one step at a time, so a
+// plan never lands in the middle of a step (I11). Three others do what may be slow
+// and must not hold up a repair: consulting the planner, renewing permits, and
+// publishing. [Reconciler.Run] owns all four. The [Surveyor] is pure.
+package reconcile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// awakePoll is how often a group that is not at rest is looked at, and asleepPoll
+	// how often if no request would gain by haste.
+	awakePoll   = 100 * time.Millisecond
+	asleepPoll  = 500 * time.Millisecond
+	stepTimeout = 10 * time.Second
+	// A step that fails is tried again after retryDelay, and so is the catalog.
+	retryDelay = time.Second
+	// undrainableFor is the pause after running writes have defeated every attempt at a handover.
+	undrainableFor = 30 * time.Second
+)
+
+// Group is the service's group. See [driver.Driver].
+type Group interface {
+	Status() driver.Status
+	Recorded(voters []id.Node)
+	Add(ctx context.Context, node id.Node, site id.Site, kind driver.Kind) error
+	Promote(ctx context.Context, node id.Node) error
+	Demote(ctx context.Context, node id.Node) error
+	Remove(ctx context.Context, node id.Node) error
+}
+
+// Leader is the service's leader. See [leader.Leader].
+type Leader interface {
+	Propose(data []byte) error
+	Confirm(ctx context.Context) error
+	HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error
+	OutsideState() statecheck.Finding
+	StepDown(ctx context.Context, why error, fits func(id.Node) bool) error
+}
+
+// Store is the leader's committed state.
+type Store interface {
+	Plan() mover.Plan
+	Placement() []byte
+	Stats() volume.Stats
+	Retired() bool
+}
+
+// Catalog is the node's mirror of the catalog. Its reads never block.
+type Catalog interface {
+	Service(name string) (catalog.Service, bool)
+	Nodes() []catalog.Node
+	NodesChanged() <-chan struct{}
+	Revoked(id.Node) bool
+	Connected() bool
+	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error
+	Grant(ctx context.Context, permit placement.Permit) error
+	Release(ctx context.Context, permit placement.Permit) error
+}
+
+// Config is what a Reconciler works with.
+type Config struct {
+	Service  id.Service
+	Self     id.Node
+	Site     id.Site
+	Group    Group
+	Leader   Leader
+	Store    Store
+	Catalog  Catalog
+	Peers    *peer.Mesh
+	Space    *diskspace.Budget
+	Topology func(context.Context) telemetry.Topology
+	Demand   *Demand
+	// DownSince is [Surveyor.DownSince].
+	DownSince map[id.Node]time.Time
+
+	// Changed is broadcast when the group, the spec, the plan or Awake may have changed.
+	Changed *notify.Signal
+	Spec    func() *spec.Spec
+	Awake   func() bool
+	// PublishRelease brings the catalog's record of the release up to date.
+	PublishRelease func(context.Context) error
+	Record         func(kind, message string)
+	Logger         *slog.Logger
+}
+
+// Reconciler looks after one leader's group. It is safe for concurrent use.
+type Reconciler struct {
+	cfg     Config
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	calls   chan func()
+	permits permits
+	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
+	settled, published atomic.Bool
+
+	// The rest belongs to the goroutine that takes the steps.
+	surveyor Surveyor
+	planning planning
+	// undrained counts the handovers in a row that running writes have defeated.
+	undrained   int
+	undrainedAt time.Time
+	// cannotRepair is the mover's last word on that, so that each change is recorded once.
+	cannotRepair bool
+}
+
+// New returns a Reconciler that lasts until ctx ends or the service is deleted. It must then be run.
+func New(ctx context.Context, cfg Config) *Reconciler {
+	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince}}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
+	r.planning.load(cfg.Store.Placement())
+	return r
+}
+
+// Run returns when the Reconciler has ended.
+func (r *Reconciler) Run() {
+	var goroutines sync.WaitGroup
+	goroutines.Go(r.keepPlanning)
+	goroutines.Go(r.keepPublishing)
+	goroutines.Go(func() { r.permits.keep(r.ctx) })
+	r.keepStepping()
+	r.stop(leader.ErrNotPrimary)
+	goroutines.Wait()
+}
+
+// AtRest reports whether the group may be left alone until it changes.
+func (r *Reconciler) AtRest() bool { return r.settled.Load() && r.published.Load() }
+
+func (r *Reconciler) keepStepping() {
+	for r.ctx.Err() == nil && !r.cfg.Store.Retired() {
+		groupChanged, nodesChanged := r.cfg.Changed.Wait(), r.cfg.Catalog.NodesChanged()
+		var due <-chan time.Time
+		switch action, err := r.step(); {
+		case r.ctx.Err() != nil:
+			return
+		case err != nil:
+			r.cfg.Logger.Info("a change to the group did not succeed", "error", err)
+			groupChanged, nodesChanged, due = nil, nil, time.After(retryDelay)
+		case action == mover.Wait && r.cfg.Awake():
+			due = time.After(awakePoll)
+		case action == mover.Wait:
+			due = time.After(asleepPoll)
+		case action != mover.Rest:
+			due = time.After(0)
+		}
+		select {
+		case call := <-r.calls:
+			call()
+		case <-groupChanged:
+		case <-nodesChanged:
+		case <-due:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// betweenSteps runs f on the goroutine that takes the steps, and returns its error.
+func (r *Reconciler) betweenSteps(ctx context.Context, f func(context.Context) error) error {
+	ctx, stop := notify.Either(ctx, r.ctx)
+	defer stop()
+	done := make(chan error)
+	select {
+	case r.calls <- func() { done <- f(ctx) }:
+		return <-done
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (r *Reconciler) step() (mover.Action, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	defer cancel()
+	if errors.Is(r.cfg.Space.ForWrite(0), diskspace.ErrDiskFull) {
+		hasSpace := func(node id.Node) bool { return r.ask(ctx, node).FreeBytes >= 2*diskspace.WriteReserveBytes }
+		if r.cfg.Leader.StepDown(ctx, diskspace.ErrDiskFull, hasSpace) == nil {
+			return mover.Wait, nil
+		}
+	}
+	// Nodes are asked about themselves only when it matters, and an answer may change the step.
+	for {
+		g := r.survey()
+		step := mover.Next(g)
+		r.settled.Store(mover.CanRest(g) && (!r.automatic() || r.plannerIdle(g)))
+		node, ok := r.surveyor.ToAsk(time.Now(), g, step, r.cfg.Peers.Alive)
+		if !ok || ctx.Err() != nil {
+			r.extendLog(ctx, g)
+			return step.Action, r.take(ctx, step)
+		}
+		r.ask(ctx, node)
+	}
+}
+
+// survey describes the group from what is known here, and asks nobody.
+func (r *Reconciler) survey() mover.Group {
+	if time.Since(r.undrainedAt) >= undrainableFor {
+		r.undrained = 0
+	}
+	g := r.surveyor.Survey(time.Now(), Facts{
+		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
+		Members: r.cfg.Group.Status().Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers,
+	})
+	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
+	return g
+}
+
+func (r *Reconciler) stateBytes() int64 {
+	stats := r.cfg.Store.Stats()
+	return stats.StateBytes + stats.SystemBytes
+}
+
+// ask returns a node's recent report, or the zero one if it does not answer.
+func (r *Reconciler) ask(ctx context.Context, node id.Node) status.Report {
+	if r.surveyor.reports[node].overdue(time.Now()) {
+		report, err := status.Ask(ctx, r.cfg.Peers, node, r.cfg.Service)
+		r.surveyor.Heard(time.Now(), node, report, err == nil)
+	}
+	return r.surveyor.reports[node].Report
+}
+
+func (r *Reconciler) take(ctx context.Context, step mover.Step) error {
+	group, node := r.cfg.Group, step.Node.Name
+	var kind, did string
+	var err error
+	switch step.Action {
+	case mover.Rest, mover.Wait:
+		return nil
+	case mover.AddWitness:
+		kind, did, err = "witness-added", "made "+string(node)+" a witness", group.Add(ctx, node, step.Node.Site, driver.Witness)
+	case mover.AddCopy:
+		plan := r.cfg.Store.Plan()
+		if err := r.permits.obtain(ctx, node, step.Node.Site, plan.Reason == "" || plan.Add != node); err != nil {
+			return err
+		}
+		kind, did, err = "copy-started", "began a full copy at "+string(node), group.Add(ctx, node, step.Node.Site, driver.Full)
+	case mover.Promote:
+		kind, did, err = "promoted", "gave "+string(node)+" a vote", group.Promote(ctx, node)
+	case mover.Demote:
+		kind, did, err = "demoted", "took the vote from "+string(node), group.Demote(ctx, node)
+	case mover.Remove:
+		r.surveyor.Removing(time.Now(), step.Node, r.cfg.Peers.Alive(node))
+		kind, did, err = "removed", "removed "+string(node), group.Remove(ctx, node)
+	case mover.HandOver:
+		err = r.cfg.Leader.HandOver(ctx, node, driver.Swap{In: step.In, Out: step.Out}, step.Reason, leader.DrainTimeouts[r.undrained])
+		if errors.Is(err, leader.ErrUndrained) {
+			r.undrained, r.undrainedAt = r.undrained+1, time.Now()
+		}
+		return err
+	case mover.Finish:
+		return r.commitPlan(ctx, step.Plan)
+	case mover.Abandon:
+		kind, did, err = "plan-abandoned", "abandoned the plan", r.commitPlan(ctx, step.Plan)
+	}
+	if err == nil {
+		r.cfg.Record(kind, did+": "+step.Reason)
+	}
+	return err
+}
+
+// Request commits the plan that grants an operator's request, in place of any other.
+func (r *Reconciler) Request(ctx context.Context, request mover.Request) (reply operator.PlanReply, err error) {
+	if spec := r.cfg.Spec(); !spec.AllowsSite(request.Site) {
+		return operator.PlanReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", request.Site, spec.Sites)}, nil
+	}
+	err = r.betweenSteps(ctx, func(ctx context.Context) (refusal error) {
+		r.undrained = 0
+		r.surveyor.Forget()
+		for _, n := range r.survey().Nodes {
+			if n.Site == request.Site {
+				r.ask(ctx, n.Name)
+			}
+		}
+		if reply.Plan, refusal = r.survey().Resolve(request); refusal != nil {
+			reply = operator.PlanReply{Refusal: refusal.Error()}
+			return nil
+		}
+		if err := r.deferTo(ctx, request); err != nil {
+			return err
+		}
+		return r.commitPlan(ctx, reply.Plan)
+	})
+	return reply, err
+}
+
+// PlanEntry returns the entry that replaces a group's plan.
+func PlanEntry(plan mover.Plan) []byte {
+	e := entry.Entry{Kind: entry.Plan}
+	if plan != (mover.Plan{}) {
+		e.Payload, _ = json.Marshal(plan) // a struct of strings
+	}
+	return e.Encode()
+}
+
+func (r *Reconciler) commitPlan(ctx context.Context, plan mover.Plan) error {
+	if err := r.cfg.Leader.Propose(PlanEntry(plan)); err != nil {
+		return err
+	}
+	return r.cfg.Changed.Until(ctx, func() bool { return r.cfg.Store.Plan() == plan })
+}
+
+// extendLog lets the log grow as far as every member's disk allows while a lost copy cannot be
+// replaced, and afterwards until the log has been truncated.
+func (r *Reconciler) extendLog(ctx context.Context, g mover.Group) {
+	space, known := r.cfg.Space, r.cannotRepair
+	if r.cannotRepair = g.CannotRepair(); !r.cannotRepair && !space.PastUsualLimit() {
+		space.LimitLogTo(0)
+		return
+	}
+	if r.cannotRepair && !known {
+		r.cfg.Record("copy-irreplaceable", "a full copy is lost, and no other node can take one; "+
+			"writes go on until the log fills a member's disk, so bring the copy back or add a node with room")
+	}
+	capacity := int64(math.MaxInt64 / 2)
+	for _, n := range g.Nodes {
+		if n.Member && n.Down == 0 {
+			report := r.ask(ctx, n.Name)
+			if !report.Running {
+				return // the last extension stands
+			}
+			capacity = min(capacity, diskspace.LogCapacity(report.LogBytes, report.FreeBytes))
+		}
+	}
+	space.LimitLogTo(capacity)
+}

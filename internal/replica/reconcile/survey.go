@@ -1,0 +1,174 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// A node is asked about itself again after reportTTL, if it still matters. If
+	// not, what it said is forgotten after reportMemory.
+	reportTTL    = 3 * time.Second
+	reportMemory = time.Minute
+	// indexingReportTTL is shorter, because a handover may be waiting for the index.
+	indexingReportTTL = 500 * time.Millisecond
+	// avoidFor is how long a node that is up, but whose member would not run, is passed over.
+	avoidFor = time.Minute
+)
+
+// Facts is what a leader knows of its group without asking anybody.
+type Facts struct {
+	Self       id.Node
+	Spec       *spec.Spec
+	Plan       mover.Plan
+	StateBytes int64
+	LogFilling bool
+	Members    []driver.MemberStatus
+	// Nodes is the whole cluster.
+	Nodes   []catalog.Node
+	Revoked func(id.Node) bool
+	Peers   interface {
+		Alive(id.Node) bool
+		RTT(id.Node) time.Duration
+	}
+}
+
+// Surveyor turns facts, and its memory of earlier ones, into what the mover needs to
+// know. It does no I/O and reads no clock, and is not safe for concurrent use.
+type Surveyor struct {
+	// DownSince must be set, and should last for a whole term, even if the leader sleeps.
+	DownSince map[id.Node]time.Time
+
+	avoidedAt       map[id.Node]time.Time
+	reports         map[id.Node]datedReport
+	transferee      id.Node
+	transfereeSince time.Time
+}
+
+type datedReport struct {
+	status.Report
+	askedAt  time.Time
+	answered bool
+}
+
+func (r datedReport) overdue(now time.Time) bool {
+	age := now.Sub(r.askedAt)
+	return age >= reportTTL || r.Indexing && age >= indexingReportTTL
+}
+
+// Survey describes the group.
+func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
+	g := mover.Group{F: f.Spec.F, MaxCopies: f.Spec.Copies, Primary: f.Self, Plan: f.Plan, LogFilling: f.LogFilling, Nodes: s.nodes(now, f)}
+	for i := range g.Nodes {
+		n := &g.Nodes[i]
+		n.RTT = f.Peers.RTT(n.Name)
+		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
+			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
+			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
+		}
+	}
+	s.describeTransferee(now, &g)
+	g.LevelSites()
+	g.UseTightDisks()
+	return g
+}
+
+// nodes lists the members, and the nodes that could become one.
+func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
+	for _, m := range f.Members {
+		nodes = append(nodes, mover.Node{
+			Name: m.Node, Site: m.Site, Down: s.downFor(now, m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
+			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
+			Returning: m.Returning, Draining: f.Revoked(m.Node), // it will not be back
+		})
+	}
+	for _, n := range f.Nodes {
+		i := slices.IndexFunc(nodes, func(known mover.Node) bool { return known.Name == n.Name })
+		if i >= 0 {
+			nodes[i].Draining = n.Draining || !f.Spec.AllowsSite(n.Site)
+		} else if f.Spec.AllowsSite(n.Site) {
+			up := f.Peers.Alive(n.Name) && now.Sub(s.avoidedAt[n.Name]) >= avoidFor
+			nodes = append(nodes, mover.Node{
+				Name: n.Name, Site: n.Site, Down: s.downFor(now, n.Name, up), Draining: n.Draining, Rank: mover.Rank(f.Spec.Name, n.Name, n.Weight()),
+			})
+		}
+	}
+	return nodes
+}
+
+func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group) {
+	transferee, ready := g.Transferee()
+	if !ready {
+		// One that lags for a moment does not begin its wait again.
+		if transferee.Name != s.transferee {
+			s.transferee = ""
+		}
+		return
+	}
+	r := s.reports[transferee.Name]
+	if g.TransfereeCold = r.answered && r.Indexing; g.TransfereeCold || transferee.Name != s.transferee {
+		s.transferee, s.transfereeSince = transferee.Name, now
+	}
+	g.TransfereeWaited = now.Sub(s.transfereeSince)
+	for i := range g.Nodes {
+		n := &g.Nodes[i]
+		if n.TransfereeRTT = r.RTTs[n.Name]; n.TransfereeRTT == 0 && n.Name != transferee.Name {
+			n.TransfereeRTT = transferee.RTT + n.RTT // the most that it is likely to be
+		}
+	}
+}
+
+func (s *Surveyor) downFor(now time.Time, node id.Node, up bool) time.Duration {
+	if up {
+		delete(s.DownSince, node)
+		return 0
+	}
+	if _, known := s.DownSince[node]; !known {
+		s.DownSince[node] = now
+	}
+	return max(now.Sub(s.DownSince[node]), 1)
+}
+
+// ToAsk returns a node whose report is overdue and could change a step, if there is one.
+func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive func(id.Node) bool) (id.Node, bool) {
+	transferee, handingOver := g.Transferee()
+	for _, n := range g.Nodes {
+		r := s.reports[n.Name]
+		matters := step.Action == mover.AddCopy && n.Name == step.Node.Name ||
+			step.Action == mover.Wait && n.Full && !n.HasCopy ||
+			handingOver && n.Name == transferee.Name && (!r.answered || r.Indexing)
+		if matters && alive(n.Name) && r.overdue(now) {
+			return n.Name, true
+		}
+	}
+	return "", false
+}
+
+// Heard takes in the outcome of asking a node.
+func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answered bool) {
+	if s.reports == nil {
+		s.reports = map[id.Node]datedReport{}
+	}
+	s.reports[node] = datedReport{report, now, answered}
+}
+
+// Removing keeps a node that is alive, but whose member would not run, from being chosen again at once.
+func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
+	if s.avoidedAt == nil {
+		s.avoidedAt = map[id.Node]time.Time{}
+	}
+	if alive && n.Down >= mover.ReplaceLearnerAfter {
+		s.avoidedAt[n.Name] = now
+	}
+}
+
+// Forget drops all that nodes have said, and all that is held against them.
+func (s *Surveyor) Forget() { s.reports, s.avoidedAt = nil, nil }

@@ -1,0 +1,175 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/state/capture"
+)
+
+const (
+	// maxAttempts ends a release that takes down each leader that tries it.
+	maxAttempts = 5
+	retryDelay  = time.Second
+)
+
+// Run carries out each pending release, whichever leader accepted it, until its context ends.
+func (r *Rollout) Run() {
+	var pending release.Release
+	var last error
+	isPending := func() (ok bool) { pending, ok = r.history().Pending(); return ok }
+	for r.ctx.Err() == nil && r.cfg.Changed.Until(r.ctx, isPending) == nil {
+		if last = r.conclude(pending, last); last != nil && r.ctx.Err() == nil {
+			r.cfg.Sandbox.Logger.Info("an attempt at a release was interrupted", "release", pending.Number, "error", last)
+			notify.Sleep(r.ctx, retryDelay)
+		}
+	}
+}
+
+// conclude makes one attempt at a release, and returns nil if the history then has it
+// as current or as failed. last is how the attempt before ended, if that is known.
+func (r *Rollout) conclude(pending release.Release, last error) error {
+	defer r.phase.Store(nil)
+	defer r.cfg.Engage()()
+	var err error
+	if pending.Attempts < maxAttempts {
+		err = r.attempt(pending)
+	} else {
+		err = &operator.AppError{Err: errors.Join(fmt.Errorf("it was interrupted %d times", pending.Attempts), last)}
+	}
+	failure, failed := errors.AsType[*operator.AppError](err)
+	if !failed || r.ctx.Err() != nil {
+		return err
+	}
+	if err := r.edit(func(h release.History) (release.History, error) {
+		return h.Fail(pending.Number, failure.Error(), failure.Output), nil
+	}); err != nil {
+		return err
+	}
+	if ended, _ := r.history().Find(pending.Number); ended.State == release.Failed {
+		r.cfg.Sandbox.Record("release-failed", fmt.Sprintf("release %d failed, so release %d goes on: %v", pending.Number, r.history().Current().Number, failure))
+	}
+	return nil
+}
+
+// attempt returns an [*operator.AppError] if the release itself is at fault.
+func (r *Rollout) attempt(pending release.Release) error {
+	if err := r.edit(func(h release.History) (release.History, error) { return h.Attempt(pending.Number), nil }); err != nil {
+		return err
+	}
+	if now, ok := r.history().Pending(); !ok || now.Number != pending.Number {
+		return nil // the last attempt's cut committed after all
+	}
+	if !pending.Unrehearsed {
+		r.enter("rehearsing on a private copy of the state", "release-rehearsing", pending)
+		if err := r.rehearse(pending); err != nil {
+			return err
+		}
+	}
+	r.enter("starting the new release", "release-switching", pending)
+	if err := r.switchTo(pending); err != nil {
+		return err
+	}
+	r.cfg.Sandbox.Record("released", fmt.Sprintf("release %d (%s) is serving", pending.Number, pending.Reason))
+	return nil
+}
+
+func (r *Rollout) enter(phase, event string, pending release.Release) {
+	r.phase.Store(&phase)
+	r.cfg.Sandbox.Record(event, fmt.Sprintf("release %d: %s", pending.Number, phase))
+}
+
+// rehearse starts a release on a private view of the committed state, and throws away whatever it writes.
+func (r *Rollout) rehearse(pending release.Release) (err error) {
+	box, v := r.cfg.Sandbox, r.cfg.Store.Volume
+	launcher, err := box.Launcher(r.ctx, pending, sandbox.Rehearsal)
+	if err != nil {
+		return err
+	}
+	var output app.Output
+	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
+	// A volume has one quota for all its views, and the rehearsal must have what its own spec asks for.
+	quota := r.history().Current().Spec.Resources.DiskBytes
+	if wanted := pending.Spec.Resources.DiskBytes; quota > 0 && (wanted == 0 || wanted > quota) {
+		v.SetQuota(wanted)
+		defer v.SetQuota(quota)
+	}
+	view := v.View()
+	defer view.Close()
+	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{Crowded: r.cfg.Crowded})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, mount.Close()) }()
+
+	started, unhealthy := box.Platform.Start(launcher, mount)
+	if unhealthy == nil {
+		if unhealthy = started.WaitHealthy(r.ctx); unhealthy == nil {
+			unhealthy = r.cfg.Leader.Succession(pending).Judge(pending.Spec, mount.Stats())
+		}
+		if unhealthy == nil {
+			// Only a flush shows whether what it has written would fit.
+			unhealthy = mount.Cut(r.ctx, started, func() error { return nil })
+		}
+		err = started.Close()
+	}
+	if unhealthy == nil {
+		stateBytes, _, _ := view.Usage()
+		unhealthy = r.checkRoomForCut(min(int64(mount.Stats().BytesWritten), stateBytes))
+	}
+	if unhealthy != nil {
+		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(sandbox.ErrorLines)}
+	}
+	return err
+}
+
+// checkRoomForCut returns an error if some member's disk could not take a release's first cut.
+// The rehearsal's blocks are still on this node's disk, and the cut's will take their place.
+func (r *Rollout) checkRoomForCut(cutBytes int64) error {
+	if !diskspace.IsLargeCut(cutBytes) {
+		return nil
+	}
+	box := r.cfg.Sandbox
+	for _, reply := range peer.CallAll[status.Report](r.ctx, box.Peers, r.cfg.Members(), status.Method, box.Service) {
+		needed := diskspace.ForLargeCut(cutBytes, reply.Value.Group.HasCopy && reply.Node != box.Peers.Self())
+		if reply.Err == nil && reply.Value.FreeBytes < needed {
+			return fmt.Errorf("it wrote %d MiB before it was healthy, which must commit as a whole; for that %s needs %d MiB of free disk, and has %d MiB "+
+				"(make room there, or use --skip-rehearsal if the data compresses well)", cutBytes>>20, reply.Node, needed>>20, reply.Value.FreeBytes>>20)
+		}
+	}
+	return nil
+}
+
+// switchTo returns nil once a release's first cut has committed.
+func (r *Rollout) switchTo(pending release.Release) (err error) {
+	var output app.Output
+	running, ended := context.WithCancelCause(r.ctx)
+	defer ended(nil)
+	trial := &leader.Trial{Release: pending, Succession: r.cfg.Leader.Succession(pending), Output: output.From(sandbox.Primary), Ended: ended}
+	// The last attempt to drain waits for as long as a write may take.
+	for _, timeout := range append(leader.DrainTimeouts[:], r.history().Current().Spec.Limits.RequestTimeout+commitTimeout) {
+		if err = r.cfg.Leader.Replace(r.ctx, trial, timeout); !errors.Is(err, leader.ErrUndrained) {
+			break
+		}
+	}
+	if err == nil {
+		err = r.cfg.Changed.Until(running, func() bool { return r.history().Current().Number == pending.Number })
+	}
+	if failure, ok := errors.AsType[*primary.UnprovenError](err); ok {
+		return &operator.AppError{Err: failure.Err, Output: output.Tail(sandbox.ErrorLines)}
+	}
+	return err
+}

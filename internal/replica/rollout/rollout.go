@@ -1,0 +1,203 @@
+// Package rollout takes a service from one release to the next, on its leader:
+//
+//  1. The image goes to the members, and the release into the history as pending.
+//     From then on any leader will finish the deploy.
+//  2. The release is rehearsed on a private view, while the old one serves.
+//  3. The old primary is drained and stopped, and the new one has a trial start. Its
+//     first cut holds all that it wrote until it was healthy, and the history in which
+//     it is current (I12). If there is no such cut, the old release goes on.
+//
+// It has no goroutine but the caller's of [Rollout.Run].
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// MethodStage gives a member a [StageRequest].
+const MethodStage = "replica.stage"
+
+const (
+	// stageTimeout bounds the sending of an image to the members.
+	stageTimeout = 15 * time.Minute
+	// commitTimeout bounds a change to the catalog or the log.
+	commitTimeout = 10 * time.Second
+)
+
+// StageRequest asks a member to fetch the image of a release that is about to be deployed.
+type StageRequest struct {
+	Service id.Service
+	Digest  string
+	From    id.Node
+}
+
+// Leader is the service's leader. See [leader.Leader].
+type Leader interface {
+	Confirm(ctx context.Context) error
+	Amend(ctx context.Context, edit func(head *volume.View) error) error
+	Succession(pending release.Release) statecheck.Succession
+	Replace(ctx context.Context, next *leader.Trial, drainTimeout time.Duration) error
+}
+
+// Catalog is the node's mirror of the catalog.
+type Catalog interface {
+	Service(name string) (catalog.Service, bool)
+	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
+}
+
+// Config is what a Rollout works with.
+type Config struct {
+	Leader  Leader
+	Store   *store.Store
+	Sandbox *sandbox.Sandbox
+	Catalog Catalog
+	// Members returns the nodes of the group.
+	Members func() []id.Node
+	// Crowded reports whether a state of that size must stop growing, for the node's sake.
+	Crowded func(stateBytes int64) bool
+	// Engage keeps the member awake until done is called.
+	Engage func() (done func())
+	// Changed is broadcast when the release history changes. The Rollout broadcasts it when Publish has work.
+	Changed *notify.Signal
+}
+
+// Rollout carries out one leader's deploys. It is safe for concurrent use.
+type Rollout struct {
+	cfg Config
+	ctx context.Context
+
+	// Requests, edits of the history and publications are each made one at a time. accepting is taken first.
+	accepting, editing, publishing turn
+	// intended is the history that a request is about to commit, if any.
+	intended atomic.Pointer[release.History]
+	phase    atomic.Pointer[string]
+}
+
+// turn is a lock that may be held across calls to other nodes.
+type turn chan struct{}
+
+func (t turn) take() (done func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}
+
+// New returns a Rollout that lasts until ctx ends.
+func New(ctx context.Context, cfg Config) *Rollout {
+	return &Rollout{cfg: cfg, ctx: ctx, accepting: make(turn, 1), editing: make(turn, 1), publishing: make(turn, 1)}
+}
+
+func (r *Rollout) history() release.History { return r.cfg.Store.Releases().History }
+
+// Phase says how far the pending release has come, if there is one.
+func (r *Rollout) Phase() string {
+	if phase := r.phase.Load(); phase != nil {
+		return *phase
+	}
+	return ""
+}
+
+// Accept returns the release that grants a request, once it is in the committed history.
+// imageAt is a node that has the image. It goes on even if whoever asked does not wait.
+func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Release, error) {
+	defer r.accepting.take()()
+	defer r.cfg.Engage()()
+	// A deposed leader must not call a request unchanged, or refuse it, by an old history.
+	if err := r.cfg.Leader.Confirm(r.ctx); err != nil {
+		return release.Release{}, err
+	}
+	now, history := time.Now(), r.history()
+	intended, next, err := history.Begin(request, now)
+	if err != nil || len(intended) == len(history) {
+		return next, err
+	}
+	if used, quota := r.cfg.Store.Stats().StateBytes, next.Spec.Resources.DiskBytes; quota > 0 && used > quota {
+		return next, release.Refusef("the state takes %s, which is more than resources.disk would allow", spec.FormatSize(used))
+	}
+
+	// Publishing first claims the release's hosts, and keeps its image from being pruned.
+	r.intended.Store(&intended)
+	defer func() { r.intended.Store(nil); r.cfg.Changed.Broadcast() }()
+	if err := r.Publish(r.ctx); errors.Is(err, catalog.ErrConflict) {
+		return next, release.Refusal(err.Error())
+	} else if err != nil {
+		return next, err
+	}
+	if err := r.stage(next, imageAt); err != nil {
+		return next, err
+	}
+	err = r.edit(func(h release.History) (_ release.History, err error) {
+		h, next, err = h.Begin(request, now)
+		return h, err
+	})
+	if err == nil {
+		r.cfg.Sandbox.Record("release-begun", fmt.Sprintf("release %d (%s) will run the image %s", next.Number, next.Reason, next.ImageDigest))
+	}
+	return next, err
+}
+
+// Publish tells the catalog, and so the gateways, what the release history says.
+func (r *Rollout) Publish(ctx context.Context) error {
+	defer r.publishing.take()()
+	service, intended, history := r.cfg.Sandbox.Service, r.intended.Load(), r.history()
+	if intended != nil && newest(*intended) > newest(history) {
+		history = *intended
+	}
+	current := history.Current()
+	pending, _ := history.Pending()
+	published := catalog.Publication{
+		Release: current.Number, Spec: current.Spec, ImageDigest: current.ImageDigest, ReservedHosts: pending.Spec.Hosts,
+		KeptImages: slices.DeleteFunc(history.Images(), func(digest string) bool { return digest == current.ImageDigest }),
+	}
+	if record, _ := r.cfg.Catalog.Service(service.Name); record.Shows(published) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	if err := r.cfg.Leader.Confirm(ctx); err != nil {
+		return err
+	}
+	return r.cfg.Catalog.PublishRelease(ctx, service, published)
+}
+
+func newest(h release.History) id.Release { return h[len(h)-1].Number }
+
+// stage has every member that is up fetch the image. Witnesses count, so that the
+// image survives the loss of f members whenever the history that names it does.
+func (r *Rollout) stage(next release.Release, from id.Node) error {
+	ctx, cancel := context.WithTimeout(r.ctx, stageTimeout)
+	defer cancel()
+	members, box := r.cfg.Members(), r.cfg.Sandbox
+	var failures []error
+	for _, reply := range peer.CallAll[struct{}](ctx, box.Peers, members, MethodStage, StageRequest{box.Service, next.ImageDigest, from}) {
+		if reply.Err != nil {
+			failures = append(failures, reply.Err)
+		}
+	}
+	if holders := len(members) - len(failures); holders <= next.Spec.F {
+		return fmt.Errorf("only %d members could fetch the image, and %d must: %w", holders, next.Spec.F+1, errors.Join(failures...))
+	}
+	return nil
+}
+
+// edit commits a change to the release history.
+func (r *Rollout) edit(change func(release.History) (release.History, error)) error {
+	defer r.editing.take()()
+	return r.cfg.Leader.Amend(r.ctx, func(head *volume.View) error { return release.Edit(head, change) })
+}

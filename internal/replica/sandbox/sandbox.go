@@ -1,0 +1,163 @@
+// Package sandbox gives a service's containers what they need on one node: an image,
+// secrets, a mount for their state, and a place for their output.
+//
+// A [Platform] is the only way by which a leader reaches the kernel, so tests can
+// run whole hosts without one. The package starts no goroutines.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// MethodImage opens a stream whose subject is a digest, and whose content is that image.
+const MethodImage = "replica.image"
+
+// The kinds of container, as a service's log names them.
+const (
+	Primary   = "primary"
+	Reader    = "reader"
+	Rehearsal = "rehearsal"
+)
+
+// ErrorLines is how much of an app's output goes with the report of its failure.
+const ErrorLines = 20
+
+// Mount is a view of a volume as a directory. See [capture.Mount].
+type Mount interface {
+	primary.Mount
+	Dir() string
+	HeldFor() time.Duration
+	Stats() capture.Stats
+	Close() error
+}
+
+// Platform makes mounts and starts containers.
+type Platform interface {
+	Mount(dir string, view *volume.View, options capture.Options) (Mount, error)
+	Start(launcher app.Launcher, state Mount) (statecheck.App, error)
+}
+
+// Linux is the real Platform.
+type Linux struct{}
+
+// Mount implements [Platform].
+func (Linux) Mount(dir string, view *volume.View, options capture.Options) (Mount, error) {
+	return capture.New(dir, view, options)
+}
+
+// Start implements [Platform].
+func (Linux) Start(launcher app.Launcher, state Mount) (statecheck.App, error) {
+	return launcher.Start(state.Dir())
+}
+
+// Images is a node's images. See [image.Store].
+type Images interface {
+	Get(digest string) (*image.Image, error)
+	Put(digest string, pack io.Reader) error
+	Open(digest string) (*os.File, error)
+	Doubt(digest string) (damaged bool)
+}
+
+// Sandbox serves one service on one node. It is safe for concurrent use.
+type Sandbox struct {
+	Service id.Service
+	// Dir is for the service's mounts.
+	Dir      string
+	Platform Platform
+	Runtime  *container.Runtime
+	Images   Images
+	Spool    *exchange.Spool
+	Vault    *release.Vault
+	Peers    *peer.Mesh
+	// ImageSources returns the nodes to ask for an image, the likeliest first.
+	ImageSources func() []id.Node
+	// Creating reports whether the service's first deploy is under way.
+	Creating func() bool
+	Record   func(kind, message string)
+	Logger   *slog.Logger
+
+	// Output holds what the service's containers have printed lately.
+	Output app.Output
+}
+
+// Mount mounts a view for a kind of container.
+func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options) (Mount, error) {
+	options.Logger = s.Logger
+	return s.Platform.Mount(filepath.Join(s.Dir, kind), view, options)
+}
+
+// BareLauncher returns a launcher that still lacks the release's image and secrets.
+func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
+	return app.Launcher{
+		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Spool: s.Spool,
+		Output: s.Output.From(kind), Primary: kind == Primary,
+	}
+}
+
+// Launcher returns the means to start a release, and fetches its image if need be.
+func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) (l app.Launcher, err error) {
+	l = s.BareLauncher(r, kind)
+	l.Untried = kind != Reader && (r.State == release.Pending || s.Creating())
+	if l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets); err == nil {
+		l.Image, err = s.Image(ctx, r.ImageDigest)
+	}
+	return l, err
+}
+
+// Image returns an image. If this node lacks it, it asks the likely nodes first.
+func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (*image.Image, error) {
+	img, err := s.Images.Get(digest)
+	if !errors.Is(err, image.ErrNotFound) {
+		return img, err
+	}
+	sources := append(likely, s.ImageSources()...)
+	for i, source := range sources {
+		if source == s.Peers.Self() || slices.Index(sources, source) < i || ctx.Err() != nil {
+			continue
+		}
+		if err = s.fetchImage(ctx, source, digest); err == nil {
+			return s.Images.Get(digest)
+		}
+	}
+	return nil, fmt.Errorf("fetch the image from another node: %w", err)
+}
+
+func (s *Sandbox) fetchImage(ctx context.Context, source id.Node, digest string) error {
+	stream, err := s.Peers.StreamAbout(ctx, source, MethodImage, digest)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }() // Put has checked all that was read
+	return s.Images.Put(digest, stream)
+}
+
+// CheckImage reads an image again, and restores it if it has changed on the disk.
+func (s *Sandbox) CheckImage(ctx context.Context, digest string) {
+	if !s.Images.Doubt(digest) {
+		return
+	}
+	s.Record("image-damaged", "the app's image has changed on this node's disk, and is being restored")
+	if _, err := s.Image(ctx, digest); err != nil {
+		s.Logger.Warn("restoring the image", "error", err)
+	}
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// checkpointInterval bounds the log that a restarted member must replay.
+	checkpointInterval = 5 * time.Second
+	checkpointPoll     = 100 * time.Millisecond
+	// The volume remembers which blocks have changed in the last one or two recentPeriods, to warm a new primary's cache.
+	recentPeriod = 2 * time.Minute
+
+	// The scrub reads scrubStepBytes in each ScrubStepInterval. Between passes it
+	// rests for as long as the last one took, and at least for ScrubRest.
+	scrubStepBytes    = 4 << 20
+	ScrubStepInterval = 250 * time.Millisecond
+	ScrubRest         = 15 * time.Second
+)
+
+func (s *Store) maintain(equipped id.Release) {
+	for _, work := range []func() error{
+		s.keepCheckpointing, s.keepScrubbing, s.buildIndex, s.watchVolume,
+		func() error { return s.keepReaderEquipped(equipped) },
+	} {
+		s.goroutines.Go(func() {
+			if err := work(); err != nil && s.ctx.Err() == nil {
+				s.cfg.Fail(err)
+			}
+		})
+	}
+}
+
+func (s *Store) watchVolume() error {
+	select {
+	case <-s.Volume.Failed():
+		return s.Volume.Err()
+	case <-s.ctx.Done():
+		return nil
+	}
+}
+
+func (s *Store) buildIndex() error {
+	if !s.cfg.AwaitAwake(s.ctx) {
+		return nil
+	}
+	s.indexing.Store(true)
+	defer s.indexing.Store(false)
+	return s.Encoder.BuildIndex(s.ctx)
+}
+
+// Checkpoint makes the committed version durable, tells the group, and returns the log's mark for it.
+func (s *Store) Checkpoint() (mark []byte, err error) {
+	if mark, err = s.follower.Checkpoint(); err == nil {
+		s.cfg.Checkpointed(mark)
+	}
+	return mark, err
+}
+
+// keepCheckpointing has no timer while nothing is committed.
+func (s *Store) keepCheckpointing() error {
+	for changed, aged := s.committed.Wait(), time.Now(); ; {
+		var reclaim <-chan time.Time
+		if s.bloated() {
+			reclaim = time.After(checkpointInterval)
+		}
+		select {
+		case <-changed:
+		case <-reclaim:
+		case <-s.ctx.Done():
+			return nil
+		}
+		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.Stats().CheckpointDue; {
+			if !notify.Sleep(s.ctx, checkpointPoll) {
+				return nil
+			}
+		}
+		if time.Since(aged) >= recentPeriod {
+			aged = time.Now()
+			s.Volume.Age()
+		}
+		changed = s.committed.Wait()
+		if _, err := s.Checkpoint(); errors.Is(err, syscall.ENOSPC) && s.Volume.Err() == nil {
+			// The last checkpoint still stands, and so does the log since. Try again.
+			s.committed.Broadcast()
+			notify.Sleep(s.ctx, time.Second)
+		} else if err != nil {
+			return fmt.Errorf("checkpoint: %w", err)
+		}
+	}
+}
+
+// bloated reports whether the volume takes much more disk than its files need.
+// Old versions hold that space until their views close, and a checkpoint then gives it back.
+func (s *Store) bloated() bool {
+	const negligibleBytes = 16 << 20
+	stats := s.Stats()
+	return stats.DiskBytes > (stats.StateBytes+stats.SystemBytes)*9/8+negligibleBytes
+}
+
+// keepScrubbing pauses while the member sleeps. The host scrubs sleeping members, one at a time.
+func (s *Store) keepScrubbing() error {
+	for rest := ScrubStepInterval; s.cfg.AwaitAwake(s.ctx) && notify.Sleep(s.ctx, rest); {
+		began := time.Now()
+		s.Scrub(s.ctx)
+		rest = max(ScrubRest, time.Since(began))
+	}
+	return nil
+}
+
+// Scrub reads the whole volume once, to find damage in the blocks that nothing else reads (I5).
+func (s *Store) Scrub(ctx context.Context) {
+	for {
+		wrapped, err := s.Volume.Scrub(scrubStepBytes)
+		if err != nil && s.ctx.Err() == nil {
+			s.cfg.Fail(fmt.Errorf("scrub: %w", err))
+		}
+		if err != nil || wrapped || !notify.Sleep(ctx, ScrubStepInterval) {
+			return
+		}
+	}
+}

@@ -1,0 +1,254 @@
+// Package store is a member's full copy while it is open: the volume, the follower
+// that applies the log to it, the encoder, the reader, and the release history.
+//
+// It keeps these invariants:
+//
+//   - The follower is used by one goroutine at a time, under the Store's lock. So a
+//     primary starts and stops between two entries, never during one.
+//   - The reader is shown only committed versions, and only with the release that
+//     the version names (I12).
+//   - Whatever makes the volume unusable is reported to [Config.Fail] (I5).
+//
+// A Store owns the goroutines that take checkpoints, scrub the volume, build the
+// encoder's index and fetch the reader's image. They have ended when Close returns.
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/state/patch"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// ErrClosed reports the use of a Store that has been closed.
+var ErrClosed = errors.New("the copy has been closed")
+
+// Config is what a Store works with.
+type Config struct {
+	Sandbox *sandbox.Sandbox
+	// Log is the member's, and HasCopy asks the group whether it still counts this copy.
+	Log     *wal.Log
+	HasCopy func() bool
+	// PublishedRelease is the newest that the catalog knows of.
+	PublishedRelease id.Release
+	// AwaitAwake reports whether the member was awake before ctx ended.
+	AwaitAwake func(ctx context.Context) bool
+	// Checkpointed is told the log's mark for each checkpoint.
+	Checkpointed func(mark []byte)
+	// OnReleases is told each new release history, with the Store locked.
+	OnReleases func(*Releases)
+	// Fail is told why the copy cannot go on. It must not block.
+	Fail func(error)
+}
+
+// Primary is told of the entries that it proposed, as they commit.
+type Primary interface {
+	Committed(entryBytes int, version id.Version)
+}
+
+// Store is an open copy. It is safe for concurrent use.
+type Store struct {
+	Volume  *volume.Volume
+	Encoder *patch.Encoder
+	Reader  *reader.Reader
+
+	cfg        Config
+	ctx        context.Context // ends at Close
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	mu       sync.Mutex
+	follower *follow.Follower
+	applied  id.Index
+	primary  Primary
+	pins     map[string]*volume.View
+
+	// version is the committed one, and quietVersion the last at which no write request was running.
+	version, quietVersion atomic.Uint64
+	releases              atomic.Pointer[Releases]
+	retired, indexing     atomic.Bool
+	// committed is broadcast after each entry, and released when releases changes.
+	committed, released notify.Signal
+}
+
+// New takes ownership of v, even if it fails. Fetching and checking an image takes
+// too long to leave for a failover, so it returns only once this node has the image.
+func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
+	follower, err := follow.New(v)
+	if err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	box := cfg.Sandbox
+	s := &Store{
+		cfg: cfg, Volume: v, follower: follower, pins: map[string]*volume.View{},
+		Encoder: patch.NewEncoder(v, patch.Options{Logger: box.Logger}),
+		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Logger: box.Logger, OnEvent: box.Record}),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	// Any full copy may be the next primary, which must not start with a cold index.
+	follower.Warm(s.Encoder)
+	if err := s.publish(); err != nil {
+		return nil, errors.Join(err, s.Close(false))
+	}
+	// The image of a release that the copy is about to leave behind may be gone for good.
+	var equipped id.Release
+	if cfg.PublishedRelease <= s.Releases().Current.Number {
+		if equipped, err = s.equipReader(ctx); err != nil {
+			return nil, errors.Join(err, s.Close(false))
+		}
+	}
+	s.maintain(equipped)
+	return s, nil
+}
+
+// Close ends all use of the volume. Without a checkpoint, the next Store must replay the log since the last.
+func (s *Store) Close(checkpoint bool) (err error) {
+	s.mu.Lock()
+	s.cancel(ErrClosed)
+	s.mu.Unlock()
+	s.goroutines.Wait()
+	if checkpoint {
+		_, err = s.follower.Checkpoint()
+	}
+	s.Reader.Close()
+	s.follower.Reset()
+	s.Encoder.Close()
+	return errors.Join(err, s.Volume.Close())
+}
+
+// Apply applies the next committed entry, and returns its kind.
+func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return 0, ErrClosed
+	}
+	e, err := s.follower.Apply(committed.Term, committed.Data, committed.Mark)
+	if err != nil {
+		return 0, err
+	}
+	s.applied = committed.Index
+	switch e.Kind {
+	case entry.Part, entry.Report:
+		if !s.follower.MidCut() {
+			if err := s.publish(); err != nil {
+				return 0, err
+			}
+		}
+		if s.primary != nil {
+			s.primary.Committed(len(committed.Data), s.follower.Version())
+		}
+	case entry.Verify:
+		s.pin(string(e.Payload))
+	case entry.Tombstone:
+		s.retired.Store(true)
+	case entry.Barrier, entry.Plan, entry.Placement:
+	}
+	s.committed.Broadcast()
+	return e.Kind, nil
+}
+
+// publish makes the committed version known to readers. The caller holds mu.
+func (s *Store) publish() error {
+	if err := s.loadReleases(); err != nil {
+		return err
+	}
+	version, moment := s.follower.Version(), s.follower.Moment()
+	if moment.Quiet {
+		s.quietVersion.Store(uint64(version))
+	}
+	s.version.Store(uint64(version))
+	s.Reader.Committed(version, moment.Quiet, moment.Locks)
+	return nil
+}
+
+// Speculate decodes an entry before it commits. See [driver.Config].
+func (s *Store) Speculate(previous []byte, e driver.Entry) (bool, error) {
+	return s.follower.Speculate(previous, e.Data, e.Mark)
+}
+
+// Lead gives the volume's writable view to a new primary. No entry is applied while
+// start runs. Whether or not it succeeds, the caller must call RollBack in the end.
+func (s *Store) Lead(start func(head *volume.View, quiet bool) (Primary, error)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follower.Lead()
+	head, err := s.Volume.Head()
+	if err != nil {
+		return err
+	}
+	p, err := start(head, s.follower.Moment().Quiet)
+	if err == nil {
+		s.primary = p
+	}
+	return err
+}
+
+// RollBack drops all that a primary, which must have stopped, had not committed (I4).
+func (s *Store) RollBack() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.primary = nil
+	if err := s.follower.RollBack(s.cfg.Log, s.applied, s.cfg.HasCopy); err != nil {
+		s.cfg.Fail(fmt.Errorf("go back to the committed version: %w", err))
+	}
+}
+
+// Version returns the committed version. No answer shows a later one.
+func (s *Store) Version() id.Version { return id.Version(s.version.Load()) }
+
+// Retired reports whether the service's tombstone has been applied.
+func (s *Store) Retired() bool { return s.retired.Load() }
+
+// Indexing reports whether the encoder's index is being built.
+func (s *Store) Indexing() bool { return s.indexing.Load() }
+
+// Stats describes the volume.
+func (s *Store) Stats() volume.Stats { return s.Volume.Stats() }
+
+// Mark returns the log's mark of the last entry that the volume reflects.
+func (s *Store) Mark() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.follower.Mark()
+}
+
+// Plan returns the committed plan, or none if it cannot be read.
+func (s *Store) Plan() (plan mover.Plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if json.Unmarshal(s.follower.Plan(), &plan) != nil {
+		return mover.Plan{}
+	}
+	return plan
+}
+
+// Placement returns the planner's committed memory.
+func (s *Store) Placement() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.follower.Placement()
+}
+
+// AtRest reports whether a checkpoint would hold all that the Store knows.
+func (s *Store) AtRest() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, deploying := s.Releases().History.Pending()
+	return !deploying && !s.follower.MidCut() && !s.follower.Retired() && len(s.pins) == 0
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// pinLifetime is how long a copy keeps a version for a verification that has not asked for it.
+	pinLifetime = 15 * time.Second
+	// catchUpTimeout is how long a caller waits for the copy to reach a version.
+	catchUpTimeout = 30 * time.Second
+	// quietTimeout is how long a snapshot or an export waits for running writes to finish.
+	quietTimeout = 5 * time.Second
+)
+
+var errBehind = errors.New("the copy is too far behind")
+
+// Await returns nil once reached is true, which it asks after each entry.
+func (s *Store) Await(ctx context.Context, reached func() bool) error {
+	ctx, stop := notify.Either(ctx, s.ctx)
+	defer stop()
+	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errBehind)
+	defer cancel()
+	if err := s.committed.Until(ctx, reached); err != nil {
+		return fmt.Errorf("wait for the version: %w", err)
+	}
+	return nil
+}
+
+// QuietView returns the committed version, if possible one that holds no part of an
+// unfinished write. Any other is still a state that kill -9 could have left (I1).
+func (s *Store) QuietView(ctx context.Context) (view *volume.View) {
+	ctx, cancel := context.WithTimeout(ctx, quietTimeout)
+	defer cancel()
+	if s.Await(ctx, func() bool {
+		if view = s.Volume.View(); uint64(view.Version()) == s.quietVersion.Load() {
+			return true
+		}
+		view.Close()
+		return false
+	}) != nil {
+		return s.Volume.View()
+	}
+	return view
+}
+
+// PinnedView waits for the Verify entry of that name, and returns the version at that point in the log.
+func (s *Store) PinnedView(ctx context.Context, name string) (view *volume.View, err error) {
+	err = s.Await(ctx, func() bool { view = s.unpin(name); return view != nil })
+	return view, err
+}
+
+// pin keeps the committed version for a while. The caller holds mu.
+func (s *Store) pin(name string) {
+	if s.pins[name] != nil {
+		return
+	}
+	s.pins[name] = s.Volume.View()
+	time.AfterFunc(pinLifetime, func() {
+		if view := s.unpin(name); view != nil {
+			view.Close()
+		}
+	})
+}
+
+func (s *Store) unpin(name string) *volume.View {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	view := s.pins[name]
+	delete(s.pins, name)
+	return view
+}
