@@ -11,6 +11,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
+| [Deletions](deletions.md) | Which small mechanisms for speed really pay? |
 
 | Consensus | |
 |---|---|

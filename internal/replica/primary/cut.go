@@ -68,8 +68,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 
 // waitOutBacklog keeps the gate open for a while if writes are queueing for the app.
 func (p *Primary) waitOutBacklog() {
-	waiting, brisk := p.gate.backlog()
-	p.backlogged.Store(waiting)
+	_, brisk := p.gate.backlog()
 	for began := time.Now(); brisk && time.Since(began) < backlogInterval; _, brisk = p.gate.backlog() {
 		time.Sleep(cutInterval)
 	}

@@ -14,9 +14,9 @@
 //   - A write that reached the app is running until it has a complete answer, the app
 //     has given up on it, or the container is dead.
 //
-// A Primary lasts for at most one term, and any failure ends it. It owns four
-// goroutines: one keeps the app running, one takes cuts, one encodes and proposes
-// them, so that many are in flight at once, and one lets the encoder work ahead.
+// A Primary lasts for at most one term, and any failure ends it. It owns three
+// goroutines: one keeps the app running, one takes cuts, and one encodes and proposes
+// them, so that many are in flight at once.
 package primary
 
 import (
@@ -60,7 +60,6 @@ type Mount interface {
 // Encoder turns a cut into the payloads of log entries.
 type Encoder interface {
 	Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error
-	WorkAhead(ctx context.Context, head *volume.View, wanted func() bool)
 }
 
 // App is one run of the service's container. See package app.
@@ -122,8 +121,6 @@ type Primary struct {
 	halts   chan *halt
 	// dequeued receives when the encoder has taken up a cut.
 	dequeued chan struct{}
-	// backlogged says that writes were queueing for the app before the last cut.
-	backlogged atomic.Bool
 
 	bytesWritten, bytesShipped, cuts, unquietCuts, writes atomic.Uint64
 }
@@ -154,8 +151,6 @@ func Start(cfg Config) (*Primary, error) {
 	p.goroutines.Go(func() { p.runner.run(p.ctx, &p.gate) })
 	p.goroutines.Go(func() { defer close(sealed); p.fail(p.cutLoop(sealed)) })
 	p.goroutines.Go(func() { p.shipLoop(sealed) })
-	// Working ahead costs a little CPU to save time, and a backlog needs the CPU more.
-	p.goroutines.Go(func() { cfg.Encoder.WorkAhead(p.ctx, cfg.Head, func() bool { return !p.backlogged.Load() }) })
 	return p, nil
 }
 

@@ -89,9 +89,8 @@ func (r *rig) failOver() {
 	}
 }
 
-func (r *rig) WorkAhead(context.Context, *volume.View, func() bool) {}
-func (r *rig) Trickle()                                             {}
-func (r *rig) Hold() (release func())                               { return func() {} }
+func (r *rig) Trickle()               {}
+func (r *rig) Hold() (release func()) { return func() {} }
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()

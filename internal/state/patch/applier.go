@@ -102,9 +102,7 @@ func (a *Applier) begin(parent id.Version) error {
 func (u *unfinished) add(part []byte) error {
 	ws := workspaces.Take()
 	defer workspaces.Put(ws)
-	base := u.builder.Base()
-	defer base.Close()
-	ws.source.Reset(baseOf(base))
+	ws.source.Reset(baseOf(u.builder.ReadBase))
 	defer ws.source.Reset(nil)
 	w := &ws.decoded
 	meta, err := unpack(w, part, &ws.source)

@@ -37,7 +37,6 @@ type Stats struct {
 type Encoder struct {
 	options Options
 	index   tracker
-	drafts  drafts
 
 	fallbacks atomic.Uint64
 }
@@ -71,18 +70,11 @@ func (e *Encoder) Stats() Stats {
 // error. Emit owns each part, and may block to slow the encoder down. Cuts must
 // come one at a time, in order.
 func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error {
-	drafts := e.drafts.pause()
-	defer e.drafts.resume()
 	index := e.index.follow(cut.Parent())
-	jobs := plan(cut, drafts, e.options.Workers)
+	jobs := plan(cut, e.options.Workers)
 	var changes [][]delta.Change
 	err := inOrder(len(jobs), e.options.Workers,
-		func(i int) (encoded, error) {
-			if result, ok := jobs[i].draft.await(jobs[i].Header); ok {
-				return result, nil
-			}
-			return e.encode(cut, jobs[i], index)
-		},
+		func(i int) (encoded, error) { return e.encode(cut, jobs[i], index) },
 		func(i int, result encoded) error {
 			changes = append(changes, result.changes)
 			return emit(result.part, jobs[i].Last)
@@ -97,32 +89,23 @@ func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) erro
 // job is what one part is to hold.
 type job struct {
 	Header
-	meta   []byte
-	blocks []int  // places among the cut's, in order
-	draft  *draft // of those blocks, if there is one
+	meta []byte
+	// from and to are the places of its blocks among the cut's.
+	from, to int
 }
 
 // minSharedBlocks is the fewest blocks worth a part of their own. Below it,
 // parts lose more in sources that they cannot share than they gain in time.
 const minSharedBlocks = 24
 
-// plan puts the drafts that still stand first, so that a block which has changed since is put again.
-func plan(cut *volume.Cut, drafts []*draft, workers int) (jobs []job) {
-	drafted := make([]bool, cut.Len())
-	for _, d := range drafts {
-		if places, outdated, ok := cut.Confirm(d.preview); ok {
-			jobs = append(jobs, job{blocks: places, draft: d})
-			for _, i := range places {
-				drafted[i] = !slices.Contains(outdated, i)
-			}
-		}
-	}
-	rest, meta := slices.DeleteFunc(upTo(cut.Len()), func(i int) bool { return drafted[i] }), cut.Meta()
-	count := max(1, min(workers, len(rest)/minSharedBlocks),
-		(len(rest)+delta.MaxBlocks-1)/delta.MaxBlocks, (len(meta)+metaPieceBytes-1)/metaPieceBytes)
+// plan divides a cut into parts.
+func plan(cut *volume.Cut, workers int) (jobs []job) {
+	blocks, meta := cut.Len(), cut.Meta()
+	count := max(1, min(workers, blocks/minSharedBlocks),
+		(blocks+delta.MaxBlocks-1)/delta.MaxBlocks, (len(meta)+metaPieceBytes-1)/metaPieceBytes)
 	for i := range count {
 		piece := max(0, len(meta)-(count-1-i)*metaPieceBytes) // as late as it fits
-		jobs = append(jobs, job{meta: meta[:piece], blocks: rest[len(rest)*i/count : len(rest)*(i+1)/count]})
+		jobs = append(jobs, job{meta: meta[:piece], from: blocks * i / count, to: blocks * (i + 1) / count})
 		meta = meta[piece:]
 	}
 	first, last := &jobs[0], &jobs[len(jobs)-1]
@@ -181,31 +164,22 @@ const maxIdleWorkspaces = 16
 
 var workspaces = reuse.Stack[*workspace]{Max: maxIdleWorkspaces, New: func() *workspace { return new(workspace) }}
 
-// newBlocks is a cut, or a preview of one.
-type newBlocks interface {
-	At(i int) (ino volume.Inode, n int64)
-	Block(i int, p []byte) error
-	Base() volume.Loan
-}
-
-func (e *Encoder) encode(cut newBlocks, j job, index *delta.Index) (encoded, error) {
+func (e *Encoder) encode(cut *volume.Cut, j job, index *delta.Index) (encoded, error) {
 	ws := workspaces.Take()
 	defer workspaces.Put(ws)
 	if err := ws.load(cut, j); err != nil {
 		return encoded{}, err
 	}
-	base := cut.Base()
-	defer base.Close()
-	return e.encodeWindow(ws, j, baseOf(base), index)
+	return e.encodeWindow(ws, j, baseOf(cut.ReadBase), index)
 }
 
-func (ws *workspace) load(cut newBlocks, j job) error {
-	w, size := &ws.window, len(j.blocks)*volume.BlockSize
+func (ws *workspace) load(cut *volume.Cut, j job) error {
+	w, size := &ws.window, (j.to-j.from)*volume.BlockSize
 	w.Blocks, w.Data = w.Blocks[:0], slices.Grow(w.Data[:0], size)[:size]
-	for i, place := range j.blocks {
-		ino, n := cut.At(place)
+	for i := range j.to - j.from {
+		ino, n := cut.At(j.from + i)
 		w.Blocks = append(w.Blocks, delta.Block{File: uint64(ino), Number: n})
-		if err := cut.Block(place, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
+		if err := cut.Block(j.from+i, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
 			return err
 		}
 	}

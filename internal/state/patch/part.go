@@ -2,16 +2,14 @@
 //
 // A cut becomes one or more parts of about 1 MiB at most. Each decodes from the
 // cut's parent version alone, so a backup needs no state but its volume, and the
-// parts of a large cut are made in parallel, some before it is sealed: a later part
-// may then replace a block of an earlier one. The first names the parent (I6). The
+// parts of a large cut are made in parallel. The first names the parent (I6). The
 // last carries the checksum that the volume took of the app's own bytes, so a
 // wrong delta cannot become a version (I5). Nor can it stop the backups: the
 // encoder decodes each part before it lets it go, and sends plain bytes instead
 // of one that comes back wrong.
 //
 // [Encoder.Encode] starts goroutines for a large cut, and ends them before it
-// returns. Nothing else does: the owner runs [Encoder.BuildIndex] and
-// [Encoder.WorkAhead], which likewise ends its own.
+// returns. Nothing else does: the owner runs [Encoder.BuildIndex].
 package patch
 
 import (
@@ -140,6 +138,6 @@ func unpack(w *delta.Window, part []byte, source *delta.Source) (meta []byte, er
 	return meta, err
 }
 
-func baseOf(loan volume.Loan) delta.Base {
-	return func(b delta.Block, p []byte) ([]byte, error) { return loan.Block(volume.Inode(b.File), b.Number, p) }
+func baseOf(read func(volume.Inode, int64, []byte) error) delta.Base {
+	return func(b delta.Block, p []byte) ([]byte, error) { return p, read(volume.Inode(b.File), b.Number, p) }
 }

@@ -39,16 +39,6 @@ func (t *tracker) follow(parent id.Version) *delta.Index {
 	return t.index
 }
 
-// at returns the index if version is the last that it was told of, or else nil.
-func (t *tracker) at(version id.Version) *delta.Index {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.version != version {
-		return nil
-	}
-	return t.index
-}
-
 func (t *tracker) reach(version id.Version) {
 	if !t.disabled && (t.index == nil || version > t.version) {
 		t.index, t.version, t.ready = delta.NewIndex(t.fileBlocks), version, false

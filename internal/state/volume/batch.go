@@ -1,7 +1,5 @@
 package volume
 
-import "sync"
-
 // batch is at most batchBlocks whole blocks on their way into the store. Filling
 // it is most of the work of a write, and needs no lock.
 type batch struct {
@@ -31,18 +29,4 @@ func (b *batch) empty() {
 		}
 	}
 	b.data = nil
-}
-
-// briefMutex is for a lock that a burst of goroutines each hold for a few
-// microseconds. A Mutex puts them to sleep after about one, and waking takes fifty.
-type briefMutex struct{ sync.Mutex }
-
-func (m *briefMutex) Lock() {
-	const tries = 20_000 // some twenty microseconds
-	for range tries {
-		if m.TryLock() {
-			return
-		}
-	}
-	m.Mutex.Lock()
 }

@@ -46,7 +46,6 @@ func (w *View) Seal() (*Cut, error) {
 	// The cut takes over the view's pin on the parent.
 	cut := &Cut{parent: frozen{w.volume, w.base}, own: frozen{w.volume, w.volume.pin(sealed)}}
 	w.base = sealed
-	w.unsealed.reset()
 	return cut, nil
 }
 
@@ -99,8 +98,10 @@ func (c *Cut) Block(i int, p []byte) error {
 	return c.own.ReadBlock(ino, n, p)
 }
 
-// Base returns the blocks of the parent version.
-func (c *Cut) Base() Loan { return c.parent.lend() }
+// ReadBase reads a block of the parent version.
+func (c *Cut) ReadBase(ino Inode, n int64, p []byte) error {
+	return c.parent.read(ino, n, p[:BlockSize])
+}
 
 // ReadBlock reads any block of the cut's own version.
 func (c *Cut) ReadBlock(ino Inode, n int64, p []byte) error { return c.own.ReadBlock(ino, n, p) }
@@ -133,8 +134,10 @@ func (v *Volume) Begin(parent id.Version) (*Builder, error) {
 	return &Builder{view: view, base: frozen{v, view.base}}, nil
 }
 
-// Base returns the blocks of the parent version.
-func (b *Builder) Base() Loan { return b.base.lend() }
+// ReadBase reads a block of the parent version.
+func (b *Builder) ReadBase(ino Inode, n int64, p []byte) error {
+	return b.base.read(ino, n, p[:BlockSize])
+}
 
 // ReadBlock reads a block that has been put, or else the parent's.
 func (b *Builder) ReadBlock(ino Inode, n int64, p []byte) error { return b.view.ReadBlock(ino, n, p) }

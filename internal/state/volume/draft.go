@@ -83,10 +83,10 @@ func (d *draft) setEntry(dir Inode, name string, ino Inode) {
 }
 
 // setBlock replaces one block, and takes over its slot.
-func (d *draft) setBlock(ino Inode, n int64, r ref) (changed bool) {
+func (d *draft) setBlock(ino Inode, n int64, r ref) {
 	old := d.block(ino, n)
 	if old == r {
-		return false
+		return
 	}
 	f := d.edit(ino)
 	d.trieBytes[ino.tree()] += f.blocks.setAndMeasure(d.owner, uint64(n), r)
@@ -105,7 +105,6 @@ func (d *draft) setBlock(ino Inode, n int64, r ref) (changed bool) {
 	if d.store != nil && old.slot != 0 && old != d.base.block(ino, n) {
 		d.store.free(old.slot)
 	}
-	return true
 }
 
 // remove drops a file and all that is in it.

@@ -38,14 +38,12 @@ type store struct {
 	cacheSlots int
 	maySpill   func() bool // nil means yes
 
-	mu     briefMutex                // never held for a copy
+	mu     sync.Mutex
 	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
 	last   slot                      // the highest slot ever handed out
 	used   int
 	spare  slotSet // free, and perhaps taking disk space
 	hollow slotSet // free, and taking none
-	loans  int
-	limbo  []*[BlockSize]byte // out of the cache, but perhaps on loan
 }
 
 // newStore returns a store in which, of the slots up to last, those in used are taken.
@@ -173,7 +171,7 @@ func (s *store) freeOnlyIn(gone, older, newer *state) {
 func (s *store) evict(x slot) {
 	if block := s.cache[x]; block != nil {
 		delete(s.cache, x)
-		s.recycle(block)
+		blockPool.Put(block)
 	}
 }
 
@@ -264,16 +262,10 @@ func (s *store) persist(slots []slot) error {
 // copyCached copies into p those of at most batchBlocks slots that are in the
 // cache, and replaces them with zeros.
 func (s *store) copyCached(slots []slot, p []byte) {
-	var blocks [batchBlocks]*[BlockSize]byte
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	for i, x := range slots {
-		blocks[i] = s.cache[x]
-	}
-	s.loans++
-	s.mu.Unlock()
-	defer s.endLoan()
-	for i, block := range blocks[:len(slots)] {
-		if block != nil {
+		if block := s.cache[x]; block != nil {
 			copy(blockAt(p, i), block[:])
 			slots[i] = 0
 		}

@@ -24,7 +24,7 @@ type View struct {
 	// writing makes each change atomic to Seal, and is held while a change waits
 	// for the disk. The fields below change only under both locks, so either is
 	// enough to read them, and readers never wait for that disk.
-	writing briefMutex
+	writing sync.Mutex
 	mu      sync.RWMutex
 
 	base          *snapshot
@@ -33,8 +33,6 @@ type View struct {
 	holds         map[Inode]int
 	privateSerial uint64
 	closed        bool
-
-	unsealed unsealed // guarded by mu alone
 }
 
 // newView pins base. The caller holds v.mu.

@@ -84,9 +84,7 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 	defer w.mu.Unlock()
 	before := w.draft.writtenBytes
 	for i, r := range b.refs() {
-		if w.draft.setBlock(ino, first+int64(i), r) {
-			w.unsealed.add(position{ino, first + int64(i)})
-		}
+		w.draft.setBlock(ino, first+int64(i), r)
 	}
 	if m := w.draft.file(ino).meta; minSize > m.size || w.draft.writtenBytes != before {
 		m.size = max(m.size, minSize)
