@@ -74,6 +74,7 @@ soak: can-run build
 	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
 		$(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
 		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithImpatientClients -rounds 16 -faults 15
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
