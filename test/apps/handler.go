@@ -188,6 +188,8 @@ func (h *handler) inject(fault string) (known bool) {
 		panic(http.ErrAbortHandler)
 	case "hang":
 		hang()
+	case "call-out":
+		time.Sleep(100 * time.Millisecond)
 	case "dawdle":
 		time.Sleep(time.Second)
 	case "wedge":

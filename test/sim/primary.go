@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -17,42 +16,33 @@ const (
 	confirmPoll         = 30 * time.Millisecond
 )
 
-// primary follows the protocol of package replica/primary, whose goroutines no
-// seed could schedule: run, record, seal, ship, and hold each answer until its
-// cut commits. The ledger, the volume and the encoder are the real ones.
+// primary does what the real commit pipeline says, as package replica/primary does
+// in production, but with events in place of goroutines. It makes no decision of its own.
 type primary struct {
-	r       *replica
-	n       *node
-	w       *world
-	head    *volume.View
-	app     *app
-	ledger  *ledger.Ledger
-	started time.Duration
+	r        *replica
+	n        *node
+	w        *world
+	head     *volume.View
+	app      *app
+	ledger   *ledger.Ledger
+	pipeline *pipeline.Pipeline
+	started  time.Duration
 
-	claimed  map[*request]bool
-	running  []*attempt
-	finished []*attempt // since the last cut
-	held     []batch
-	outbox   [][]byte
-
-	cutDue, shipping bool
+	steps   []func() error // that the pipeline has told, and that are not yet done
+	alarmAt time.Duration
+	cutting bool
+	// outbox has the entries to propose, with nil after the last of each cut.
+	outbox [][]byte
 }
 
 // attempt is one arrival of a request at a primary.
 type attempt struct {
 	*request
+	state pipeline.Attempt
 	// floor is how many effects had been shown to any client when it was sent.
-	floor  int
-	saw    effect
-	listed bool
-	record ledger.Record
-}
-
-// batch is the attempts that wait for one cut.
-type batch struct {
-	version  id.Version
-	empty    bool
-	attempts []*attempt
+	floor int
+	saw   effect
+	found ledger.Record
 }
 
 func newPrimary(r *replica) (*primary, error) {
@@ -60,7 +50,9 @@ func newPrimary(r *replica) (*primary, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &primary{r: r, n: r.n, w: r.w, head: head, started: r.n.now(), claimed: map[*request]bool{}}
+	p := &primary{r: r, n: r.n, w: r.w, head: head, started: r.n.now(), alarmAt: pipeline.Never}
+	// A short deadline makes for a low limit, so that requests queue.
+	p.pipeline = pipeline.New(pipeline.Config{Committed: head.Version(), RequestTimeout: pick(r.w, time.Second, time.Minute), HasReaders: r.w.oneIn(2)})
 	options := r.w.service.ledgerOptions
 	options.Random = noise{r.rng}
 	if p.ledger, err = ledger.Open(head, options); err != nil {
@@ -70,127 +62,152 @@ func newPrimary(r *replica) (*primary, error) {
 	return p, err
 }
 
-// later runs a step, unless this primary has ended by then.
-func (p *primary) later(delay time.Duration, step func() error) {
+func (p *primary) now() time.Duration { return p.n.now() - p.started }
+
+// later gives the pipeline an input, unless this primary has ended by then.
+func (p *primary) later(delay time.Duration, input func() error) {
 	p.n.later(delay, func() {
 		if p.r.primary == p {
-			p.n.check(step())
+			p.n.check(p.after(input()))
 		}
 	})
 }
 
-// serve takes an attempt. To refuse it, it does nothing: the client will try again.
-func (p *primary) serve(a *attempt) (err error) {
-	if !a.write {
-		if a.saw, err = p.app.read(); err == nil {
-			p.join(a)
+// after does all that the pipeline wants after an input, unless that has failed.
+func (p *primary) after(err error) error {
+	for err == nil && p.r.primary == p {
+		if len(p.steps) > 0 {
+			step := p.steps[0]
+			p.steps = p.steps[1:]
+			err = step()
+		} else if !p.cutting && p.pipeline.TaskAt() <= p.now() {
+			err = p.perform(p.pipeline.NextTask(p.now()))
+		} else {
+			break
 		}
-		return err
 	}
-	if p.claimed[a.request] {
-		return nil
+	at := p.pipeline.TickAt(p.now())
+	if !p.cutting {
+		at = min(at, p.pipeline.TaskAt())
 	}
-	record, err := p.ledger.Lookup(a.key)
-	switch {
-	case err != nil:
-		return err
-	case record.State != ledger.Absent && p.w.Bug != IgnoresLedger:
-		p.w.service.replayed(a, record)
-		return nil
-	case p.ledger.Full():
-		p.w.Counts["ledger full"]++
-		p.wantCut()
-		return nil
+	if at < p.alarmAt {
+		p.alarmAt = at
+		p.later(time.Duration(float64(at-p.now())/p.n.rate)+time.Microsecond, func() error {
+			if p.alarmAt == at {
+				p.alarmAt = pipeline.Never
+				p.pipeline.Tick(p.now())
+			}
+			return nil
+		})
 	}
-	p.claimed[a.request], p.running = true, append(p.running, a)
-	if a.saw, err = p.app.begin(a.number); err != nil {
-		return err
+	return err
+}
+
+func (p *primary) serve(a *attempt) error {
+	a.state = pipeline.Attempt{Write: a.write, Key: a.key, Fingerprint: a.fingerprint()}
+	a.state.Tell = func(step pipeline.Step) { p.steps = append(p.steps, func() error { return p.take(a, step) }) }
+	p.pipeline.Arrive(p.now(), &a.state)
+	if p.w.oneIn(4) { // The client hangs up.
+		p.later(p.w.upTo(300*time.Millisecond), func() error {
+			if p.pipeline.Cancel(p.now(), &a.state) {
+				p.w.Counts["cancelled"]++
+			}
+			return nil
+		})
 	}
-	p.later(p.w.upTo(a.takes), func() error { return p.finish(a) })
+	return p.after(nil)
+}
+
+// take does one step of an attempt. A client that is refused will try again.
+func (p *primary) take(a *attempt, step pipeline.Step) error {
+	switch step {
+	case pipeline.LookUp:
+		return p.lookUp(a)
+	case pipeline.Run:
+		return p.run(a)
+	case pipeline.Release:
+		p.w.service.answered(a)
+	case pipeline.Confirm:
+		p.confirm(a, p.n.now(), 0)
+	case pipeline.Replay:
+		p.w.service.replayed(a)
+	case pipeline.Refuse:
+		p.w.service.refused(a)
+	}
 	return nil
 }
 
-func (p *primary) finish(a *attempt) error {
-	a.record = ledger.Record{State: ledger.Answered, Fingerprint: a.fingerprint(), Answer: a.saw.encode()}
-	if p.w.oneIn(20) {
-		a.record.State, a.record.Answer = ledger.AnswerGone, nil
+func (p *primary) lookUp(a *attempt) (err error) {
+	if a.found, err = p.ledger.Lookup(a.key); err != nil {
+		return err
 	}
-	p.running = slices.DeleteFunc(p.running, func(other *attempt) bool { return other == a })
-	p.join(a)
-	return p.app.finish(a.saw, a.large)
+	if a.found.State == ledger.Absent && p.ledger.Full() {
+		p.w.Counts["ledger full"]++
+		p.pipeline.Cancel(p.now(), &a.state)
+		p.wantCut()
+	} else {
+		p.pipeline.LookedUp(p.now(), &a.state, a.found.State)
+	}
+	return nil
 }
 
-func (p *primary) join(a *attempt) {
-	p.finished = append(p.finished, a)
-	p.wantCut()
+func (p *primary) run(a *attempt) (err error) {
+	if !a.write {
+		a.saw, err = p.app.read()
+		p.pipeline.Finished(p.now(), &a.state, ledger.Record{})
+		return err
+	}
+	a.saw, err = p.app.begin(a.number)
+	p.later(p.w.upTo(a.takes), func() error {
+		record := ledger.Record{State: ledger.Answered, Answer: a.saw.encode()}
+		if p.w.oneIn(20) {
+			record = ledger.Record{State: ledger.AnswerGone}
+		}
+		p.pipeline.Finished(p.now(), &a.state, record)
+		return p.app.finish(a.saw, a.large)
+	})
+	return err
 }
 
 func (p *primary) wantCut() {
-	if !p.cutDue {
-		p.cutDue = true
-		p.later(p.w.upTo(20*time.Millisecond), p.cut)
-	}
+	p.later(0, func() error {
+		p.pipeline.WantCut(p.now())
+		return nil
+	})
 }
 
-func (p *primary) cut() error {
-	b := batch{attempts: p.finished}
-	p.cutDue, p.finished = false, nil
-	if err := p.record(b.attempts); err != nil {
-		return err
+// perform does a task towards a cut. A seal takes time, as a flush does, and the app goes on meanwhile.
+func (p *primary) perform(task pipeline.Task) error {
+	if task.Kind == pipeline.Seal {
+		p.cutting = true
+		p.later(p.w.upTo(20*time.Millisecond), func() error { return p.seal(task.Quiet) })
+	} else if task.Kind != pipeline.WriteLedger {
+		return nil
 	}
+	return task.WriteTo(p.ledger, p.now()*ledgerSpeed, p.head.Version()+1)
+}
+
+func (p *primary) seal(quiet bool) error {
 	cut, err := p.head.Seal()
 	if err != nil {
 		return err
 	}
-	b.version, b.empty = p.head.Version(), cut == nil
-	p.held = append(p.held, b)
-	if cut != nil {
-		defer cut.Release()
-		if err := p.encode(cut); err != nil {
-			return err
-		}
-	}
-	if p.w.Bug == AnswersEarly {
-		p.commit(b.version)
-	}
-	p.commit(p.r.follower.Version())
-	return nil
-}
-
-// record puts into the ledger every write whose effects the next cut may hold (I3).
-func (p *primary) record(finished []*attempt) error {
-	isWrite := func(a *attempt) bool { return a.write }
-	if len(p.running) == 0 && !slices.ContainsFunc(finished, isWrite) && !p.ledger.Full() {
+	p.cutting = false
+	p.pipeline.Sealed(p.now(), pipeline.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: cut != nil})
+	if cut == nil {
 		return nil
 	}
-	errs := []error{p.ledger.Tick((p.n.now()-p.started)*ledgerSpeed, p.head.Version()+1)}
-	for _, a := range p.running {
-		if !a.listed && p.w.Bug != ForgetsRunningWrites {
-			a.listed = true
-			errs = append(errs, p.ledger.Put(a.key, ledger.Record{State: ledger.Running, Fingerprint: a.fingerprint()}))
-		}
-	}
-	for _, a := range finished {
-		if a.write {
-			errs = append(errs, p.ledger.Put(a.key, a.record))
-		}
-	}
-	return errors.Join(errs...)
-}
-
-func (p *primary) encode(cut *volume.Cut) error {
-	quiet := len(p.running) == 0
+	defer cut.Release()
 	p.w.Counts[map[bool]string{true: "quiet cut", false: "unquiet cut"}[quiet]]++
-	err := p.r.encoder.Encode(cut, func(part []byte, last bool) error {
+	if len(p.outbox) == 0 {
+		p.later(0, p.ship)
+	}
+	err = p.r.encoder.Encode(cut, func(part []byte, last bool) error {
 		p.outbox = append(p.outbox, entry.Entry{Kind: entry.Part, Payload: part, Moment: entry.Moment{Quiet: last && quiet}}.Encode())
 		return nil
 	})
-	if p.r.encoder.Stats().Fallbacks > 0 {
+	if p.outbox = append(p.outbox, nil); p.r.encoder.Stats().Fallbacks > 0 {
 		p.w.failf("%s made a delta that does not decode", p.n.name)
-	}
-	if err == nil && !p.shipping {
-		p.shipping = true
-		p.later(0, p.ship)
 	}
 	return err
 }
@@ -198,8 +215,11 @@ func (p *primary) encode(cut *volume.Cut) error {
 // ship proposes one entry. It dawdles before the next, so that faults find cuts half sent.
 func (p *primary) ship() error {
 	data := p.outbox[0]
-	p.outbox = p.outbox[1:]
-	if p.shipping = len(p.outbox) > 0; p.shipping {
+	if p.outbox = p.outbox[1:]; len(p.outbox) > 0 && p.outbox[0] == nil {
+		p.outbox = p.outbox[1:]
+		p.pipeline.Shipped(p.now())
+	}
+	if len(p.outbox) > 0 {
 		p.later(p.w.upTo(100*time.Millisecond), p.ship)
 		p.w.tempt(p.n)
 	}
@@ -209,22 +229,10 @@ func (p *primary) ship() error {
 	return nil
 }
 
-// commit releases the answers that waited for a version.
+// commit tells the pipeline of a committed version. Entries are too small here for their sizes to matter.
 func (p *primary) commit(version id.Version) {
-	for ; len(p.held) > 0 && p.held[0].version <= version; p.held = p.held[1:] {
-		b := p.held[0]
-		for _, a := range b.attempts {
-			switch {
-			case a.write:
-				delete(p.claimed, a.request)
-				p.w.service.answered(a)
-			case b.empty && p.w.Bug != SkipsConfirm:
-				p.confirm(a, p.n.now(), 0)
-			default:
-				p.w.service.answered(a)
-			}
-		}
-	}
+	p.pipeline.Committed(p.now(), 0, version)
+	p.later(0, func() error { return nil })
 }
 
 // confirm releases a read that no entry vouches for, once a lease does.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -180,11 +182,9 @@ func (s *service) answered(a *attempt) {
 }
 
 // replayed judges an answer from the ledger.
-func (s *service) replayed(a *attempt, record ledger.Record) {
-	ran := a.effect != effect{}
+func (s *service) replayed(a *attempt) {
+	ran, record := a.effect != effect{}, a.found
 	switch {
-	case record.State == ledger.Stale:
-		s.w.Counts["stale key"]++
 	case !ran || record.Fingerprint != a.fingerprint():
 		s.w.failf("I2: the ledger has %+v for request %d, whose committed effect is %+v", record, a.number, a.effect)
 	case record.State == ledger.Running:
@@ -198,6 +198,16 @@ func (s *service) replayed(a *attempt, record ledger.Record) {
 		s.shown = max(s.shown, a.effect.position)
 	}
 	s.settle(a.request)
+}
+
+// refused judges a refusal. Only that of a stale key is final.
+func (s *service) refused(a *attempt) {
+	if (a.saw != effect{}) {
+		s.w.failf("request %d was refused after it had reached the app", a.number)
+	} else if errors.Is(a.state.Refusal, pipeline.ErrStaleKey) {
+		s.w.Counts["stale key"]++
+		s.settle(a.request)
+	}
 }
 
 // audit reads every byte of every copy of a group that has converged.

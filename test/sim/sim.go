@@ -1,10 +1,10 @@
 // Package sim runs one service on simulated nodes, with a simulated network,
 // clocks and disks. A run is a function of its seed alone.
 //
-// The group, the log, the volume, the codec, the follower, the ledger and the
-// mover are the real ones. What joins them in production is made of goroutines, so
-// here a model takes its place: node for the driver, replica and primary for
-// their namesakes, and app for a container.
+// The group, the log, the volume, the codec, the follower, the ledger, the commit
+// pipeline and the mover are the real ones. What joins them in production is made of
+// goroutines, so here a model takes its place: node for the driver, replica and primary
+// for their namesakes, and app for a container.
 //
 // A run founds a group, then lets faults, clients and an operator loose on it. It
 // checks I2 to I11 after every step. At the end it heals everything, and demands
@@ -58,6 +58,8 @@ type Config struct {
 	// those that it has left come back on any disk that they ever had.
 	Migrates bool
 	Bug      Bug
+	// Suspicious has followers suspect their leader far more often.
+	Suspicious bool
 	// Trace, if set, is told each fault and event.
 	Trace io.Writer
 }

@@ -92,7 +92,7 @@ func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
 func TestServiceKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	explore(t, Config{},
-		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full",
+		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full", "cancelled",
 		"quiet cut", "unquiet cut", "cut of many parts", "unfinished cut", "replayed parts", "primary failed",
 		"truncated", "copied", "drill", "damage found", "no room", "old disk", "empty disk", "disk error",
 		"replaced", "recovered", "resumed", "handover", "removed", "plan")
@@ -125,41 +125,20 @@ func TestASeedReplays(t *testing.T) {
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
-	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
-	const maxSeeds = 1000
 	for name, c := range map[string]struct {
 		bug  Bug
 		want string
 	}{
-		"AnswersEarly":         {AnswersEarly, "I2: the answer"},
-		"SkipsConfirm":         {SkipsConfirm, "linearizability"},
-		"ForgetsRunningWrites": {ForgetsRunningWrites, "I3"},
-		"IgnoresLedger":        {IgnoresLedger, "at most once"},
-		"CommitsEarly":         {CommitsEarly, "I4"},
-		"SkipsBarrier":         {SkipsBarrier, "diverged"},
-		"SkipsSyncs":           {SkipsSyncs, "I7: entry"},
-		"SkipsCheckpoints":     {SkipsCheckpoints, "cannot be rebuilt"},
-		"DriftsTooFar":         {DriftsTooFar, "I9"},
-		"SkipsInquiries":       {SkipsInquiries, "is a former member"},
+		"CommitsEarly":     {CommitsEarly, "I4"},
+		"SkipsBarrier":     {SkipsBarrier, "diverged"},
+		"SkipsSyncs":       {SkipsSyncs, "I7: entry"},
+		"SkipsCheckpoints": {SkipsCheckpoints, "cannot be rebuilt"},
+		"DriftsTooFar":     {DriftsTooFar, "I9"},
+		"SkipsInquiries":   {SkipsInquiries, "is a former member"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runs, found := errgroup.WithContext(t.Context())
-			runs.SetLimit(4)
-			first := chooseSeed(t)
-			for seed := first; seed < first+maxSeeds && found.Err() == nil; seed++ {
-				runs.Go(func() error {
-					if _, err := Run(Config{Seed: seed, Bug: c.bug, Migrates: c.bug == SkipsInquiries}); err != nil && strings.Contains(err.Error(), c.want) {
-						return err
-					}
-					return nil
-				})
-			}
-			if finding := runs.Wait(); finding != nil {
-				t.Log(finding)
-			} else {
-				t.Errorf("no run said %q", c.want)
-			}
+			findBreach(t, Config{Bug: c.bug, Migrates: c.bug == SkipsInquiries, Suspicious: c.bug == DriftsTooFar}, c.want)
 		})
 	}
 }

@@ -3,22 +3,16 @@ package primary
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
-	// cutInterval is the least time from one cut to the next. Each costs a flush,
-	// an entry and a sync at every voter, so under load answers share one.
-	cutInterval = 2 * time.Millisecond
-	// The app stands still for a flush, so a backlog clears sooner with fewer cuts.
-	backlogInterval = 20 * time.Millisecond
-	maxEncoderWait  = 20 * time.Millisecond
 	// backgroundDelay is how long writes that no answer waits for may stay uncut.
 	backgroundDelay = 50 * time.Millisecond
 	// An entry waits for room in the log for up to roomPatience. After that the
@@ -31,169 +25,87 @@ const (
 type sealedCut struct {
 	cut    *volume.Cut
 	moment entry.Moment
-	// halt, if set, stands in place of a cut.
-	halt *halt
 }
 
-// halt asks for one more cut, and then for none until resumed is closed.
-type halt struct{ proposed, resumed chan struct{} }
-
+// cutLoop does the pipeline's tasks until one fails or the Primary ends.
 func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
-	if err := p.serveProbation(); err != nil {
-		return err
-	}
-	var last time.Time
-	for {
-		h, err := p.waitForWork()
-		if err != nil {
-			return err
-		}
-		time.Sleep(time.Until(last.Add(cutInterval)))
-		p.waitOutBacklog()
-		p.waitForEncoder(sealed)
-		last = time.Now()
-		if err := p.cut(sealed); err != nil {
-			return err
-		}
-		if h != nil {
-			sealed <- sealedCut{halt: h}
-			select {
-			case <-h.resumed:
-			case <-p.ctx.Done():
-				return context.Cause(p.ctx)
+	err := p.serveProbation()
+	for finished := 0; err == nil && p.ctx.Err() == nil; {
+		var task pipeline.Task
+		p.update(func(now time.Duration) { task = p.pipeline.NextTask(now) })
+		finished += task.Finished
+		switch task.Kind {
+		case pipeline.Wait:
+			p.waitForTask()
+		case pipeline.Flush:
+			p.cfg.Mount.Trickle()
+		case pipeline.WriteLedger:
+			err = task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
+		case pipeline.Seal:
+			if err = p.cut(task, sealed); err == nil {
+				p.writes.Add(uint64(finished))
+				finished, err = 0, p.waitOutStall()
 			}
 		}
 	}
+	return err
 }
 
-// waitOutBacklog keeps the gate open for a while if writes are queueing for the app.
-func (p *Primary) waitOutBacklog() {
-	_, brisk := p.gate.backlog()
-	for began := time.Now(); brisk && time.Since(began) < backlogInterval; _, brisk = p.gate.backlog() {
-		time.Sleep(cutInterval)
+func (p *Primary) waitForTask() {
+	select {
+	case <-p.taskDue:
+	case <-p.cfg.Mount.Activity():
+		p.wantCut(backgroundDelay)
+	case <-p.ctx.Done():
 	}
 }
 
-// waitForEncoder lets answers gather for one larger cut, which is cheaper than
-// several, while the last is still queued. The gate is open, so it is brief.
-func (p *Primary) waitForEncoder(sealed chan<- sealedCut) {
-	if len(sealed) == 0 {
-		return
-	}
-	for limit := time.After(maxEncoderWait); len(sealed) > 0; {
-		select {
-		case <-p.dequeued:
-		case <-limit:
-			return
-		}
-	}
+func (p *Primary) wantCut(within time.Duration) {
+	p.update(func(now time.Duration) { p.pipeline.WantCut(now + within) })
 }
 
-// waitForWork returns when an answer waits for a cut, or a background write has waited long enough.
-func (p *Primary) waitForWork() (*halt, error) {
-	activity, busy := p.cfg.Mount.Activity(), p.gate.busy
-	var due <-chan time.Time
-	for {
-		select {
-		case h := <-p.halts:
-			return h, nil
-		case <-p.batches.wanted:
-			return nil, nil
-		case <-busy:
-			busy = nil
-			p.cfg.Mount.Trickle()
-		case <-due:
-			return nil, nil
-		case <-activity:
-			activity, due = nil, time.After(backgroundDelay)
-		case <-p.ctx.Done():
-			return nil, context.Cause(p.ctx)
-		}
-	}
-}
-
-func (p *Primary) cut(sealed chan<- sealedCut) error {
-	open := p.gate.shut()
-	defer open()
-	// These writes have finished, so the cut is sure to hold their effects.
-	var recorded []result
-	if err := p.gate.settle(func() error {
-		finished := p.batches.takeResults()
-		recorded = append(recorded, finished...)
-		return p.record(nil, finished)
-	}); err != nil {
+func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
+	if err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1); err != nil {
 		return err
 	}
-
-	// A write hands in its result before it leaves the gate. Asking in the
-	// opposite order means that none slips between the two lists.
-	running, quiet := p.gate.list(p.batches.upcoming())
-	b := p.batches.take()
-	// One that is on both must not have its result replaced.
-	running = slices.DeleteFunc(running, func(w *write) bool {
-		return slices.ContainsFunc(recorded, func(r result) bool { return r.key == w.key })
-	})
-	if err := p.record(running, b.results); err != nil {
-		return err
-	}
-	s, due, err := p.seal(quiet)
+	s, due, err := p.seal(task.Quiet)
 	if err != nil {
 		return fmt.Errorf("cut: %w", err)
 	}
-
-	p.writes.Add(uint64(len(recorded) + len(b.results)))
-	b.results, b.version, b.empty = nil, p.cfg.Head.Version(), s.cut == nil
+	made := pipeline.Sealing{Version: p.cfg.Head.Version(), Empty: s.cut == nil, Ships: due}
 	if s.cut != nil {
-		b.writtenBytes = int64(s.cut.Len()) * volume.BlockSize
+		made.WrittenBytes = int64(s.cut.Len()) * volume.BlockSize
 		p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
-		p.cuts.Add(1)
-		if !quiet {
+		if p.cuts.Add(1); !task.Quiet {
 			p.unquietCuts.Add(1)
 		}
 	}
-	p.batches.hold(b)
-	if due {
+	p.update(func(now time.Duration) { p.pipeline.Sealed(now, made) })
+	if p.progress.Broadcast(); due {
 		sealed <- s
-	}
-	if !p.batches.behind() {
-		return nil
-	}
-	// The gate holds back new writes, and this those that are running or that no request asked for.
-	defer p.cfg.Mount.Hold()()
-	return p.batches.waitForQuorum(p.ctx)
-}
-
-// record puts into the ledger every write whose effects the next cut may hold (I3).
-func (p *Primary) record(running []*write, finished []result) error {
-	if len(running)+len(finished) == 0 && !p.ledger.Full() {
-		return nil
-	}
-	if err := p.ledger.Tick(time.Since(p.started), p.cfg.Head.Version()+1); err != nil {
-		return err
-	}
-	for _, w := range running {
-		if err := p.ledger.Put(w.key, ledger.Record{State: ledger.Running, Fingerprint: w.fingerprint}); err != nil {
-			return err
-		}
-	}
-	for _, r := range finished {
-		if err := p.ledger.Put(r.key, r.record); err != nil {
-			return err
-		}
 	}
 	return nil
 }
 
+// waitOutStall holds back the writes that the gate cannot: those that are running, and those that no request asked for.
+func (p *Primary) waitOutStall() error {
+	if !p.status().Stalled {
+		return nil
+	}
+	defer p.cfg.Mount.Hold()()
+	return p.await(context.Background(), func() bool { return !p.pipeline.Status(p.now()).Stalled })
+}
+
 // seal makes the next version of the volume. due says whether there is anything to propose.
 func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
-	err = p.runner.withContainer(func(container capture.Freezer) error {
+	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}
-			// A write that died with an earlier primary would hide its version from readers until the next.
-			if due = s.cut != nil || p.cfg.Mount.LocksDue() || p.cfg.Unquiet; due {
-				p.cfg.Unquiet = false
+			// A write that ended without a change would hide its version from readers until the next.
+			if due = s.cut != nil || p.cfg.Mount.LocksDue() || quiet && p.cfg.Unquiet; due {
+				p.cfg.Unquiet = !quiet
 				s.moment = entry.Moment{Quiet: quiet, Locks: p.cfg.Mount.Locks()}
 			}
 			return nil
@@ -209,13 +121,7 @@ func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
 // because no later cut may follow a gap (I6).
 func (p *Primary) shipLoop(sealed <-chan sealedCut) {
 	for s := range sealed {
-		select {
-		case p.dequeued <- struct{}{}:
-		default:
-		}
-		if s.halt != nil {
-			close(s.halt.proposed)
-		} else if p.ctx.Err() == nil {
+		if p.ctx.Err() == nil {
 			if err := p.ship(s); err != nil {
 				p.fail(fmt.Errorf("propose a cut: %w", err))
 			}
@@ -223,6 +129,8 @@ func (p *Primary) shipLoop(sealed <-chan sealedCut) {
 		if s.cut != nil {
 			s.cut.Release()
 		}
+		p.update(p.pipeline.Shipped)
+		p.progress.Broadcast()
 	}
 }
 
@@ -246,7 +154,7 @@ func (p *Primary) propose(e entry.Entry, cutBytes *int64) error {
 		return err
 	}
 	data := e.Encode()
-	if err := p.batches.reserve(p.ctx, len(data)); err != nil {
+	if err := p.await(context.Background(), func() bool { return p.pipeline.Reserve(len(data)) }); err != nil {
 		return err
 	}
 	*cutBytes += int64(len(data))
@@ -263,29 +171,8 @@ func (p *Primary) waitForRoom(entryBytes int, cutBytes int64) error {
 		if err == nil || time.Since(began) >= roomPatience {
 			return err
 		}
-		select {
-		case <-time.After(roomPoll):
-		case <-p.ctx.Done():
-			return context.Cause(p.ctx)
+		if !notify.Sleep(p.ctx, roomPoll) {
+			return p.Err()
 		}
-	}
-}
-
-// await returns nil once b is committed.
-func (p *Primary) await(ctx context.Context, b *batch) error {
-	var err error
-	select {
-	case <-b.committed:
-		return nil
-	case <-p.ctx.Done():
-		err = context.Cause(p.ctx)
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	}
-	select {
-	case <-b.committed:
-		return nil
-	default:
-		return err
 	}
 }

@@ -1,22 +1,15 @@
 // Package primary runs a service's app on the member that leads its group, and
 // turns what the app writes into log entries.
 //
-// A write passes the gate and runs in the app. Its result then joins the next
-// cut, and its answer is held until that cut commits. A read has a gate of its own,
-// and is held in the same way, because it may have seen a write that is not yet
-// committed. These are the invariants:
+// Package pipeline decides when a request runs, when a cut is taken and when an
+// answer leaves, and its comment has the stages and the invariants. This package does
+// what the pipeline says, with the real app, mount, encoder, group and clock. It adds
+// one rule: a write that reached the app is running until the app has answered it or
+// given up on it, or the container is dead.
 //
-//   - No answer leaves before a cut begun after the app finished it is
-//     committed, or found to be empty while the group confirms the primary (I2).
-//   - The gate is shut from before a cut lists the running writes until it is
-//     sealed, and the list goes into the ledger, which is part of the cut. So no
-//     effect commits without its ID (I3).
-//   - A write that reached the app is running until it has a complete answer, the app
-//     has given up on it, or the container is dead.
-//
-// A Primary lasts for at most one term, and any failure ends it. It owns three
-// goroutines: one keeps the app running, one takes cuts, and one encodes and proposes
-// them, so that many are in flight at once.
+// A Primary lasts for at most one term, and any failure ends it. Each request is served
+// on its caller's goroutine. The Primary owns three more: one keeps the app running, one
+// takes cuts, and one encodes and proposes them.
 package primary
 
 import (
@@ -31,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -113,14 +107,16 @@ type Primary struct {
 	fail       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	runner  *runner
-	gate    gate
-	reads   readGate
-	claims  claims
-	batches *batches
-	halts   chan *halt
-	// dequeued receives when the encoder has taken up a cut.
-	dequeued chan struct{}
+	app *supervisor
+
+	// mu guards the pipeline and its timers. See [Primary.update].
+	mu       sync.Mutex
+	pipeline *pipeline.Pipeline
+	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
+	tick, task alarm
+	taskDue    chan struct{}
+	// progress is broadcast when a cut has been sealed, proposed or committed.
+	progress notify.Signal
 
 	bytesWritten, bytesShipped, cuts, unquietCuts, writes atomic.Uint64
 }
@@ -139,16 +135,17 @@ func Start(cfg Config) (*Primary, error) {
 	}
 	p := &Primary{
 		cfg: cfg, ledger: book, started: time.Now(),
-		runner:   newRunner(cfg.Launch, cfg.Report),
-		gate:     gate{busy: make(chan struct{}, 1), queue: queueing{deadline: cfg.Spec.Limits.RequestTimeout}},
-		batches:  newBatches(cfg.Head.Version()),
-		halts:    make(chan *halt),
-		dequeued: make(chan struct{}, 1),
+		pipeline: pipeline.New(pipeline.Config{
+			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
+		}),
+		taskDue: make(chan struct{}, 1),
 	}
-	p.reads.writes, p.reads.lateAfter = &p.gate, cfg.Spec.Limits.RequestTimeout/lateShare
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
-	sealed := make(chan sealedCut, maxPendingCuts)
-	p.goroutines.Go(func() { p.runner.run(p.ctx, &p.gate) })
+	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}
+	p.tick = alarm{at: pipeline.Never, ring: p.ringTick}
+	p.task = alarm{at: pipeline.Never, ring: p.ringTask}
+	sealed := make(chan sealedCut, pipeline.MaxUnshipped)
+	p.goroutines.Go(func() { p.app.run(p.ctx) })
 	p.goroutines.Go(func() { defer close(sealed); p.fail(p.cutLoop(sealed)) })
 	p.goroutines.Go(func() { p.shipLoop(sealed) })
 	return p, nil
@@ -157,14 +154,14 @@ func Start(cfg Config) (*Primary, error) {
 // Committed reports that one of the Primary's entries, of the given size, has
 // committed, and that the volume's committed version is now version.
 func (p *Primary) Committed(entryBytes int, version id.Version) {
-	p.batches.commit(entryBytes, version)
+	p.update(func(now time.Duration) { p.pipeline.Committed(now, entryBytes, version) })
+	p.progress.Broadcast()
 }
 
 // CommitTime returns how long cuts have lately taken to commit, and whether any is waiting to.
 func (p *Primary) CommitTime() (took time.Duration, committing bool) {
-	p.batches.mu.Lock()
-	defer p.batches.mu.Unlock()
-	return p.batches.commitTime, len(p.batches.pending) > 0
+	status := p.status()
+	return status.CommitTime, status.Committing
 }
 
 // Drain holds new writes, and returns once those under way have finished and
@@ -172,25 +169,8 @@ func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 // the app does not. Whether or not Drain succeeds, the caller must call resume
 // for the Primary to go on.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(p.ctx, func() { cancel(p.Err()) })()
-
-	open := p.gate.shut()
-	if err := p.gate.waitIdle(ctx); err != nil {
-		return open, err
-	}
-	h := &halt{proposed: make(chan struct{}), resumed: make(chan struct{})}
-	resume = sync.OnceFunc(func() { close(h.resumed); open() })
-	for halts := p.halts; ; halts = nil {
-		select {
-		case halts <- h:
-		case <-h.proposed:
-			return resume, p.Err()
-		case <-ctx.Done():
-			return resume, context.Cause(ctx)
-		}
-	}
+	p.update(p.pipeline.Drain)
+	return sync.OnceFunc(func() { p.update(p.pipeline.Resume) }), p.await(ctx, p.pipeline.Drained)
 }
 
 // Stop kills the app and gives up every answer that is still held.
@@ -230,24 +210,6 @@ func (p *Primary) Stats() Stats {
 		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
 		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(),
 	}
-	s.Healthy, s.AppFailures, s.AppError = p.runner.health()
+	s.Healthy, s.AppFailures, s.AppError = p.app.health()
 	return s
-}
-
-// waitUntil returns when ready, which it calls with mu held, is true.
-func waitUntil(ctx context.Context, mu *sync.Mutex, changed *notify.Signal, ready func() bool) error {
-	for {
-		mu.Lock()
-		if ready() {
-			mu.Unlock()
-			return nil
-		}
-		c := changed.Wait()
-		mu.Unlock()
-		select {
-		case <-c:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
 }

@@ -16,15 +16,15 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
-// attempt is a request under way.
-type attempt struct {
+// call is a request under way.
+type call struct {
 	done   chan struct{}
 	answer *exchange.Answer
 	err    error
 }
 
-func (r *rig) send(ctx context.Context, req *exchange.Request) *attempt {
-	a, p := &attempt{done: make(chan struct{})}, r.primary
+func (r *rig) send(ctx context.Context, req *exchange.Request) *call {
+	a, p := &call{done: make(chan struct{})}, r.primary
 	req.MaxWait = time.Minute
 	go func() {
 		defer close(a.done)
@@ -33,16 +33,16 @@ func (r *rig) send(ctx context.Context, req *exchange.Request) *attempt {
 	return a
 }
 
-func (r *rig) post(key, uri string) *attempt {
+func (r *rig) post(key, uri string) *call {
 	return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: uri, Write: true, Key: key})
 }
 
-func (r *rig) get() *attempt {
+func (r *rig) get() *call {
 	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/"})
 }
 
 // outcome lets a second pass, and then describes the attempt.
-func (a *attempt) outcome() string {
+func (a *call) outcome() string {
 	select {
 	case <-a.done:
 	case <-time.After(time.Second):
@@ -64,7 +64,7 @@ func (a *attempt) outcome() string {
 	return string(body)
 }
 
-func (r *rig) expect(a *attempt, want string) {
+func (r *rig) expect(a *call, want string) {
 	r.t.Helper()
 	if got := a.outcome(); got != want {
 		r.t.Fatalf("outcome %q (error %v), want %q", got, a.err, want)
@@ -160,7 +160,7 @@ func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 
 func TestAKeyBelongsToOneHost(t *testing.T) {
 	withRig(t, func(r *rig) {
-		post := func(key, host string) *attempt {
+		post := func(key, host string) *call {
 			return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Host: host})
 		}
 		r.expect(post("unbound", "shop"), "1")
@@ -194,7 +194,7 @@ func TestTheFingerprintWithoutAHostIsStable(t *testing.T) {
 // The first write's fingerprint has its cookie, and the next release's would not.
 func TestARetryOutlivesAChangeOfWhoTheCallerIs(t *testing.T) {
 	withRig(t, func(r *rig) {
-		post := func(key string, header http.Header) *attempt {
+		post := func(key string, header http.Header) *call {
 			return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Header: header})
 		}
 		r.expect(post("old", http.Header{"Cookie": {"login=alice"}}), "1")
@@ -204,21 +204,6 @@ func TestARetryOutlivesAChangeOfWhoTheCallerIs(t *testing.T) {
 		r.expect(post("old", http.Header{"Cookie": {"login=mallory"}}), "key-reused")
 		r.expect(post("new", http.Header{"X-User": {"alice"}}), "2")
 		r.expect(post("new", http.Header{"X-User": {"mallory"}}), "key-reused")
-	})
-}
-
-// A write hands in its result and then leaves the gate, and may lose the processor in between.
-func TestAWriteThatIsSlowToLeaveTheGateKeepsItsAnswer(t *testing.T) {
-	withRig(t, func(r *rig) {
-		p, w := r.primary, &write{key: ledger.Key{Text: "a"}}
-		if err := p.gate.enter(context.Background(), w); err != nil {
-			r.t.Fatal(err)
-		}
-		<-p.batches.join(&result{w.key, ledger.Record{State: ledger.Answered}}).committed
-		p.gate.leave(w)
-		if record, err := p.ledger.Lookup(w.key); err != nil || record.State != ledger.Answered {
-			t.Errorf("the ledger has the write in state %d: %v", record.State, err)
-		}
 	})
 }
 
@@ -247,9 +232,11 @@ func TestALargeAnswerIsGivenOnce(t *testing.T) {
 func TestAClientThatHangsUpCancelsOnlyAWriteThatHasNotBegun(t *testing.T) {
 	withRig(t, func(r *rig) {
 		ctx, hangUp := context.WithCancel(context.Background())
+		ended, end := context.WithCancel(ctx)
+		end()
 		running := r.send(ctx, &exchange.Request{URI: "/slow", Write: true, Key: "running"})
 		r.expect(running, "held")
-		open := r.primary.gate.shut()
+		open, _ := r.primary.Drain(ended) // It shuts the gate, and does not wait.
 		waiting := r.send(ctx, &exchange.Request{URI: "/", Write: true, Key: "waiting"})
 		r.expect(waiting, "held")
 		hangUp()
@@ -264,7 +251,7 @@ func TestAClientThatHangsUpCancelsOnlyAWriteThatHasNotBegun(t *testing.T) {
 func TestWritesAreRefusedWhileTheQuorumLags(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.holdCommits()
-		var last *attempt
+		var last *call
 		for i := range 5 {
 			last = r.post(fmt.Sprint(i), "/")
 			r.expect(last, "held")

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -17,18 +18,14 @@ func (p *Primary) serveProbation() error {
 	if p.cfg.Proven == nil {
 		return nil
 	}
-	r := p.runner
-	var failure error
-	if err := waitUntil(p.ctx, &r.mu, &r.changed, func() bool {
-		failure = r.firstErr
-		return r.healthy != nil || failure != nil
-	}); err != nil {
+	failure, err := p.app.waitFirstRun(p.ctx)
+	if err != nil {
 		return err
 	}
 	if failure != nil {
 		return &UnprovenError{failure}
 	}
-	defer p.batches.join(nil)
+	defer p.wantCut(0)
 	return p.cfg.Proven()
 }
 
@@ -38,15 +35,14 @@ func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error)
 	if err := edit(p.cfg.Head); err != nil {
 		return err
 	}
-	return p.await(ctx, p.batches.join(nil))
+	a := p.newAttempt()
+	p.update(func(time.Duration) { p.pipeline.Hold(&a.Attempt) })
+	_, err := a.next(ctx)
+	return err
 }
 
 // AwaitCommits returns nil once no cut is waiting to commit. That is sure to
 // come only while the Primary is drained.
 func (p *Primary) AwaitCommits(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(p.ctx, func() { cancel(p.Err()) })()
-	b := p.batches
-	return waitUntil(ctx, &b.mu, &b.progress, func() bool { return len(b.pending) == 0 })
+	return p.await(ctx, func() bool { return !p.pipeline.Status(p.now()).Committing })
 }

@@ -81,11 +81,11 @@ func (h *history) commitSome() {
 
 func (h *history) write(number int) {
 	key := strconv.Itoa(number)
-	h.watch(key, func() *attempt { return h.post(key, h.uris[number]) })
+	h.watch(key, func() *call { return h.post(key, h.uris[number]) })
 }
 
 // watch judges an attempt as soon as it ends. A read has no key.
-func (h *history) watch(key string, send func() *attempt) {
+func (h *history) watch(key string, send func() *call) {
 	h.mu.Lock()
 	floor := h.shown
 	h.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 )
 
-func (r *rig) getMany(n int, uri string) (reads []*attempt) {
+func (r *rig) getMany(n int, uri string) (reads []*call) {
 	for range n {
 		reads = append(reads, r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: uri}))
 	}
@@ -19,7 +19,7 @@ func (r *rig) getMany(n int, uri string) (reads []*attempt) {
 
 func TestAFloodOfReadsMakesNoWriteMissItsDeadline(t *testing.T) {
 	withRig(t, func(r *rig) {
-		var all, writes []*attempt
+		var all, writes []*call
 		for i := range 160 {
 			if i < 120 { // five times what the app can do, for a minute
 				all = append(all, r.getMany(int(5*time.Second/2/turnTime), "/turn")...)
@@ -48,8 +48,8 @@ func TestLongReadsShareTheAppWithAWriteThatIsSlowInItself(t *testing.T) {
 		slow := r.post("slow", "/slow")
 		<-time.After(r.primary.cfg.Spec.Limits.RequestTimeout / 2)
 		r.expect(r.post("quick", "/"), "2")
-		polls := r.getMany(maxRunningReads-1, "/slow")
-		<-time.After(maxRunningReads * readRamp)
+		polls := r.getMany(255, "/slow")
+		<-time.After(2560 * time.Millisecond)
 		r.expect(r.get(), "2")
 		close(r.finishSlow)
 		for _, a := range append(polls, slow) {

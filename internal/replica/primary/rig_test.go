@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -26,6 +28,8 @@ const (
 	largeAnswerBytes = 100
 	// turnTime is how long a request for /turn has the app to itself.
 	turnTime = 150 * time.Millisecond
+	// These are the pipeline's wait for a running write, and admission's first limit.
+	patience, usualLimit = 20 * time.Millisecond, 32
 )
 
 // rig is a Primary on a real volume and ledger. It plays the group, the mount and
@@ -38,10 +42,12 @@ type rig struct {
 	// callers has each release's idempotency.caller, oldest first.
 	callers [][]string
 	hosts   []string
+	readers spec.Readers
 
 	full       atomic.Bool
 	deposed    atomic.Bool
 	launches   atomic.Int32
+	inApp      atomic.Int32
 	finishSlow chan struct{}
 
 	mu       sync.Mutex
@@ -72,14 +78,14 @@ func (r *rig) failOver() {
 		r.t.Fatal(err)
 	}
 	s := spec.Default()
-	s.Name, s.Hosts = "shop", r.hosts
+	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
 	s.Idempotency.Caller = r.callers[len(r.callers)-1]
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
-			return &counter{view: head, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
+			return &counter{view: head, inApp: &r.inApp, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		Report: func(string, string) {},
@@ -107,9 +113,12 @@ func (r *rig) releaseCommits() {
 
 func (r *rig) commit() {
 	for _, data := range r.proposed {
-		version := r.volume.Stats().Version + id.Version(1)
-		if err := r.volume.Commit(version, nil); err != nil {
-			r.t.Error(err)
+		version := r.volume.Stats().Version
+		if e, _ := entry.Decode(data); e.Kind == entry.Part {
+			version++
+			if err := r.volume.Commit(version, nil); err != nil {
+				r.t.Error(err)
+			}
 		}
 		r.primary.Committed(len(data), version)
 	}
@@ -149,6 +158,7 @@ func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { retur
 type counter struct {
 	nobody
 	view       *volume.View
+	inApp      *atomic.Int32
 	finishSlow <-chan struct{}
 	turn       chan struct{}
 	mu         sync.Mutex
@@ -156,6 +166,8 @@ type counter struct {
 }
 
 func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
+	c.inApp.Add(1)
+	defer c.inApp.Add(-1)
 	count, err := c.count(req)
 	if err != nil {
 		return nil, err
@@ -175,6 +187,8 @@ func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
 		case <-time.After(spec.Default().Limits.RequestTimeout):
 			return nil, app.ErrTimeout
 		}
+	case "/call-out":
+		<-time.After(100 * time.Millisecond)
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":

@@ -1,210 +1,175 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 )
 
-const (
-	// The first restart is immediate. Later ones wait twice as long each time,
-	// until the app has stayed up for steadyAfter.
-	firstBackoff = 100 * time.Millisecond
-	maxBackoff   = 10 * time.Second
-	steadyAfter  = 10 * time.Second
-	// restartGrace is how long other writes get to finish before the app is killed.
-	restartGrace = time.Second
-)
+// This file joins the pipeline to goroutines and timers.
 
-// run is one life of the app.
-type run struct {
-	App
-	restart chan error
-	// dead is closed once no process of this run is left.
-	dead chan struct{}
+func (p *Primary) now() time.Duration { return time.Since(p.started) }
+
+// update gives the pipeline an input, and sets the alarms for what it wants next.
+func (p *Primary) update(input func(now time.Duration)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.now()
+	if input(now); p.ctx.Err() != nil {
+		return
+	}
+	p.tick.setBy(now, p.pipeline.TickAt(now))
+	if at := p.pipeline.TaskAt(); at <= now {
+		p.wakeCutLoop()
+	} else {
+		p.task.setBy(now, at)
+	}
 }
 
-// kill asks for a restart, and returns when the container is dead.
-func (r *run) kill(why error) {
+func (p *Primary) status() pipeline.Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pipeline.Status(p.now())
+}
+
+// await returns nil once ready is true of the pipeline, unless ctx or the Primary ends first.
+func (p *Primary) await(ctx context.Context, ready func() bool) error {
+	isReady := func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return ready()
+	}
+	if !isReady() {
+		ctx, cancel := notify.Either(ctx, p.ctx)
+		defer cancel()
+		if err := p.progress.Until(ctx, isReady); err != nil {
+			return err
+		}
+	}
+	return p.Err()
+}
+
+// alarm is a timer that is only ever brought forward. Ringing too early costs one look at the pipeline.
+type alarm struct {
+	at    time.Duration
+	ring  func()
+	timer *time.Timer
+}
+
+func (a *alarm) setBy(now, at time.Duration) {
+	if at >= a.at {
+		return
+	}
+	if a.at = at; a.timer == nil {
+		a.timer = time.AfterFunc(at-now, a.ring)
+	} else {
+		a.timer.Reset(at - now)
+	}
+}
+
+func (p *Primary) ringTick() {
+	p.update(func(now time.Duration) {
+		p.tick.at = pipeline.Never
+		p.pipeline.Tick(now)
+	})
+}
+
+func (p *Primary) ringTask() { p.update(func(time.Duration) { p.task.at = pipeline.Never }) }
+
+func (p *Primary) wakeCutLoop() {
 	select {
-	case r.restart <- why:
+	case p.taskDue <- struct{}{}:
 	default:
 	}
-	<-r.dead
 }
 
-// mayBeWorkingAfter reports whether only the app's death can prove that a write has
-// ended, given how it failed. An app that has begun its answer, or has closed the
-// connection and lives on, has finished with the request as surely as one that answers.
-func (r *run) mayBeWorkingAfter(err error) bool {
-	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrEndless) {
-		return timedOut
-	}
-	select {
-	case <-r.Done():
-		return true
-	case <-time.After(exitNotice):
-		return !r.Responsive()
-	}
+// attempt is a [pipeline.Attempt] that one goroutine takes from step to step.
+type attempt struct {
+	pipeline.Attempt
+	p *Primary
+	// steps has room for one, since the pipeline tells no other before that one is done.
+	steps                    chan pipeline.Step
+	arrived, began, finished time.Duration
 }
 
-// runner keeps the app running.
-type runner struct {
-	launch func() (App, error)
-	report func(kind, message string)
-
-	// launching is held while a container comes or goes and during a cut, so
-	// that a cut never has to freeze a container that it does not know.
-	launching sync.Mutex
-	container App
-
-	mu                sync.Mutex
-	healthy           *run
-	changed           notify.Signal
-	failures          int
-	firstErr, lastErr error
+func (p *Primary) newAttempt() *attempt {
+	a := &attempt{p: p, steps: make(chan pipeline.Step, 1), arrived: p.now()}
+	a.Tell = func(step pipeline.Step) { a.steps <- step }
+	return a
 }
 
-func newRunner(launch func() (App, error), report func(kind, message string)) *runner {
-	return &runner{launch: launch, report: report}
-}
-
-// run restarts the app until ctx ends.
-func (r *runner) run(ctx context.Context, g *gate) {
-	var backoff time.Duration
-	for {
-		began := time.Now()
-		err := r.runOnce(ctx, g)
-		if ctx.Err() != nil {
-			return
-		}
-		r.mu.Lock()
-		if r.lastErr == nil && time.Since(began) >= steadyAfter {
-			backoff, r.failures = 0, 0
-		}
-		if r.lastErr == nil && errors.Is(err, app.ErrTimeout) { // Any client can bring this about, so the others must not wait.
-			backoff = 0
-		}
-		r.failures++
-		r.firstErr, r.lastErr = cmp.Or(r.firstErr, err), err
-		r.changed.Broadcast()
-		r.mu.Unlock()
-		r.report("app-failed", fmt.Sprintf("%v; starting it again in %v", err, backoff))
+// next returns the attempt's next step, or why there will be none before ctx ends.
+func (a *attempt) next(ctx context.Context) (pipeline.Step, error) {
+	var err error
+	if len(a.steps) == 0 {
 		select {
-		case <-time.After(backoff):
+		case step := <-a.steps:
+			return step, nil
 		case <-ctx.Done():
-			return
+			err = context.Cause(ctx)
+		case <-a.p.ctx.Done():
+			err = a.p.Err()
 		}
-		backoff = min(max(2*backoff, firstBackoff), maxBackoff)
 	}
+	if len(a.steps) > 0 {
+		return <-a.steps, nil
+	}
+	return 0, err
 }
 
-func (r *runner) runOnce(ctx context.Context, g *gate) (err error) {
-	r.launching.Lock()
-	started, err := r.launch()
-	if err == nil {
-		r.container = started
-	}
-	r.launching.Unlock()
-	if err != nil {
-		return fmt.Errorf("the app could not be started: %w", err)
-	}
-	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
-	defer func() {
-		r.bury(current)
-		err = withLimits(err, started.Err())
-	}()
-
-	if err := started.WaitHealthy(ctx); err != nil {
-		return err
-	}
-	r.setHealthy(current)
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-started.Done():
-		return started.Err()
-	case why := <-current.restart:
-		r.setHealthy(nil)
-		grace, cancel := context.WithTimeout(ctx, restartGrace)
-		defer cancel()
-		_ = g.waitAnswered(grace) // those that have not finished are left in doubt
-		return why
-	}
+func (a *attempt) arrive(ctx context.Context) (pipeline.Step, error) {
+	a.p.update(func(now time.Duration) { a.p.pipeline.Arrive(now, &a.Attempt) })
+	return a.waitTurn(ctx)
 }
 
-// withLimits adds how the container ended if it had reached a limit, since a write
-// that was running sees only its connection break.
-func withLimits(err, end error) error {
-	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses) && err != nil && !errors.Is(err, end) {
-		return fmt.Errorf("%w: %w", end, err)
+// waitTurn is next for an attempt that has not been admitted. Its error is a refusal.
+func (a *attempt) waitTurn(ctx context.Context) (pipeline.Step, error) {
+	step, err := a.next(ctx)
+	if err != nil && !a.cancel() {
+		step, err = a.next(context.Background()) // It is too late to cancel.
 	}
-	return err
-}
-
-func (r *runner) bury(dying *run) {
-	r.setHealthy(nil)
-	if err := dying.Close(); err != nil {
-		r.report("app-stuck", fmt.Sprintf("cleaning up after the app: %v", err))
+	switch {
+	case err != nil:
+		return 0, a.p.refuse(exchange.Overloaded, err)
+	case step != pipeline.Refuse:
+		return step, nil
+	case errors.Is(a.Refusal, pipeline.ErrStaleKey):
+		return 0, a.p.refuse(exchange.StaleKey, a.Refusal)
 	}
-	<-dying.Done()
-	r.launching.Lock()
-	r.container = nil
-	r.launching.Unlock()
-	close(dying.dead)
+	return 0, a.p.refuse(exchange.Overloaded, a.Refusal)
 }
 
-func (r *runner) setHealthy(current *run) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.healthy = current; current != nil {
-		r.lastErr = nil
-	}
-	r.changed.Broadcast()
+func (a *attempt) cancel() (cancelled bool) {
+	a.p.update(func(now time.Duration) { cancelled = a.p.pipeline.Cancel(now, &a.Attempt) })
+	return cancelled
 }
 
-// current returns the app if it is healthy, or nil.
-func (r *runner) current() *run {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.healthy
+func (a *attempt) turnBack() (refusable bool) {
+	a.p.update(func(now time.Duration) { refusable = a.p.pipeline.TurnBack(now, &a.Attempt) })
+	return refusable
 }
 
-// waitHealthy returns the app once it is healthy.
-func (r *runner) waitHealthy(ctx context.Context) (current *run, err error) {
-	err = waitUntil(ctx, &r.mu, &r.changed, func() bool {
-		current = r.healthy
-		return current != nil
+func (a *attempt) finish(record ledger.Record) {
+	a.p.update(func(now time.Duration) {
+		a.finished = now
+		a.p.pipeline.Finished(now, &a.Attempt, record)
 	})
-	return current, err
 }
 
-func (r *runner) health() (healthy bool, failures int, lastErr error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.healthy != nil, r.failures, r.lastErr
+func (a *attempt) sealed() bool {
+	a.p.mu.Lock()
+	defer a.p.mu.Unlock()
+	return a.Sealed()
 }
 
-// withContainer calls f with the only container that can write until f returns.
-func (r *runner) withContainer(f func(capture.Freezer) error) error {
-	r.launching.Lock()
-	defer r.launching.Unlock()
-	if r.container == nil {
-		return f(nobody{})
-	}
-	return f(r.container)
+// stamp gives a released answer its version and its times.
+func (a *attempt) stamp(answer *exchange.Answer) *exchange.Answer {
+	answer.Version = a.Version
+	answer.Timing = exchange.Timing{Queue: a.began - a.arrived, App: a.finished - a.began, Commit: a.p.now() - a.finished}
+	return answer
 }
-
-// nobody is the freezer of a mount that no container is using.
-type nobody struct{}
-
-func (nobody) Freeze() error { return nil }
-func (nobody) Thaw() error   { return nil }

@@ -7,62 +7,64 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
-)
-
-const (
-	// maxQueueWait is how long a request may wait for its turn in a healthy app.
-	maxQueueWait = 10 * time.Second
-	// exitNotice is how long a broken connection may precede the news of the app's exit.
-	exitNotice = 100 * time.Millisecond
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 var (
-	errQueueWait    = errors.New("the request waited too long for its turn")
+	errStarting     = errors.New("the app is starting")
 	errOtherRelease = errors.New("the request was routed for another release")
 )
 
 // Serve makes one attempt at a request, under the rules of [exchange.Server].
 func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	if req.Release != p.cfg.Release {
+	switch {
+	case req.Release != p.cfg.Release:
 		return nil, p.refuse(exchange.NotPrimary, errOtherRelease)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(p.ctx, func() { cancel(ErrStopped) })()
-	if req.Write {
+	case ctx.Err() != nil:
+		return nil, p.refuse(exchange.Overloaded, context.Cause(ctx))
+	case req.Write:
 		return p.write(ctx, req)
 	}
 	return p.read(ctx, req)
 }
 
 func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	arrived := time.Now()
-	current, err := p.waitForApp(ctx, req)
-	if err != nil {
+	a, readers := p.newAttempt(), p.cfg.Spec.Readers
+	a.AnyCopy = readers == spec.ReadersLive || readers == spec.ReadersSnapshot && !req.Need.Linearizable
+	if err := p.waitForApp(ctx, req); err != nil {
 		return nil, err
 	}
-	if err := p.reads.enter(ctx, current); err != nil {
-		return nil, p.refuse(exchange.Overloaded, err)
+	if _, err := a.arrive(ctx); err != nil {
+		return nil, err
 	}
-	began := time.Now()
+	current := p.app.current()
+	if current == nil {
+		a.turnBack()
+		return nil, p.refuse(exchange.Starting, errStarting)
+	}
+	a.began = p.now()
 	answer, err := current.Do(req)
-	p.reads.leave()
 	if err != nil {
+		a.turnBack()
 		return nil, p.readFailed(current, err)
 	}
 
-	finished := time.Now()
-	b := p.batches.join(nil)
-	if err = p.await(ctx, b); err == nil && b.empty {
+	a.finish(ledger.Record{})
+	step, err := a.next(ctx)
+	if err == nil && step == pipeline.Confirm {
+		ctx, cancel := notify.Either(ctx, p.ctx)
+		defer cancel()
 		err = p.cfg.Group.Confirm(ctx)
 	}
 	if err != nil {
 		answer.Body.Close()
 		return nil, p.refuse(exchange.NoQuorum, err)
 	}
-	answer.Version, answer.Timing = b.version, timing(arrived, began, finished)
-	return answer, nil
+	return a.stamp(answer), nil
 }
 
 // readFailed tells a read that the app failed from one that only met its restart.
@@ -84,17 +86,19 @@ func (p *Primary) readFailed(current *run, err error) error {
 	}
 }
 
-func (p *Primary) waitForApp(ctx context.Context, req *exchange.Request) (*run, error) {
-	if current := p.runner.current(); current != nil {
-		return current, nil
+// waitForApp returns nil once the app is healthy, or a refusal if that takes longer than the request may wait.
+func (p *Primary) waitForApp(ctx context.Context, req *exchange.Request) error {
+	if p.app.current() != nil {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, req.MaxWait)
+	ctx, cancel := notify.Either(ctx, p.ctx)
 	defer cancel()
-	current, err := p.runner.waitHealthy(ctx)
-	if err != nil {
-		return nil, p.refuse(exchange.Starting, errors.New("the app is starting"))
+	ctx, expire := context.WithTimeout(ctx, req.MaxWait)
+	defer expire()
+	if p.app.changed.Until(ctx, func() bool { return p.app.current() != nil }) != nil {
+		return p.refuse(exchange.Starting, errStarting)
 	}
-	return current, nil
+	return nil
 }
 
 // refuse answers an attempt that had no effect. Once the Primary has ended, that
@@ -103,9 +107,5 @@ func (p *Primary) refuse(code exchange.Code, why error) error {
 	if p.ctx.Err() != nil {
 		code, why = exchange.NotPrimary, ErrStopped
 	}
-	return &exchange.Refused{Code: code, Reason: why.Error(), Version: p.batches.committedVersion()}
-}
-
-func timing(arrived, began, finished time.Time) exchange.Timing {
-	return exchange.Timing{Queue: began.Sub(arrived), App: finished.Sub(began), Commit: time.Since(finished)}
+	return &exchange.Refused{Code: code, Reason: why.Error(), Version: p.status().Committed}
 }

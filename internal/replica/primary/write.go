@@ -5,101 +5,61 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 )
 
 var (
 	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs until older ones expire")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
-	errStaleKey   = errors.New("the request's ID is older than the ledger remembers")
 )
 
-// write is one attempt that holds the claim on its key.
-type write struct {
-	key         ledger.Key
-	fingerprint ledger.Fingerprint
-
-	// The gate's lock guards the rest.
-	admitted   chan struct{}
-	admittedAt time.Time
-	listedIn   *batch
-	abandoned  bool
-}
-
-// claims lets one attempt at a time work on a key. A claim lasts until the
-// attempt's record is committed, so whatever the next one finds in the ledger is
-// safe to show, for as long as the Primary has not ended.
-type claims struct {
-	mu   sync.Mutex
-	held map[string]*notify.Signal
-}
-
-func (c *claims) acquire(ctx context.Context, key string) error {
-	for {
-		c.mu.Lock()
-		holder, taken := c.held[key]
-		if !taken {
-			if c.held == nil {
-				c.held = map[string]*notify.Signal{}
-			}
-			c.held[key] = &notify.Signal{}
-			c.mu.Unlock()
-			return nil
-		}
-		released := holder.Wait()
-		c.mu.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-func (c *claims) release(key string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.held[key].Broadcast()
-	delete(c.held, key)
-}
-
-func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	arrived := time.Now()
-	w := &write{key: p.ledgerKey(req.Key)}
-	w.key.Client = req.Client()
-	var err error
-	if w.fingerprint, err = p.fingerprint(req); err != nil {
+func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange.Answer, err error) {
+	a := p.newAttempt()
+	a.Write, a.Key = true, p.ledgerKey(req.Key)
+	a.Key.Client = req.Client()
+	if a.Fingerprint, err = p.fingerprint(req); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
-	if err := p.claims.acquire(ctx, req.Key); err != nil {
-		return nil, p.refuse(exchange.Overloaded, err)
+	if _, err := a.arrive(ctx); err != nil {
+		return nil, err
 	}
-	defer p.claims.release(req.Key)
 
-	record, err := p.lookUp(w.key)
+	record, err := p.lookUp(a.Key)
 	if err != nil {
 		p.fail(err)
 	}
-	if p.ctx.Err() != nil {
+	if p.ctx.Err() != nil { // The volume may have been rolled back under the ledger.
 		return nil, p.refuse(exchange.NotPrimary, ErrStopped)
 	}
-	if record.State == ledger.Stale {
-		return nil, p.refuseStale(ctx)
-	} else if record.State != ledger.Absent {
-		return p.replay(w, req, record, arrived)
+	if record.State == ledger.Absent {
+		if err := p.mayRun(ctx, req); err != nil {
+			a.cancel()
+			return nil, err
+		}
 	}
+	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, record.State) })
+	switch step, err := a.waitTurn(ctx); {
+	case err != nil:
+		return nil, err
+	case step == pipeline.Replay:
+		return p.replay(a, req, record)
+	}
+	return p.runWrite(a, req)
+}
+
+// mayRun returns once the app is ready for a new write, or why the write is refused.
+func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
 	if err := p.room(req); err != nil {
-		return nil, p.refuse(exchange.Full, err)
+		return p.refuse(exchange.Full, err)
 	}
-	return p.runWrite(ctx, w, req, arrived)
+	return p.waitForApp(ctx, req)
 }
 
 func (p *Primary) ledgerKey(text string) ledger.Key {
@@ -122,7 +82,7 @@ func (p *Primary) lookUp(key ledger.Key) (ledger.Record, error) {
 
 func (p *Primary) room(req *exchange.Request) error {
 	if !p.ledger.Admits(req.Client()) {
-		p.batches.join(nil) // the ledger ages only in cuts
+		p.wantCut(0) // the ledger ages only in cuts
 		return errLedgerFull
 	}
 	used, quota, _ := p.cfg.Head.Usage()
@@ -139,20 +99,11 @@ func nearQuota(used, quota int64) bool {
 	return quota > 0 && used > quota-min(quota/8, maxMarginBytes)
 }
 
-// refuseStale waits until what the ledger has forgotten is committed. The gateway will
-// then use a new key, and no later primary may run a delayed attempt with the old one.
-func (p *Primary) refuseStale(ctx context.Context) error {
-	if err := p.await(ctx, p.batches.join(nil)); err != nil {
-		return p.refuse(exchange.NoQuorum, err)
-	}
-	return p.refuse(exchange.StaleKey, errStaleKey)
-}
-
 // replay answers from a committed record.
-func (p *Primary) replay(w *write, req *exchange.Request, record ledger.Record, arrived time.Time) (*exchange.Answer, error) {
-	version := p.batches.committedVersion()
+func (p *Primary) replay(a *attempt, req *exchange.Request, record ledger.Record) (*exchange.Answer, error) {
+	version := a.Version
 	switch {
-	case record.Fingerprint != w.fingerprint && !p.matchesEarlierBinding(req, record.Fingerprint):
+	case record.Fingerprint != a.Fingerprint && !p.matchesEarlierBinding(req, record.Fingerprint):
 		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
 	case record.State == ledger.Running:
 		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
@@ -163,89 +114,66 @@ func (p *Primary) replay(w *write, req *exchange.Request, record ledger.Record, 
 	if err != nil {
 		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
 	}
-	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, time.Since(arrived)
+	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, p.now()-a.arrived
 	return answer, nil
 }
 
-// runWrite takes a new write through the gate and the app, and holds its answer.
-func (p *Primary) runWrite(ctx context.Context, w *write, req *exchange.Request, arrived time.Time) (*exchange.Answer, error) {
-	current, err := p.waitForApp(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	queued, cancel := context.WithTimeoutCause(ctx, maxQueueWait, errQueueWait)
-	defer cancel()
-	if err := p.gate.enter(queued, w); err != nil {
-		return nil, p.refuse(exchange.Overloaded, err)
-	}
-
-	// The room may have gone while the write was at the gate.
+// runWrite gives the app a write that has passed the gate, and holds its answer.
+// From here on it does not matter whether anyone still waits for that.
+func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer, error) {
+	// The room or the app may have gone while the write was at the gate.
 	if err := p.room(req); err != nil {
-		return p.turnBack(w, exchange.Full, err)
+		return p.turnBack(a, exchange.Full, err)
 	}
-
-	// From here on it does not matter whether anyone still waits for the answer.
-	began := time.Now()
-	answer, err := p.send(current, req)
-	finished := time.Now()
-	if errors.Is(err, app.ErrNotSent) {
-		return p.turnBack(w, exchange.Starting, err)
+	current := p.app.current()
+	if current == nil {
+		return p.turnBack(a, exchange.Starting, errStarting)
 	}
-	record, fate := ledger.Record{State: ledger.AnswerGone, Fingerprint: w.fingerprint}, exchange.AnswerGone
+	a.began = p.now()
+	answer, err := current.write(req)
+	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
 	case err == nil:
 		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
 			record.State, record.Answer = ledger.Answered, saved
 		}
+	case errors.Is(err, app.ErrNotSent):
+		return p.turnBack(a, exchange.Starting, err)
 	case !errors.Is(err, app.ErrAnswerDropped):
+		if errors.Is(err, app.ErrTimeout) {
+			p.update(p.pipeline.MissedDeadline)
+		}
 		if current.mayBeWorkingAfter(err) {
-			p.gate.abandon(w)
 			current.kill(fmt.Errorf("the app did not finish a write: %w", err))
 		}
 		record.State, fate = ledger.Running, exchange.InDoubt
 	}
-	b := p.batches.join(&result{w.key, record})
-	listedIn := p.gate.leave(w)
-
-	answer, err = p.release(b, answer, fate)
-	switch {
-	case err == nil:
-		answer.Timing = timing(arrived, began, finished)
-	case errors.Is(p.Err(), syscall.ENOSPC) && !p.batches.sealed(listedIn) && !p.batches.sealed(b):
-		// No cut has this write's ID, so none has its effects (I3), and the Primary
-		// has ended. A gateway that tried again would only end the next one.
-		return nil, &exchange.Refused{Code: exchange.Full, Reason: errNoSpace.Error()}
-	}
-	return answer, err
+	a.finish(record)
+	return p.release(a, answer, fate)
 }
 
 // turnBack ends a write that passed the gate and never reached the app.
-func (p *Primary) turnBack(w *write, code exchange.Code, why error) (*exchange.Answer, error) {
-	if p.gate.withdraw(w) == nil {
+func (p *Primary) turnBack(a *attempt, code exchange.Code, why error) (*exchange.Answer, error) {
+	if a.turnBack() {
 		return nil, p.refuse(code, why)
 	}
-	return p.release(p.batches.join(nil), nil, exchange.InDoubt)
+	return p.release(a, nil, exchange.InDoubt)
 }
 
-// send gives a write to the app, unless that run has ended while the write was at the gate.
-func (p *Primary) send(current *run, req *exchange.Request) (*exchange.Answer, error) {
-	if p.runner.current() != current {
-		return nil, fmt.Errorf("%w: the app is restarting", app.ErrNotSent)
+// release returns a write's answer, or without one its fate, once its cut is committed.
+func (p *Primary) release(a *attempt, answer *exchange.Answer, fate exchange.Code) (*exchange.Answer, error) {
+	_, err := a.next(context.Background())
+	switch {
+	case err == nil && answer == nil:
+		return nil, &exchange.Final{Code: fate, Version: a.Version}
+	case err == nil:
+		return a.stamp(answer), nil
+	case answer != nil:
+		answer.Body.Close()
 	}
-	return current.Do(req)
-}
-
-// release returns a write's answer, or without one its fate, once b is committed.
-func (p *Primary) release(b *batch, answer *exchange.Answer, fate exchange.Code) (*exchange.Answer, error) {
-	if err := p.await(context.Background(), b); err != nil {
-		if answer != nil {
-			answer.Body.Close()
-		}
-		return nil, &exchange.Unknown{Reason: err.Error()}
+	if errors.Is(err, syscall.ENOSPC) && !a.sealed() {
+		// The write has had no effect, and a gateway that tried again would only end the next Primary.
+		return nil, &exchange.Refused{Code: exchange.Full, Reason: errNoSpace.Error()}
 	}
-	if answer == nil {
-		return nil, &exchange.Final{Code: fate, Version: b.version}
-	}
-	answer.Version = b.version
-	return answer, nil
+	return nil, &exchange.Unknown{Reason: err.Error()}
 }

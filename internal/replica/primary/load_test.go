@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 func TestADrainedPrimaryProposesNothingUntilItResumes(t *testing.T) {
@@ -47,12 +50,12 @@ func TestADrainGivesUpOnASlowWrite(t *testing.T) {
 
 func TestABacklogThatKeepsMovingIsCutQuietly(t *testing.T) {
 	withRig(t, func(r *rig) {
-		var backlog []*attempt
-		for i := range maxPromptWrites {
+		var backlog []*call
+		for i := range usualLimit {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
 		}
 		for range backlog {
-			<-time.After(3 * patience / 2 / maxPromptWrites)
+			<-time.After(3 * patience / 2 / usualLimit)
 			r.finishSlow <- struct{}{}
 		}
 		for _, a := range backlog {
@@ -67,8 +70,8 @@ func TestABacklogThatKeepsMovingIsCutQuietly(t *testing.T) {
 // A cold app gets through fewer writes than the gate would let in.
 func TestALongBacklogInASlowAppIsCutQuietly(t *testing.T) {
 	withRig(t, func(r *rig) {
-		var backlog []*attempt
-		for i := range 20 * maxPromptWrites {
+		var backlog []*call
+		for i := range 20 * usualLimit {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
 		}
 		for range backlog {
@@ -87,23 +90,21 @@ func TestALongBacklogInASlowAppIsCutQuietly(t *testing.T) {
 func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const each = 5 * patience / 2
-		var backlog []*attempt
-		for i := range maxRunningWrites {
+		var backlog []*call
+		for i := range admission.MaxRunning {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
 		}
 		most := 0
-		for range 5 * maxPromptWrites {
+		for range 5 * usualLimit {
 			<-time.After(each)
-			r.primary.gate.mu.Lock()
-			most = max(most, len(r.primary.gate.running))
-			r.primary.gate.mu.Unlock()
+			most = max(most, int(r.inApp.Load()))
 			r.finishSlow <- struct{}{}
 		}
 		close(r.finishSlow)
 		for _, a := range backlog {
 			<-a.done
 		}
-		if wait, deadline := time.Duration(most)*each, r.primary.gate.queue.deadline; wait > deadline/2 {
+		if wait, deadline := time.Duration(most)*each, r.primary.cfg.Spec.Limits.RequestTimeout; wait > deadline/2 {
 			r.t.Errorf("%d writes ran at once, and the last would wait %v of its %v", most, wait, deadline)
 		}
 	})
@@ -112,20 +113,41 @@ func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 func TestAfterAMissedDeadlineABacklogIsLetInGently(t *testing.T) {
 	withRig(t, func(r *rig) {
 		<-r.post("fatal", "/overdue").done
-		var backlog []*attempt
-		for i := range maxPromptWrites {
+		var backlog []*call
+		for i := range usualLimit {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
 		}
-		<-time.After(waryStallTime / 2)
-		r.primary.gate.mu.Lock()
-		running := len(r.primary.gate.running)
-		r.primary.gate.mu.Unlock()
-		if running != 1 {
+		<-time.After(time.Second / 2)
+		if running := r.inApp.Load(); running != 1 {
 			r.t.Errorf("%d writes run at once", running)
 		}
 		close(r.finishSlow)
 		for _, a := range backlog {
 			<-a.done
+		}
+	})
+}
+
+func TestOverlappingSlowWritesLeaveQuietCutsForReaders(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.readers = spec.ReadersLive
+		r.failOver()
+		var writes []*call
+		for quiet, spell := uint64(0), 0; spell < 5; spell++ {
+			for range 400 {
+				writes = append(writes, r.post(fmt.Sprint(len(writes)), "/call-out"))
+				<-time.After(5 * time.Millisecond)
+			}
+			stats := r.primary.Stats()
+			if stats.Cuts-stats.UnquietCuts == quiet {
+				r.t.Errorf("no cut was quiet in the two seconds up to write %d", len(writes))
+			}
+			quiet = stats.Cuts - stats.UnquietCuts
+		}
+		for _, a := range writes {
+			if <-a.done; a.err != nil {
+				r.t.Fatal(a.err)
+			}
 		}
 	})
 }

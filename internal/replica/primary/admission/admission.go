@@ -1,0 +1,179 @@
+// Package admission decides when a request may enter an app, and when it is refused.
+//
+// A [Controller] serves one kind of request, in the order of arrival. It answers two questions.
+//
+// How many may be inside the app? As many as raise its throughput, and no more.
+// A request that waits here can still be cancelled, refused or sent to the next
+// primary, and one that waits inside the app cannot. See limit.go.
+//
+// Is the queue a backlog or an overload? A backlog shrinks while the app works, and
+// its requests may wait for up to [MaxWait]. An overload does not, and then no request
+// waits for longer than [TargetWait], so that those which are served still have clients.
+// See trend.go.
+//
+// The package is pure: it reads no clock and starts no goroutine. Times are on any monotonic clock.
+package admission
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+// Never is the time of something that is not due.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// MaxWait is how long a request may wait in a backlog. It must outlast a failover's.
+	MaxWait = 10 * time.Second
+	// TargetWait is how long it may wait in an overload. It must be well below any client's patience.
+	TargetWait = 100 * time.Millisecond
+	// MaxWaiting bounds the queue.
+	MaxWaiting = 32 << 10
+)
+
+// Ticket is one request's place, first in the queue and then in the app.
+type Ticket[T any] struct {
+	Request T
+	// Arrived decides the order. AdmittedAt is set as the request leaves the queue for the app.
+	Arrived, AdmittedAt time.Duration
+
+	serial uint64 // orders those that arrived together
+	index  int    // in the queue
+}
+
+// Controller is a queue in front of an app. It is not safe for concurrent use.
+type Controller[T any] struct {
+	waiting queue[T]
+	newest  *Ticket[T] // the last to be enqueued, if it still waits
+	serial  uint64
+	limit   limit[T]
+	trend   trend
+}
+
+// New returns a controller for an app that must answer each request within deadline.
+func New[T any](deadline time.Duration) *Controller[T] {
+	return &Controller[T]{limit: newLimit[T](deadline)}
+}
+
+// Enqueue adds a request, and reports whether there was room.
+func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
+	c.judge(now)
+	if len(c.waiting) >= MaxWaiting {
+		c.trend.refused++
+		return false
+	}
+	c.serial++
+	t.serial, c.newest = c.serial, t
+	heap.Push(&c.waiting, t)
+	return true
+}
+
+// Dequeue takes back a request that is still waiting.
+func (c *Controller[T]) Dequeue(t *Ticket[T]) {
+	if heap.Remove(&c.waiting, t.index); c.newest == t {
+		c.newest = nil
+	}
+	c.trend.emptied = c.trend.emptied || len(c.waiting) == 0
+}
+
+// Next returns a request that is now admitted or refused, or nil if there is none.
+// Only if open is set are any admitted. The caller must later call
+// [Controller.Finished] or [Controller.Withdraw] for each that is.
+func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted bool) {
+	if len(c.waiting) == 0 {
+		return nil, false
+	}
+	c.judge(now)
+	switch t = c.waiting[0]; {
+	case now >= c.refusalAt():
+		c.trend.refused++
+		c.Dequeue(t)
+		return t, false
+	case !open:
+		return nil, false
+	case c.limit.hasRoom():
+	case now < c.limit.probeAt():
+		c.limit.round.reached = true
+		return nil, false
+	case c.newest != nil: // Those at the head are likely to be of the kind that fills the app.
+		t = c.newest
+	}
+	c.trend.served++
+	c.Dequeue(t)
+	c.limit.admit(now, t)
+	return t, true
+}
+
+// NextAt returns when [Controller.Next] will have another request, if nothing else happens.
+func (c *Controller[T]) NextAt(open bool) time.Duration {
+	switch {
+	case len(c.waiting) == 0:
+		return Never
+	case open:
+		return min(c.refusalAt(), c.limit.probeAt())
+	}
+	return c.refusalAt()
+}
+
+func (c *Controller[T]) refusalAt() time.Duration {
+	if c.trend.overloaded {
+		return c.waiting[0].Arrived + TargetWait
+	}
+	return c.waiting[0].Arrived + MaxWait
+}
+
+func (c *Controller[T]) judge(now time.Duration) {
+	c.trend.update(now, len(c.waiting), c.limit.doubling)
+}
+
+// Finished notes that the app has answered a request.
+func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) { c.limit.finished(now, t) }
+
+// Withdraw ends an admitted request that says nothing of the app's speed.
+func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
+
+// MissedDeadline notes that the app is being restarted because it was too slow.
+// The next run starts with one request at a time, or the same backlog would end it too.
+func (c *Controller[T]) MissedDeadline() { c.limit.restart() }
+
+// ExpectBacklog notes that the app has stood still and may be cold, so that
+// for a while a queue that grows is no sign of an overload.
+func (c *Controller[T]) ExpectBacklog(now time.Duration) { c.trend.excuse(now) }
+
+// Overloaded reports whether requests arrive faster than the app can ever serve them.
+func (c *Controller[T]) Overloaded(now time.Duration) bool {
+	c.judge(now)
+	return c.trend.overloaded
+}
+
+// Waiting returns the length of the queue.
+func (c *Controller[T]) Waiting() int { return len(c.waiting) }
+
+// Running returns the requests that are inside the app, oldest first. It is valid until the next call.
+func (c *Controller[T]) Running() []*Ticket[T] { return c.limit.running }
+
+// queue is a heap, ordered by arrival.
+type queue[T any] []*Ticket[T]
+
+func (q queue[T]) Len() int { return len(q) }
+
+func (q queue[T]) Less(i, j int) bool {
+	return q[i].Arrived < q[j].Arrived || q[i].Arrived == q[j].Arrived && q[i].serial < q[j].serial
+}
+
+func (q queue[T]) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *queue[T]) Push(x any) {
+	x.(*Ticket[T]).index = len(*q)
+	*q = append(*q, x.(*Ticket[T]))
+}
+
+func (q *queue[T]) Pop() any {
+	last := (*q)[len(*q)-1]
+	(*q)[len(*q)-1], *q = nil, (*q)[:len(*q)-1]
+	return last
+}

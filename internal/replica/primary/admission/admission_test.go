@@ -1,0 +1,100 @@
+package admission
+
+import (
+	"flag"
+	"testing"
+	"time"
+)
+
+var seed = flag.Uint64("seed", 1, "of the model's arrivals and times")
+
+const (
+	deadline = 30 * time.Second
+	ms       = time.Millisecond
+)
+
+var apps = map[string]app{
+	"one lock":             {workers: 1, time: exponential(ms / 2)},
+	"one slow lock":        {workers: 1, time: fixed(20 * ms)},
+	"an unfair lock":       {workers: 1, time: exponential(3 * ms), unfair: 0.5},
+	"a lock and rejects":   {workers: 1, time: exponential(5 * ms), quick: 0.05},
+	"a lock and polls":     {workers: 1, time: exponential(2 * ms), poll: 0.02},
+	"eight cores":          {workers: 8, time: exponential(10 * ms)},
+	"calls out":            {workers: 200, time: fixed(100 * ms)},
+	"calls out, unevenly":  {workers: 200, time: exponential(100 * ms)},
+	"calls out or rejects": {workers: 100, time: fixed(200 * ms), quick: 0.05},
+}
+
+func forEachApp(t *testing.T, test func(t *testing.T, m *model, capacity float64)) {
+	for name, a := range apps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(a, deadline, *seed)
+			m.c.ExpectBacklog(0)
+			test(t, m, a.capacity())
+		})
+	}
+}
+
+func TestAnOverloadedAppStaysBusyAndQuickAndThenRecovers(t *testing.T) {
+	forEachApp(t, func(t *testing.T, m *model, capacity float64) {
+		const length = time.Minute
+		if calm := m.offer(0.8*capacity, length); calm.refused > 0 {
+			t.Errorf("at 0.8×: %v", calm)
+		}
+		for _, multiple := range []float64{1.5, 2, 4} {
+			got := m.offer(multiple*capacity, length)
+			share := float64(len(got.waits)) / length.Seconds() / capacity
+			if t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got); share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.now) {
+				t.Fail()
+			}
+			m.offer(0.8*capacity, 5*time.Second)
+			if after := m.offer(0.8*capacity, length); after.refused > 0 || m.c.Overloaded(m.now) {
+				t.Errorf("5 s after %g×: %v", multiple, after)
+			}
+		}
+	})
+}
+
+func TestABacklogIsServedAndNotRefused(t *testing.T) {
+	forEachApp(t, func(t *testing.T, m *model, capacity float64) {
+		for _, when := range []string{"as the app starts", "in a stall"} {
+			m.stalled = true
+			m.offer(0.8*capacity, 2*time.Second)
+			m.stalled = false
+			got := m.offer(0.8*capacity, time.Minute)
+			if t.Logf("%s: %v", when, got); got.refused > 0 || m.c.Waiting() > int(capacity/2) {
+				t.Fail()
+			}
+		}
+	})
+}
+
+// On a crowded machine a newcomer often wins the app's lock.
+func TestAnAppWithAnUnfairLockIsGivenNoMoreRequestsThanItCanFinishInTime(t *testing.T) {
+	const each, deadline = 100 * ms, 5 * time.Second
+	m := newModel(app{workers: 1, time: fixed(each), unfair: 0.25}, deadline, *seed)
+	for range MaxRunning {
+		m.arrive()
+	}
+	if got := m.offer(50, 200*each); time.Duration(got.mostRunning)*each > deadline/2 {
+		t.Errorf("%v, of which the last would wait for more than half of its deadline", got)
+	}
+}
+
+func TestRequestsThatAreTurnedBackEarnTheAppNoRoom(t *testing.T) {
+	c := New[int](deadline)
+	for i := range 2 * MaxRunning {
+		c.Enqueue(0, &Ticket[int]{Request: i})
+	}
+	for i := range MaxRunning {
+		ticket, _ := c.Next(time.Duration(i)*ms, true)
+		c.Withdraw(ticket)
+	}
+	for ticket, _ := c.Next(2*time.Second, true); ticket != nil; {
+		ticket, _ = c.Next(2*time.Second, true)
+	}
+	if n := len(c.Running()); n != usualLimit {
+		t.Errorf("an app that has finished nothing has room for %d", n)
+	}
+}

@@ -1,0 +1,177 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// usualLimit is the limit of an app of which nothing is known, and of one that gets
+	// through that many requests in harmlessTime, for which a lower one would gain nothing.
+	usualLimit   = 32
+	harmlessTime = 40 * time.Millisecond
+	minLimit     = 2
+	// MaxRunning bounds the requests inside the app, whether or not they count towards the limit.
+	MaxRunning = 1024
+	// slowestGuess is how long each request is taken to need, before any has been seen.
+	slowestGuess = 400 * time.Millisecond
+	// An app that is full and finishes nothing is given one more request after a time between these.
+	minProbeGap, maxProbeGap = 200 * time.Millisecond, 2 * time.Second
+
+	// A round has this many answers, the limit changes by this factor, and it rests for this many rounds.
+	roundAnswers = 128
+	step         = 1.5
+	restRounds   = 8
+)
+
+// limit finds how many requests an app can usefully work on at once, by experiment.
+//
+// While requests wait for it, the limit changes after each round. If the app's throughput
+// changes with it, requests run side by side, and the limit rises. If not, they only queue
+// inside the app, and the limit falls. Once it has been both too low and too high, it rests in between.
+//
+// A request that a much later one has overtaken, such as a long poll, is an outlier.
+// It does not count towards the limit, so that it cannot keep others out.
+type limit[T any] struct {
+	allowed  int
+	deadline time.Duration
+	// doubling is set while the app is showing that it can take far more.
+	doubling bool
+	// fellTooFar is set from a fall that cost throughput until the next rest, which lasts for rest more rounds.
+	fellTooFar bool
+	rest       int
+	// bestTime is about the least mean time in the app of any recent round.
+	bestTime time.Duration
+
+	running []*Ticket[T] // oldest first
+	// Requests that were admitted before outliersBefore are outliers.
+	outliersBefore time.Duration
+	// usualTime and usualGap are moving averages of the time in the app, and between answers.
+	usualTime, usualGap time.Duration
+	answers             int
+	// busySince is when the app last finished a request or was given its only one.
+	busySince time.Duration
+
+	round, lastRound round
+}
+
+// round measures the app under one limit.
+type round struct {
+	// settling is how many answers are still to be ignored, because their requests ran under the last limit.
+	settling int
+	answers  int
+	// busy is the time that the app took for those answers, and work is the time
+	// that each request spent in the app meanwhile, added up.
+	busy, work time.Duration
+	fastest    time.Duration
+	// reached is set once a request has had to wait for room.
+	reached bool
+}
+
+func (r round) meanTime() time.Duration { return r.work / time.Duration(r.answers) }
+func (r round) throughput() float64     { return float64(r.answers) / r.busy.Seconds() }
+func (r round) concurrency() float64    { return float64(r.work) / float64(r.busy) }
+
+func newLimit[T any](deadline time.Duration) limit[T] {
+	allowed := min(max(int(deadline/slowestGuess), minLimit), usualLimit)
+	return limit[T]{allowed: allowed, deadline: deadline}
+}
+
+func (l *limit[T]) counted() int {
+	return len(l.running) - sort.Search(len(l.running), func(i int) bool { return l.running[i].AdmittedAt >= l.outliersBefore })
+}
+
+func (l *limit[T]) hasRoom() bool { return len(l.running) < MaxRunning && l.counted() < l.allowed }
+
+// probeAt returns when one request may go beyond the limit, to see whether it can pass the others.
+func (l *limit[T]) probeAt() time.Duration {
+	if len(l.running) == 0 || len(l.running) >= MaxRunning {
+		return Never
+	}
+	return max(l.busySince, l.running[len(l.running)-1].AdmittedAt) + min(max(2*l.usualGap, minProbeGap), maxProbeGap)
+}
+
+func (l *limit[T]) admit(now time.Duration, t *Ticket[T]) {
+	if l.counted() == 0 {
+		l.busySince = now
+	}
+	t.AdmittedAt, l.running = now, append(l.running, t)
+}
+
+func (l *limit[T]) remove(t *Ticket[T]) {
+	i := slices.Index(l.running, t)
+	l.running = slices.Delete(l.running, i, i+1)
+}
+
+func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
+	gap, beside, overtaken := now-l.busySince, l.counted(), 4*l.usualTime+interval
+	l.remove(t)
+	l.answers, l.busySince = min(l.answers+1, roundAnswers), now
+	l.usualTime += (min(now-t.AdmittedAt, 2*overtaken) - l.usualTime) / time.Duration(l.answers)
+	l.usualGap += (gap - l.usualGap) / leastSamples
+	l.outliersBefore = max(l.outliersBefore, t.AdmittedAt-overtaken)
+
+	r := &l.round
+	if r.fastest = min(cmp.Or(r.fastest, Never), now-t.AdmittedAt+1); r.settling > 0 {
+		r.settling--
+		return
+	}
+	r.answers, r.busy, r.work = r.answers+1, r.busy+gap, r.work+gap*time.Duration(max(beside, 1))
+	// A slow app is judged on fewer answers.
+	if enough := r.answers >= roundAnswers || r.busy >= 5*interval; enough && r.answers >= 2*l.allowed && r.busy >= interval {
+		before := l.allowed
+		l.adjust()
+		if l.round, l.lastRound = (round{}), l.round; l.allowed != before {
+			l.round.settling = before
+		}
+	}
+}
+
+// adjust sets the limit for the next round.
+func (l *limit[T]) adjust() {
+	r, next := l.round, float64(l.allowed)
+	gain, fell := r.gainOver(l.lastRound)
+	least := max(min(r.throughput()*harmlessTime.Seconds(), usualLimit), minLimit)
+	meanTime := r.meanTime()
+	l.doubling, l.bestTime = false, min(cmp.Or(l.bestTime, meanTime), meanTime)
+	switch gains := gain >= 0.3; {
+	case meanTime > l.deadline/3:
+		next = min(next, r.concurrency()/2)
+	case !r.reached:
+		next, l.bestTime = min(next, max(2*r.concurrency(), usualLimit)), meanTime
+	case l.rest > 0:
+		l.rest--
+	case gains && fell:
+		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
+	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
+		if next /= step; next <= least || l.fellTooFar {
+			l.rest, l.fellTooFar, l.bestTime = restRounds, false, meanTime
+		}
+	case gain > 0.8:
+		next, l.doubling = 2*next, l.allowed < MaxRunning
+	default:
+		next *= step
+	}
+	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
+}
+
+// gainOver estimates how throughput depends on the number of requests in the app, where one
+// means in proportion and zero not at all. It also reports whether that number has fallen.
+func (r round) gainOver(last round) (gain float64, fell bool) {
+	change := math.Log(r.concurrency() / last.concurrency())
+	switch {
+	case last.answers > 0 && math.Abs(change) > 0.1:
+		return math.Log(r.throughput()/last.throughput()) / change, change < 0
+	case r.meanTime() > 4*max(min(r.fastest, cmp.Or(last.fastest, Never)), interval):
+		return 0, false // There is nothing to compare, but long times beside short ones suggest a queue.
+	}
+	return 0.5, false
+}
+
+func (l *limit[T]) restart() {
+	l.allowed, l.usualGap, l.doubling, l.rest = 1, maxProbeGap/4, false, 0
+	l.round, l.lastRound = round{}, round{}
+}

@@ -1,0 +1,52 @@
+package admission
+
+import "time"
+
+const (
+	// The queue is measured at this interval, or once the app has been given leastSamples
+	// more requests if that takes longer. So a time in which the app stands still is one measurement.
+	interval     = 100 * time.Millisecond
+	leastSamples = 8
+	// overloadGrowth is by how many intervals' work a queue must grow to be an overload.
+	overloadGrowth = 5
+	// leastDrain is the share of the app's work that must go towards shortening a backlog.
+	leastDrain = 0.05
+	// warmUp is how long an app that has just started may be slower than its load.
+	warmUp = 4 * time.Second
+)
+
+// trend tells an overload from a backlog, by adding up how much the queue grows while the app works.
+type trend struct {
+	overloaded bool
+	// growth is in intervals' worth of the app's work. Overload begins at overloadGrowth and ends at zero.
+	growth       float64
+	excusedUntil time.Duration
+
+	// The present interval.
+	began                   time.Duration
+	length, served, refused int
+	emptied                 bool
+}
+
+// update ends the present interval if it is time. excused says that the queue is not the app's fault.
+func (t *trend) update(now time.Duration, length int, excused bool) {
+	keptUp := (t.emptied || length == 0) && t.refused == 0
+	switch elapsed := now - t.began; {
+	case elapsed < interval:
+		return
+	case keptUp:
+		t.growth -= float64(elapsed) / float64(2*interval)
+	case t.served < leastSamples && length > 0:
+		return
+	case !excused && now >= t.excusedUntil:
+		// A burst of any size counts as one interval, since it too is only a backlog.
+		t.growth += min(float64(length-t.length+t.refused)/float64(max(t.served, 1))+leastDrain, 1)
+	}
+	t.growth = min(max(t.growth, 0), overloadGrowth)
+	t.overloaded = t.growth == overloadGrowth || t.overloaded && t.growth > 0
+	t.began, t.length, t.served, t.refused, t.emptied = now, length, 0, 0, false
+}
+
+func (t *trend) excuse(now time.Duration) {
+	t.overloaded, t.growth, t.excusedUntil = false, 0, now+warmUp
+}

@@ -1,0 +1,275 @@
+package pipeline
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+)
+
+const (
+	// cutInterval is the least time from one cut to the next. Each costs a flush,
+	// an entry and a sync at every voter, so under load answers share one.
+	cutInterval = 2 * time.Millisecond
+	// busyInterval takes its place while writes queue for the app or cuts for the
+	// encoder. Both get more done with fewer and larger cuts.
+	busyInterval = 20 * time.Millisecond
+
+	// patience is how long a cut waits for a write to finish. It goes ahead without one that
+	// takes longer, and lists it as running. But the writes of a quick app are late only
+	// because they queue in it, so a cut waits for up to maxSettle while those keep finishing.
+	patience  = 20 * time.Millisecond
+	maxSettle = 200 * time.Millisecond
+
+	// Readers are shown only quiet cuts, at which no write was running. When slow writes have
+	// overlapped for maxPause, the gate stays shut for up to as long again so that they all finish.
+	// Such pauses take at most one part in pauseShare of the time.
+	maxPause   = time.Second
+	pauseShare = 10
+)
+
+// cut is one seal of the volume, and the attempts that wait for it to commit.
+type cut struct {
+	held []*Attempt
+
+	sealed       bool
+	sealedAt     time.Duration
+	version      id.Version
+	empty        bool // it found no change, and so puts no version in the log
+	writtenBytes int64
+}
+
+// phase is where the pipeline is in the cycle of a cut. Writes are admitted only while it is open.
+type phase int
+
+const (
+	open     phase = iota
+	settling       // waiting for the running writes
+	sealing        // waiting for [Pipeline.Sealed]
+	stalled        // waiting for the quorum to catch up
+)
+
+// cutter is the part of a [Pipeline] that decides when to cut.
+type cutter struct {
+	phase            phase
+	next, sealing    *cut
+	results          []Record      // of finished writes, not yet given to the ledger
+	dueAt            time.Duration // when a cut is wanted
+	shutAt, openedAt time.Duration
+	// A flush is due once between two cuts, when a write begins and no cut is wanted yet.
+	flushDue, flushed bool
+
+	// firstAnswer is a moving average of how long the app takes to answer a write, counted
+	// from idleUntil, when it last had none. It is sampled once each time.
+	firstAnswer, idleUntil, finishedAt time.Duration
+	sampled                            bool
+
+	hasReaders bool
+	// overlapSince is when the present run of unquiet cuts began, or zero.
+	overlapSince, pausedUntil, nextPause time.Duration
+
+	drains int
+	halted bool // the last cut of a drain has begun
+}
+
+// TaskKind says what the goroutine that takes cuts must do.
+type TaskKind int
+
+const (
+	// Wait until [Pipeline.TaskAt].
+	Wait TaskKind = iota
+	// Flush in the background what the app is writing, since a cut will follow.
+	Flush
+	// WriteLedger puts the task's records into the ledger.
+	WriteLedger
+	// Seal does that too, then seals the volume and calls [Pipeline.Sealed].
+	Seal
+)
+
+// Task is the next piece of work towards a cut.
+type Task struct {
+	Kind    TaskKind
+	Records []Record
+	// Finished counts the records that are results, which come first.
+	Finished int
+	// Quiet says of a Seal that no write is running.
+	Quiet bool
+}
+
+// Record is a change to the ledger.
+type Record struct {
+	Key ledger.Key
+	ledger.Record
+}
+
+// WriteTo puts a task's records into a ledger that has been open for age, as part of version.
+func (t Task) WriteTo(l *ledger.Ledger, age time.Duration, version id.Version) error {
+	if len(t.Records) == 0 && !l.Full() { // A full ledger must go on forgetting.
+		return nil
+	}
+	err := l.Tick(age, version)
+	for i := 0; i < len(t.Records) && err == nil; i++ {
+		err = l.Put(t.Records[i].Key, t.Records[i].Record)
+	}
+	return err
+}
+
+// WantCut asks for a cut no later than at.
+func (p *Pipeline) WantCut(at time.Duration) { p.dueAt = min(p.dueAt, at) }
+
+// NextTask returns the next task, which must be done before the next call.
+func (p *Pipeline) NextTask(now time.Duration) Task {
+	if p.phase == open && now >= p.cutAt() {
+		p.phase, p.shutAt, p.flushDue, p.flushed = settling, now, false, false
+	}
+	switch {
+	case p.phase == settling && now >= p.settledAt():
+		return p.beginSeal(now)
+	case p.phase == settling && len(p.results) > 0: // The gate is shut for less long if these are written now.
+		return p.takeResults(WriteLedger)
+	case p.flushDue:
+		p.flushDue, p.flushed = false, true
+		return Task{Kind: Flush}
+	}
+	return Task{Kind: Wait}
+}
+
+// TaskAt returns when NextTask will have a task, if nothing else happens first.
+func (p *Pipeline) TaskAt() time.Duration {
+	switch {
+	case p.flushDue, p.phase == settling && len(p.results) > 0:
+		return 0
+	case p.phase == open:
+		return p.cutAt()
+	case p.phase == settling:
+		return p.settledAt()
+	}
+	return Never
+}
+
+func (p *Pipeline) gateOpen(now time.Duration) bool {
+	return p.phase == open && p.drains == 0 && now >= p.pausedUntil
+}
+
+// cutAt returns when the gate is to shut for the next cut.
+func (p *Pipeline) cutAt() time.Duration {
+	switch running := len(p.writes.Running()); {
+	case p.halted:
+		return Never
+	case running == 0 && p.drains > 0:
+		return 0
+	case running > 0 && p.writes.Waiting() > 0, p.unshipped > 1:
+		return max(p.dueAt, p.openedAt+busyInterval)
+	}
+	return max(p.dueAt, p.shutAt+cutInterval)
+}
+
+// settledAt returns when a cut has waited long enough for the running writes.
+func (p *Pipeline) settledAt() time.Duration {
+	running := p.writes.Running()
+	if len(running) == 0 || running[len(running)-1].Request.recordedIn != nil {
+		return 0 // A write that an earlier cut has listed holds up no other.
+	}
+	slow := running[len(running)-1].AdmittedAt + patience
+	if p.firstAnswer >= patience {
+		return slow
+	}
+	// A stall of the whole app is likelier than that several writes are slow.
+	stall := p.finishedAt + patience*time.Duration(min(len(running), 2))
+	return max(slow, min(stall, p.shutAt+maxSettle))
+}
+
+func (p *Pipeline) beganWrite(now time.Duration) {
+	if len(p.writes.Running()) == 1 {
+		p.idleUntil, p.sampled = now, false
+	}
+	p.flushDue = !p.flushed && p.dueAt > now
+}
+
+// wrote takes the result of a write.
+func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
+	record.Fingerprint = a.Fingerprint
+	p.results, a.recordedIn = append(p.results, Record{a.Key, record}), cmp.Or(a.recordedIn, p.next)
+	if p.finishedAt = now; !p.sampled {
+		p.firstAnswer += (min(now-p.idleUntil, 2*patience) - p.firstAnswer) / 4
+		p.sampled = true
+	}
+}
+
+func (p *Pipeline) takeResults(kind TaskKind) Task {
+	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writes.Running()) == 0}
+	p.results = nil
+	return task
+}
+
+// beginSeal closes the next cut to newcomers, and records every write whose effects it may hold (I3).
+func (p *Pipeline) beginSeal(now time.Duration) Task {
+	task := p.takeResults(Seal)
+	p.phase, p.sealing, p.next, p.dueAt = sealing, p.next, &cut{}, Never
+	for _, t := range p.writes.Running() {
+		if a := t.Request; a.recordedIn == nil {
+			a.recordedIn = p.sealing
+			task.Records = append(task.Records, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
+		}
+	}
+	p.halted = task.Quiet && p.drains > 0
+	p.planPause(now, task.Quiet)
+	return task
+}
+
+// planPause begins or ends a pause for the sake of a quiet cut.
+func (p *Pipeline) planPause(now time.Duration, quiet bool) {
+	switch {
+	case quiet && now < p.pausedUntil:
+		paused := now - (p.pausedUntil - maxPause)
+		p.overlapSince, p.pausedUntil, p.nextPause = 0, 0, now+(pauseShare-1)*paused
+	case quiet || !p.hasReaders:
+		p.overlapSince = 0
+	case p.overlapSince == 0:
+		p.overlapSince = now
+	case now < max(p.overlapSince+maxPause, p.nextPause):
+	case now-p.writes.Running()[0].AdmittedAt < maxPause: // An older write would probably outlast the pause.
+		p.pausedUntil, p.nextPause = now+maxPause, now+pauseShare*maxPause
+	}
+}
+
+// Sealing describes what a Seal task made.
+type Sealing struct {
+	// Version is the volume's newest. Empty says that the seal found no change, and so made none.
+	Version      id.Version
+	Empty        bool
+	WrittenBytes int64
+	// Ships says that there is something to propose, after which [Pipeline.Shipped] must be called.
+	Ships bool
+}
+
+// Sealed ends a Seal task. If the pipeline is then stalled (see [Status]), the caller
+// must hold back the app's other writes too, for as long as it is.
+func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
+	c := p.sealing
+	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes
+	p.phase, p.sealing = stalled, nil
+	p.pending, p.writtenBytes = append(p.pending, c), p.writtenBytes+c.writtenBytes
+	if s.Ships {
+		p.unshipped++
+	}
+	p.progress(now)
+}
+
+// Drain shuts the gate. When the running writes have finished there is one more cut,
+// and then none until [Pipeline.Resume]. Queued writes stay, to follow the next primary.
+func (p *Pipeline) Drain(now time.Duration) {
+	p.drains++
+	p.writes.ExpectBacklog(now)
+}
+
+// Drained reports whether the last cut of a drain has been proposed.
+func (p *Pipeline) Drained() bool { return p.halted && p.phase != sealing && p.unshipped == 0 }
+
+// Resume undoes one call of Drain.
+func (p *Pipeline) Resume(now time.Duration) {
+	p.drains--
+	p.halted = p.halted && p.drains > 0
+	p.Tick(now)
+}

@@ -1,0 +1,327 @@
+// Package pipeline is the primary's commit pipeline: it decides when a request may
+// run, what each cut must record, and when an answer may leave.
+//
+// It is a state machine that reads no clock, starts no goroutine and is not safe for
+// concurrent use. Package primary drives it in production, and test/sim in simulation.
+//
+// A write goes through five stages:
+//
+//  1. Claim. One attempt at a time works on a key. It looks the key up in the ledger,
+//     and if the key is known, the ledger's record is its outcome.
+//  2. Run. The write waits until package admission lets it through the gate, and runs in the app.
+//  3. Record. The gate shuts for a cut. The results of the writes that have finished
+//     go into the ledger, and so do the IDs of those that are still running.
+//  4. Seal. The app's files and the ledger become the next version, and the gate opens.
+//     Many sealed cuts can be on their way through the log at once.
+//  5. Release. When that version commits, the answer leaves and the claim ends.
+//
+// A read has no claim and no record, and no cut shuts its gate. It is held like a
+// write, because it may have seen one that is not yet committed.
+//
+// These are the invariants:
+//
+//   - No answer leaves before a cut that began after the app finished it is committed.
+//     If that cut was empty, the group must confirm the primary as well (I2).
+//   - No write is admitted from the time that a cut lists the running writes until it is
+//     sealed. So no effect commits without its ID (I3).
+//   - A claim lasts until its record is committed. So whatever the next holder finds in
+//     the ledger is safe to show, and a key runs at most once.
+//   - An attempt that is refused was in no cut, and never reached the app.
+//
+// This file has the stages of an attempt, and cut.go those of a cut.
+package pipeline
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+)
+
+// Never is the time of something that is not due.
+const Never = admission.Never
+
+// Step is what the owner of an attempt must do next.
+type Step int
+
+const (
+	// LookUp the key in the ledger, and call [Pipeline.LookedUp] or [Pipeline.Cancel].
+	LookUp Step = iota
+	// Run the request in the app, and call [Pipeline.Finished] or [Pipeline.TurnBack].
+	Run
+	// Release the outcome, since all that it shows is committed at the attempt's Version.
+	Release
+	// Confirm that this member is still the primary, and only then release the outcome.
+	Confirm
+	// Replay the ledger's record, which is committed at the attempt's Version.
+	Replay
+	// Refuse the attempt, for the reason in its Refusal.
+	Refuse
+)
+
+// The reasons for a refusal.
+var (
+	ErrOverloaded = errors.New("the service has more requests than it can serve")
+	ErrStaleKey   = errors.New("the request's ID is older than the ledger remembers")
+)
+
+// Attempt is one arrival of a request.
+type Attempt struct {
+	Write       bool
+	Key         ledger.Key
+	Fingerprint ledger.Fingerprint
+	// AnyCopy marks a read that a reader could answer. It gives way to writes in an overload.
+	AnyCopy bool
+	// Tell is given each next step. It must not block or call the Pipeline.
+	Tell func(Step)
+
+	// Version and Refusal are set before the last step is told.
+	Version id.Version
+	Refusal error
+
+	stage  stage
+	ticket admission.Ticket[*Attempt]
+	// recordedIn is the first cut to hold the write's ID.
+	recordedIn *cut
+}
+
+type stage int
+
+const (
+	awaitingClaim stage = iota
+	claimed
+	queued
+	running
+	held
+	ended
+)
+
+// Config describes a primary as it starts.
+type Config struct {
+	Committed id.Version
+	// RequestTimeout is how long the app may take over a request.
+	RequestTimeout time.Duration
+	// HasReaders says that readers depend on quiet cuts.
+	HasReaders bool
+}
+
+// Pipeline is the state of one primary. Times are on a monotonic clock that starts with it.
+type Pipeline struct {
+	writes, reads *admission.Controller[*Attempt]
+	// claims has the attempts at each key, of which the first holds the claim.
+	claims map[string][]*Attempt
+	// places has the time of arrival of each key whose clients all left while it was
+	// queued, and left has those keys in the order of their leaving. A retry takes that place again.
+	places map[string]time.Duration
+	left   []string
+
+	cutter
+	window
+}
+
+// New returns an idle pipeline.
+func New(cfg Config) *Pipeline {
+	return &Pipeline{
+		writes: admission.New[*Attempt](cfg.RequestTimeout), reads: admission.New[*Attempt](cfg.RequestTimeout),
+		claims: map[string][]*Attempt{}, places: map[string]time.Duration{},
+		cutter: cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
+		window: window{committed: cfg.Committed},
+	}
+}
+
+// Arrive takes a new attempt.
+func (p *Pipeline) Arrive(now time.Duration, a *Attempt) {
+	a.ticket = admission.Ticket[*Attempt]{Request: a, Arrived: now}
+	switch {
+	case a.Write:
+		if p.claims[a.Key.Text] = append(p.claims[a.Key.Text], a); len(p.claims[a.Key.Text]) == 1 {
+			a.tell(claimed, LookUp)
+		}
+	case a.AnyCopy && p.writes.Overloaded(now):
+		p.refuse(a, ErrOverloaded)
+	default:
+		p.enqueue(now, a)
+	}
+}
+
+// LookedUp takes what the ledger knows of an attempt's key.
+func (p *Pipeline) LookedUp(now time.Duration, a *Attempt, state ledger.State) {
+	switch state {
+	case ledger.Absent:
+		if arrived, ok := p.places[a.Key.Text]; ok && now-arrived < admission.MaxWait {
+			a.ticket.Arrived = min(a.ticket.Arrived, arrived)
+		}
+		delete(p.places, a.Key.Text)
+		p.enqueue(now, a)
+	case ledger.Stale:
+		// The gateway will use a new key, so that the ledger has forgotten this one must be
+		// committed first. Otherwise a later primary could run a delayed attempt with it.
+		a.Refusal = ErrStaleKey
+		p.Hold(a)
+	default:
+		a.Version = p.committed
+		p.end(a, Replay)
+	}
+}
+
+func (p *Pipeline) enqueue(now time.Duration, a *Attempt) {
+	if a.stage = queued; !p.lane(a).Enqueue(now, &a.ticket) {
+		p.refuse(a, ErrOverloaded)
+	}
+	p.Tick(now)
+}
+
+// Cancel ends an attempt that has not been admitted, and reports whether it did.
+func (p *Pipeline) Cancel(now time.Duration, a *Attempt) bool {
+	if a.stage > queued {
+		return false
+	}
+	if a.stage == queued {
+		if p.lane(a).Dequeue(&a.ticket); a.Write {
+			p.keepPlace(now, a)
+		}
+	}
+	a.stage = ended
+	p.dropClaim(a)
+	return true
+}
+
+func (p *Pipeline) keepPlace(now time.Duration, a *Attempt) {
+	for len(p.left) > 0 && (len(p.left) >= admission.MaxWaiting || now-p.places[p.left[0]] >= admission.MaxWait) {
+		delete(p.places, p.left[0])
+		p.left = p.left[1:]
+	}
+	p.places[a.Key.Text], p.left = a.ticket.Arrived, append(p.left, a.Key.Text)
+}
+
+// Finished takes a request that the app has done with. For a write, record is what the
+// ledger is to say, and state Running means that there was no answer.
+func (p *Pipeline) Finished(now time.Duration, a *Attempt, record ledger.Record) {
+	if record.State == ledger.Running {
+		p.lane(a).Withdraw(&a.ticket)
+	} else {
+		p.lane(a).Finished(now, &a.ticket)
+	}
+	if a.Write {
+		p.wrote(now, a, record)
+	}
+	p.Hold(a)
+	p.Tick(now)
+}
+
+// TurnBack takes an admitted write that never reached the app, or a read without an answer.
+// It reports whether the attempt may be refused. If not, a cut has listed it as running,
+// so it is in doubt, and is held until that is committed.
+func (p *Pipeline) TurnBack(now time.Duration, a *Attempt) (refusable bool) {
+	defer p.Tick(now)
+	if p.lane(a).Withdraw(&a.ticket); a.recordedIn != nil {
+		p.Hold(a)
+		return false
+	}
+	a.stage = ended
+	p.dropClaim(a)
+	return true
+}
+
+// Hold makes an attempt wait for the next cut to commit. It also takes a new one that
+// is no request, and only stands for something that must wait as an answer does.
+func (p *Pipeline) Hold(a *Attempt) {
+	a.stage, p.next.held = held, append(p.next.held, a)
+	p.WantCut(0)
+}
+
+// release ends the attempts that waited for a cut, which is now committed.
+func (p *Pipeline) release(c *cut) {
+	for _, a := range c.held {
+		switch a.Version = c.version; {
+		case a.Refusal != nil:
+			p.end(a, Refuse)
+		case c.empty && !a.Write: // No entry has shown that this member still leads.
+			p.end(a, Confirm)
+		default:
+			p.end(a, Release)
+		}
+	}
+	c.held = nil
+}
+
+// Tick admits and refuses the requests whose time has come.
+func (p *Pipeline) Tick(now time.Duration) {
+	p.admit(now, p.writes, p.gateOpen(now))
+	p.admit(now, p.reads, true)
+}
+
+// TickAt returns when Tick must be called, if nothing else happens first.
+func (p *Pipeline) TickAt(now time.Duration) time.Duration {
+	at := min(p.writes.NextAt(p.gateOpen(now)), p.reads.NextAt(true))
+	if now < p.pausedUntil {
+		return min(at, p.pausedUntil)
+	}
+	return at
+}
+
+func (p *Pipeline) admit(now time.Duration, lane *admission.Controller[*Attempt], open bool) {
+	for t, admitted := lane.Next(now, open); t != nil; t, admitted = lane.Next(now, open) {
+		if !admitted {
+			p.refuse(t.Request, ErrOverloaded)
+			continue
+		}
+		if t.Request.Write {
+			p.beganWrite(now)
+		}
+		t.Request.tell(running, Run)
+	}
+}
+
+// AppStarted notes that a new run of the app is ready for requests.
+func (p *Pipeline) AppStarted(now time.Duration) {
+	p.writes.ExpectBacklog(now)
+	p.reads.ExpectBacklog(now)
+}
+
+// MissedDeadline notes that the app is being restarted because a write took too long.
+func (p *Pipeline) MissedDeadline(time.Duration) { p.writes.MissedDeadline() }
+
+// Sealed reports whether any sealed cut holds a write's ID. If none does when the
+// primary ends, none holds its effects either (I3).
+func (a *Attempt) Sealed() bool { return a.recordedIn != nil && a.recordedIn.sealed }
+
+func (p *Pipeline) lane(a *Attempt) *admission.Controller[*Attempt] {
+	if a.Write {
+		return p.writes
+	}
+	return p.reads
+}
+
+func (p *Pipeline) refuse(a *Attempt, why error) {
+	a.Refusal = why
+	p.end(a, Refuse)
+}
+
+func (p *Pipeline) end(a *Attempt, last Step) {
+	p.dropClaim(a)
+	a.tell(ended, last)
+}
+
+// dropClaim takes an attempt from those at its key, and passes the claim on if it held it.
+func (p *Pipeline) dropClaim(a *Attempt) {
+	attempts := p.claims[a.Key.Text]
+	i := slices.Index(attempts, a)
+	if i < 0 {
+		return
+	} else if len(attempts) == 1 {
+		delete(p.claims, a.Key.Text)
+		return
+	}
+	if p.claims[a.Key.Text] = slices.Delete(attempts, i, i+1); i == 0 {
+		p.claims[a.Key.Text][0].tell(claimed, LookUp)
+	}
+}
+
+func (a *Attempt) tell(next stage, step Step) {
+	a.stage = next
+	a.Tell(step)
+}

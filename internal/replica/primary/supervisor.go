@@ -1,0 +1,229 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/state/capture"
+)
+
+const (
+	// The first restart is immediate. Later ones wait twice as long each time,
+	// until the app has stayed up for steadyAfter.
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 10 * time.Second
+	steadyAfter  = 10 * time.Second
+	// restartGrace is how long other writes get to finish before the app is killed.
+	restartGrace = time.Second
+	// exitNotice is how long a broken connection may precede the news of the app's exit.
+	exitNotice = 100 * time.Millisecond
+)
+
+// run is one life of the app.
+type run struct {
+	App
+	restart chan error
+	// dead is closed once no process of this run is left.
+	dead chan struct{}
+	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
+	writing atomic.Int32
+	wrote   notify.Signal
+}
+
+// write gives the app a write.
+func (r *run) write(req *exchange.Request) (*exchange.Answer, error) {
+	r.writing.Add(1)
+	defer func() {
+		if r.writing.Add(-1) == 0 {
+			r.wrote.Broadcast()
+		}
+	}()
+	return r.Do(req)
+}
+
+// kill asks for a restart, and returns when the container is dead.
+func (r *run) kill(why error) {
+	select {
+	case r.restart <- why:
+	default:
+	}
+	<-r.dead
+}
+
+// mayBeWorkingAfter reports whether only the app's death can prove that a write has
+// ended, given how it failed. An app that has begun its answer, or has closed the
+// connection and lives on, has finished with the request as surely as one that answers.
+func (r *run) mayBeWorkingAfter(err error) bool {
+	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrEndless) {
+		return timedOut
+	}
+	select {
+	case <-r.Done():
+		return true
+	case <-time.After(exitNotice):
+		return !r.Responsive()
+	}
+}
+
+// supervisor keeps the app running.
+type supervisor struct {
+	launch func() (App, error)
+	report func(kind, message string)
+	// started is called as each run becomes healthy.
+	started func()
+
+	// launching is held while a container comes or goes and during a cut, so
+	// that a cut never has to freeze a container that it does not know.
+	launching sync.Mutex
+	container App
+
+	mu                sync.Mutex
+	healthy           *run
+	changed           notify.Signal
+	failures          int
+	firstErr, lastErr error
+}
+
+// run restarts the app until ctx ends.
+func (s *supervisor) run(ctx context.Context) {
+	var backoff notify.Backoff
+	for delay := time.Duration(0); ; delay = backoff.Next(firstBackoff, maxBackoff) {
+		began := time.Now()
+		err := s.runOnce(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.mu.Lock()
+		steady := s.lastErr == nil && time.Since(began) >= steadyAfter
+		if steady {
+			s.failures = 0
+		}
+		// Any client may be able to make a write miss its deadline, and the others must not wait for that.
+		if steady || s.lastErr == nil && errors.Is(err, app.ErrTimeout) {
+			delay = 0
+			backoff.Reset()
+		}
+		s.failures++
+		s.firstErr, s.lastErr = cmp.Or(s.firstErr, err), err
+		s.changed.Broadcast()
+		s.mu.Unlock()
+		s.report("app-failed", fmt.Sprintf("%v; starting it again in %v", err, delay))
+		if !notify.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (s *supervisor) runOnce(ctx context.Context) (err error) {
+	s.launching.Lock()
+	started, err := s.launch()
+	if err == nil {
+		s.container = started
+	}
+	s.launching.Unlock()
+	if err != nil {
+		return fmt.Errorf("the app could not be started: %w", err)
+	}
+	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
+	defer func() {
+		s.bury(current)
+		err = withLimits(err, started.Err())
+	}()
+
+	if err := started.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	s.started()
+	s.setHealthy(current)
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-started.Done():
+		return started.Err()
+	case why := <-current.restart:
+		s.setHealthy(nil)
+		grace, cancel := context.WithTimeout(ctx, restartGrace)
+		defer cancel()
+		_ = current.wrote.Until(grace, func() bool { return current.writing.Load() == 0 }) // those that have not finished are left in doubt
+		return why
+	}
+}
+
+// withLimits adds how the container ended if it had reached a limit, since a write
+// that was running sees only its connection break.
+func withLimits(err, end error) error {
+	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses) && err != nil && !errors.Is(err, end) {
+		return fmt.Errorf("%w: %w", end, err)
+	}
+	return err
+}
+
+func (s *supervisor) bury(dying *run) {
+	s.setHealthy(nil)
+	if err := dying.Close(); err != nil {
+		s.report("app-stuck", fmt.Sprintf("cleaning up after the app: %v", err))
+	}
+	<-dying.Done()
+	s.launching.Lock()
+	s.container = nil
+	s.launching.Unlock()
+	close(dying.dead)
+}
+
+func (s *supervisor) setHealthy(current *run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.healthy = current; current != nil {
+		s.lastErr = nil
+	}
+	s.changed.Broadcast()
+}
+
+// current returns the app if it is healthy, or nil.
+func (s *supervisor) current() *run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.healthy
+}
+
+// waitFirstRun returns once the app has been healthy or has failed, and in that case how.
+func (s *supervisor) waitFirstRun(ctx context.Context) (failure, err error) {
+	err = s.changed.Until(ctx, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		failure = s.firstErr
+		return s.healthy != nil || failure != nil
+	})
+	return failure, err
+}
+
+func (s *supervisor) health() (healthy bool, failures int, lastErr error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.healthy != nil, s.failures, s.lastErr
+}
+
+// withContainer calls f with the only container that can write until f returns.
+func (s *supervisor) withContainer(f func(capture.Freezer) error) error {
+	s.launching.Lock()
+	defer s.launching.Unlock()
+	if s.container == nil {
+		return f(nobody{})
+	}
+	return f(s.container)
+}
+
+// nobody is the freezer of a mount that no container is using.
+type nobody struct{}
+
+func (nobody) Freeze() error { return nil }
+func (nobody) Thaw() error   { return nil }

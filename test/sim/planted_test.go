@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A mutation plants a bug in the code that ships, by replacing one piece of a file's text.
+type mutation struct {
+	file, old, new string
+	// want is part of what the checker must say.
+	want string
+	// suspicious has followers keep suspecting their leader, for a bug that needs a deposed one.
+	suspicious bool
+}
+
+const pipelineDir = "internal/replica/primary/pipeline/"
+
+var mutations = map[string]mutation{
+	"answers leave when their cut is sealed": {
+		file: pipelineDir + "window.go", old: " && p.pending[0].version <= p.committed", want: "I2: the answer",
+	},
+	"a read that found nothing to cut asks for no lease": {
+		file: pipelineDir + "pipeline.go", old: "p.end(a, Confirm)", new: "p.end(a, Release)", want: "linearizability", suspicious: true,
+	},
+	"a cut lists only the writes that have finished": {
+		file: pipelineDir + "cut.go", old: "a.recordedIn == nil {", new: "false {", want: "I3",
+	},
+	"the gate is open while a cut is sealed": {
+		file: pipelineDir + "cut.go", old: "return p.phase == open && p.drains == 0", new: "return p.drains == 0", want: "I3",
+	},
+	"a retry runs again": {
+		file: pipelineDir + "pipeline.go", old: "case ledger.Absent:", new: "case ledger.Absent, ledger.Answered:", want: "at most once",
+	},
+	"a claim ends before its record is committed": {
+		file: pipelineDir + "pipeline.go", old: "p.wrote(now, a, record)", new: "p.wrote(now, a, record); p.dropClaim(a)", want: "I2: the ledger has",
+	},
+}
+
+var (
+	wantBreach = flag.String("want", "", "for TestABreachIsFound: part of what the checker must say")
+	suspicious = flag.Bool("suspicious", false, "for TestABreachIsFound: have followers keep suspecting their leader")
+)
+
+// TestBugsPlantedInTheProductAreFound builds the simulation again for each mutation, and runs TestABreachIsFound in it.
+func TestBugsPlantedInTheProductAreFound(t *testing.T) {
+	t.Parallel()
+	for name, m := range mutations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overlay, err := m.writeOverlay(t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-v", "-run", "^TestABreachIsFound$", ".",
+				"-want", m.want, fmt.Sprint("-suspicious=", m.suspicious), fmt.Sprint("-seed=", *firstSeed)).CombinedOutput()
+			if t.Logf("%s", out); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func (m mutation) writeOverlay(dir string) (path string, err error) {
+	original, err := filepath.Abs(filepath.Join("../..", m.file))
+	if err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(original)
+	if n := strings.Count(string(text), m.old); err != nil || n != 1 {
+		return "", errors.Join(err, fmt.Errorf("%s has %q %d times, and not once", m.file, m.old, n))
+	}
+	path, mutant := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "mutant.go")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: mutant}})
+	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600), os.WriteFile(mutant, []byte(strings.Replace(string(text), m.old, m.new, 1)), 0o600))
+}
+
+// TestABreachIsFound passes only in a build that has a bug.
+func TestABreachIsFound(t *testing.T) {
+	if *wantBreach != "" {
+		findBreach(t, Config{Suspicious: *suspicious}, *wantBreach)
+	}
+}
+
+// findBreach runs seeds until the checker says what is wanted.
+func findBreach(t *testing.T, config Config, want string) {
+	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
+	const maxSeeds = 1000
+	runs, found := errgroup.WithContext(t.Context())
+	runs.SetLimit(4)
+	first := chooseSeed(t)
+	for seed := first; seed < first+maxSeeds && found.Err() == nil; seed++ {
+		runs.Go(func() error {
+			config := config
+			config.Seed = seed
+			if _, err := Run(config); err != nil && strings.Contains(err.Error(), want) {
+				return err
+			}
+			return nil
+		})
+	}
+	if finding := runs.Wait(); finding != nil {
+		t.Log(finding)
+	} else {
+		t.Errorf("no run said %q", want)
+	}
+}
