@@ -56,6 +56,9 @@ A stale read from a deposed primary is the weak spot. It needs a primary that ha
 noticed, and the planted one can take hundreds of seeds to show, so that test provokes it. The check of leases (I9) does not
 depend on a read being there.
 
+The primary's protocol was at first a model too. It is now the real `primary/pipeline`, and `TestBugsPlantedInTheProductAreFound`
+breaks six lines of its source in the same way on every run. Each is found within a few seeds.
+
 ## What it found
 
 Three bugs in the product, all of which left a group stuck or restarted a member, and none of which lost data. They are in

@@ -25,6 +25,7 @@ var rules = []struct {
 	{"internal/control/", "control says what should be, and knows members only by their answers", []string{"internal/replica", "internal/admin"}},
 	{"internal/replica/", "a member's parts know nothing of the host that puts them together", []string{"internal/replica ", "internal/gateway", "internal/admin"}},
 	{"internal/replica/primary", "a primary knows its group only by an interface", []string{"internal/consensus", "internal/control"}},
+	{"internal/replica/primary/", "the pipeline and admission are pure, so that they can be simulated", []string{"internal/replica/primary ", "internal/replica/app", "internal/state/capture", "internal/container"}},
 	{"internal/replica/reader", "a reader is only shown committed versions", []string{"internal/consensus", "internal/control"}},
 	{"internal/container", "a container knows nothing of what replicates it", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control"}},
 	{"internal/peer", "liveness is between nodes, and needs no catalog", []string{"internal/consensus", "internal/replica", "internal/control"}},
