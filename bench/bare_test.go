@@ -84,13 +84,13 @@ func (a *bareApp) restart() time.Duration {
 // placeAt returns the addresses at which each site's clients reach the app, if it is at that site.
 func (a *bareApp) placeAt(home string) (gateways []load.Gateway) {
 	network := newWorld(a.b)
-	for _, site := range slices.Concat(sitesInOrder, sitesInOrder) {
+	for _, site := range slices.Concat(sitesInOrder(), sitesInOrder()) {
 		gateways = append(gateways, load.Gateway{Site: site, URL: "http://" + network.route(site, home, a.at)})
 	}
 	return gateways
 }
 
-var sitesInOrder = slices.Concat(Continents...)
+func sitesInOrder() []string { return slices.Concat(Continents...) }
 
 // world is the reference network for programs that are not Driftwell's. Its relay
 // is the one that carries a cluster's traffic.
@@ -101,7 +101,7 @@ type world struct {
 }
 
 func newWorld(b *testing.B) *world {
-	w, topology := &world{b: b}, Reference(1)
+	w, topology := &world{b: b}, Network(1)
 	config := relay.Config{
 		Delay: func(from, to string) time.Duration { return topology.RTT(from, to) / 2 },
 		Mbit:  1000,
@@ -113,7 +113,7 @@ func newWorld(b *testing.B) *world {
 			return name
 		},
 	}
-	for i, site := range sitesInOrder {
+	for i, site := range sitesInOrder() {
 		config.Hosts = append(config.Hosts,
 			relay.Host{Name: site, Site: site, IP: netip.AddrFrom4([4]byte{127, 1, 0, byte(1 + i)})},
 			relay.Host{Name: "server at " + site, Site: site, IP: netip.AddrFrom4([4]byte{127, 1, 0, byte(101 + i)})})

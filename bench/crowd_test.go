@@ -23,7 +23,7 @@ func BenchmarkSwing(b *testing.B) {
 	for _, level := range levels {
 		b.Run(level, func(b *testing.B) {
 			table, length := NewTable(b), Length(6*swing)
-			d := newDay(b, level)
+			d := newDay(b, level, Continents[0][0])
 			d.begin(curve)
 			d.until(length)
 			d.end()
@@ -88,7 +88,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 		b.Run(level, func(b *testing.B) {
 			table, stay := NewTable(b), Length(time.Minute)
 			var crowd atomic.Int32
-			d := newDay(b, level)
+			d := newDay(b, level, Continents[0][0])
 			d.begin(func(site string, _ time.Duration) float64 {
 				if busy := int(crowd.Load()); ContinentOf(site) == busy || ContinentOf(site) == 0 {
 					return crowdOn(busy, site)

@@ -44,7 +44,7 @@ func (curve demandCurve) scaled() demandCurve {
 	return func(site string, at time.Duration) float64 { return *loadShare * curve(site, at) }
 }
 
-// day is a service with automatic placement on the reference network, and what
+// day is a service with automatic placement on the [Network], and what
 // has happened to it. Its times are on the load's clock.
 type day struct {
 	*rig.Service
@@ -77,12 +77,12 @@ type roster struct {
 	Members []status.MemberStatus
 }
 
-// newDay deploys Quaystall at the first site, and tells it nothing more.
-func newDay(b *testing.B, level string) *day {
+// newDay deploys Quaystall at home, and tells it nothing more.
+func newDay(b *testing.B, level, home string) *day {
 	seed := Seed(b, StateBytes())
-	c, stage := newStage(b, Reference(2))
+	c, stage := newStage(b, Network(2))
 	spec := Quaystall().With(rig.Spec{"consistency": level, "placement": "auto"})
-	return &day{Service: Deploy(c, spec, seed, Continents[0][0]), b: b, stage: stage, level: level}
+	return &day{Service: Deploy(c, spec, seed, home), b: b, stage: stage, level: level}
 }
 
 func (d *day) begin(curve demandCurve) {

@@ -30,7 +30,7 @@ type picture struct {
 
 func newPicture(title, level string, length time.Duration, waits []check.Wait) picture {
 	p := picture{Title: title, Length: length}
-	topology := Reference(1)
+	topology := Network(1)
 	sums, excess := make([][buckets]time.Duration, len(Continents)), make([][buckets][]time.Duration, len(Continents))
 	for _, w := range waits {
 		continent, i := ContinentOf(w.Site), min(int(w.Due*buckets/length), buckets-1)

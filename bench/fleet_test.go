@@ -15,8 +15,8 @@ import (
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/load"
-	"github.com/driftwell/driftwell/test/placesim"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -91,7 +91,7 @@ func fleetTopology(nodes int) devcluster.Topology {
 	for i, at := range positions {
 		topology.Sites[i].Lat, topology.Sites[i].Lon = at[0], at[1]
 	}
-	for _, site := range placesim.Invent(nodes-len(positions), 1).Sites {
+	for _, site := range days.Invent(nodes-len(positions), 1).Sites {
 		topology.Sites = append(topology.Sites, devcluster.Site{Name: string(site.Name), Lat: site.Lat, Lon: site.Lon})
 	}
 	return topology

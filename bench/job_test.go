@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,9 +33,15 @@ const (
 var (
 	continentNames = []string{"Asia", "Europe", "America"}
 	kindNames      = map[load.Kind]string{load.Read: "reads", load.Write: "writes"}
-	// meanTargets are the reference day's, as ratios to the bare container's mean wait.
-	meanTargets = map[string]float64{"linearizable": 0.55, "session": 0.18}
 )
+
+// meanTarget is a ratio to the bare container's mean wait.
+func meanTarget(level string) float64 {
+	if *daySeed != 0 {
+		return map[string]float64{"linearizable": 0.8, "session": 0.3}[level]
+	}
+	return map[string]float64{"linearizable": 0.55, "session": 0.18}[level]
+}
 
 // outcome is what is kept of one run of one leg.
 type outcome struct {
@@ -44,7 +51,7 @@ type outcome struct {
 	Picture picture
 }
 
-// BenchmarkMainJob serves Quaystall through the reference day, bare and at both
+// BenchmarkMainJob serves Quaystall through the reference day, or a generated one, bare and at both
 // levels. Each leg saves its outcome, so legs can be repeated or run apart, and
 // the last scores the medians of all that are saved.
 func BenchmarkMainJob(b *testing.B) {
@@ -58,7 +65,8 @@ func BenchmarkMainJob(b *testing.B) {
 
 func runBareDay(b *testing.B) {
 	length := Length(fullDay)
-	curve := demandCurve(ReferenceDay(length))
+	demand, _ := ChooseDay(b, length)
+	curve := demandCurve(demand)
 	home, _ := bestSite(curve, length)
 	app := startBareApp(b, Seed(b, StateBytes()))
 	Progressf("the bare container is at %s, the best single site", home)
@@ -81,11 +89,12 @@ func runBareDay(b *testing.B) {
 
 func runDay(b *testing.B, level string) {
 	length := Length(fullDay)
-	d := newDay(b, level)
+	demand, home := ChooseDay(b, length)
+	d := newDay(b, level, home)
 	if *settled {
 		d.settle()
 	}
-	d.begin(ReferenceDay(length))
+	d.begin(demand)
 	// A node that dies takes its events with it.
 	d.until(length/3 - min(byHandWithin, length/30))
 	d.gather()
@@ -132,7 +141,7 @@ func waitFigures(report *check.Report, waits []check.Wait, level string, faults 
 		"requests": float64(len(waits)), "mean": meanWaitMillis(waits),
 		"lateness": finiteMillis(report.Lateness.P99), "broken": float64(len(report.Violations)),
 	}
-	topology := Reference(1)
+	topology := Network(1)
 	excess := make([][load.Write + 1][]time.Duration, len(Continents))
 	for _, w := range waits {
 		if w.Wait == check.Forever {
@@ -168,7 +177,7 @@ func failoverTime(waits []check.Wait, fault time.Duration) time.Duration {
 // writesAtPrimary returns the answered writes, as if each had ended when its answer
 // left the primary. A remote client's, which are late by their journey, would hide a stop.
 func writesAtPrimary(waits []check.Wait) (writes []check.Wait) {
-	topology := Reference(1)
+	topology := Network(1)
 	for _, w := range waits {
 		if w.Kind == load.Write && w.Wait != check.Forever {
 			w.Wait -= topology.RTT(w.Site, w.Primary) / 2
@@ -198,6 +207,9 @@ func machineConditions() string {
 
 func conditions() string {
 	text := fmt.Sprintf("%v, %s", Length(fullDay), machineConditions())
+	if *daySeed != 0 {
+		text += strings.TrimSpace(fmt.Sprint(", day ", *daySeed, " ", *daySites))
+	}
 	if *settled {
 		text += ", settled"
 	}
@@ -245,6 +257,7 @@ func (r runs) median(figure string) float64 { return r.sorted(figure)[len(r)/2] 
 func (r runs) worst(figure string) float64  { return r.sorted(figure)[len(r)-1] }
 
 func scoreDays(b *testing.B) {
+	ChooseDay(b, Length(fullDay)) // the drawing names its sites
 	table, bare := NewTable(b), savedRuns(b, bareLeg)
 	table.Notef("conditions", "%s", bare[0].Conditions)
 	describeLeg(b, table, bareLeg, bare, bare)
@@ -287,8 +300,8 @@ func judgeWaits(table *Table, level string, r, bare runs) {
 		table.Target(level+": "+name, fmt.Sprintf(format, got), fmt.Sprintf("at most "+format, limit)+void, got <= limit && void == "")
 	}
 	mean := r.median("mean") / bare.median("mean")
-	atMost("mean wait against bare", "%.3f×", mean, meanTargets[level])
-	if mean > meanTargets[level] {
+	atMost("mean wait against bare", "%.3f×", mean, meanTarget(level))
+	if mean > meanTarget(level) {
 		void = cmp.Or(void, "; void, as the mean misses its target")
 	}
 	atMost("SCORE, the worst p99 excess", "%.1f ms", r.median("score"), bare.median("score")+10)
@@ -323,7 +336,7 @@ func (curve demandCurve) totals(length time.Duration) map[string]float64 {
 
 // bestSite returns, with hindsight, the site nearest on average to all requests, and how near.
 func bestSite(curve demandCurve, length time.Duration) (site string, meanMillis float64) {
-	topology, shares := Reference(1), curve.totals(length)
+	topology, shares := Network(1), curve.totals(length)
 	mean := func(home string) (total float64) {
 		for site, share := range shares {
 			total += share * millis(topology.RTT(site, home))

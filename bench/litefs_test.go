@@ -43,7 +43,7 @@ func BenchmarkLiteFS(b *testing.B) {
 		}
 	}
 	var gateways []load.Gateway
-	for _, site := range sitesInOrder {
+	for _, site := range sitesInOrder() {
 		nearest := Continents[ContinentOf(site)][slices.IndexFunc(Continents[ContinentOf(site)], func(s string) bool { return apps[s] != nil })]
 		url := frontFor(b, network.route(site, nearest, apps[nearest].at), network.route(site, home, apps[home].at))
 		gateways = append(gateways, load.Gateway{Site: site, URL: url})

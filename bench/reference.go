@@ -8,11 +8,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/load"
 )
 
-// Continents lists the sites of the reference network, in the order in which daylight reaches them.
-var Continents = [][]string{{"tokyo", "seoul"}, {"paris", "amsterdam"}, {"newyork", "toronto"}}
+// Continents lists the sites of the [Network], in the order in which daylight reaches them on the reference day.
+var Continents = continentsOf(dayWorld)
 
 // ContinentOf returns an index into [Continents], or -1.
 func ContinentOf(site string) int {
@@ -20,19 +21,7 @@ func ContinentOf(site string) int {
 }
 
 // Reference returns the reference network, with that many nodes at each site.
-func Reference(nodes int) devcluster.Topology {
-	topology := devcluster.Topology{RTTMillis: map[string]map[string]float64{
-		"tokyo":     {"seoul": 30, "paris": 225, "amsterdam": 230, "newyork": 170, "toronto": 160},
-		"seoul":     {"paris": 235, "amsterdam": 240, "newyork": 190, "toronto": 180},
-		"paris":     {"amsterdam": 10, "newyork": 75, "toronto": 90},
-		"amsterdam": {"newyork": 78, "toronto": 92},
-		"newyork":   {"toronto": 14},
-	}}
-	for _, site := range slices.Concat(Continents...) {
-		topology.Sites = append(topology.Sites, devcluster.Site{Name: site, Nodes: nodes})
-	}
-	return topology
-}
+func Reference(nodes int) devcluster.Topology { return topologyOf(days.Reference(), nodes) }
 
 // ReferenceDay returns each site's requests a second through a day of that length.
 func ReferenceDay(day time.Duration) func(site string, at time.Duration) float64 {

@@ -28,7 +28,7 @@ type requests []request
 
 func newRequests(waits []check.Wait, level string) (all requests) {
 	slices.SortFunc(waits, func(a, b check.Wait) int { return cmp.Compare(a.Due, b.Due) })
-	topology, previous := Reference(1), map[uint32]check.Wait{}
+	topology, previous := Network(1), map[uint32]check.Wait{}
 	for _, w := range waits {
 		r := request{waited: w, excess: Excess(topology, level, w)}
 		if p, ok := previous[w.Client]; ok && p.Wait != check.Forever {

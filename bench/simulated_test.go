@@ -30,7 +30,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/test/placesim"
+	"github.com/driftwell/driftwell/test/days"
 )
 
 var (
@@ -211,7 +211,7 @@ func fillCatalog(b *testing.B, client *clientv3.Client) (services []id.Service, 
 // while it has requests, and its mover's step, ten times a second during a repair.
 func simulatePlanning(b *testing.B) {
 	const trials = 200
-	table, world, random := NewTable(b), placesim.Invent(simSites, 1), rand.New(rand.NewPCG(1, 1))
+	table, world, random := NewTable(b), days.Invent(simSites, 1), rand.New(rand.NewPCG(1, 1))
 	var sites []id.Site
 	for _, site := range world.Sites {
 		sites = append(sites, site.Name)

@@ -18,7 +18,7 @@ const slowExcess = 10 * time.Millisecond
 // whether to look at the steady state, or at a move, copy or fault.
 func (d *day) printSlowSpells() {
 	const spell, shown = 5 * time.Second, 8
-	topology := Reference(1)
+	topology := Network(1)
 	for continent, name := range continentNames {
 		for _, kind := range []load.Kind{load.Read, load.Write} {
 			var excesses []time.Duration

@@ -24,7 +24,7 @@ type centroid struct {
 func (c *centroid) advance(j *judge, at time.Duration, counts []float64, copyTime time.Duration) {
 	for site, n := range counts {
 		if n > 0 {
-			for axis, part := range j.Sites[site].vector() {
+			for axis, part := range j.Sites[site].Vector() {
 				c.pull[axis] += n * part
 			}
 		}
@@ -41,7 +41,7 @@ func (c *centroid) advance(j *judge, at time.Duration, counts []float64, copyTim
 	}
 	c.target = j.up[0]
 	for _, site := range j.up {
-		if dot(j.Sites[site].vector(), c.pull) > dot(j.Sites[c.target].vector(), c.pull) {
+		if j.Sites[site].Along(c.pull) > j.Sites[c.target].Along(c.pull) {
 			c.target = site
 		}
 	}

@@ -1,6 +1,7 @@
 package placesim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,12 +12,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/days"
 )
 
 const (
-	f, maxCopies = 1, 5
-	// moveStall is the seconds for which a move holds up what goes to the primary.
-	moveStall                     = 0.5
+	f, maxCopies                  = 1, 5
 	copySetUp, copyBytesPerSecond = 5 * time.Second, 80e6
 	// idealEvery is how many ticks share one ideal placement.
 	idealEvery = 5
@@ -56,7 +56,7 @@ func newService(sim *sim, i int, declared Service) *service {
 	sites := len(sim.World.Sites)
 	s := &service{
 		Service: declared, sim: sim, id: id.Service{Name: fmt.Sprint("service", i)}, random: rand.New(rand.NewPCG(sim.Seed, uint64(i))),
-		primary: declared.Home, ready: []int{declared.Home, sim.World.nearest(declared.Home, sim.judge.up)},
+		primary: declared.Home, ready: declared.firstCopies(sim.judge),
 		expected: make([]float64, sites), sampled: make([]float64, sites), recent: make([]float64, sites), total: make([]float64, sites),
 	}
 	s.naive.copies = slices.Clone(s.ready)
@@ -65,7 +65,15 @@ func newService(sim *sim, i int, declared Service) *service {
 
 func (s *service) now() time.Time { return epoch.Add(s.sim.at) }
 
-func (s *service) copyTime() time.Duration {
+func (s Service) firstCopies(j *judge) []int { return []int{s.Home, j.Nearest(s.Home, j.up)} }
+
+// moveWait is the seconds that a move makes requests wait in all, when they come at that rate.
+func (s Service) moveWait(rate float64) float64 {
+	stall := cmp.Or(s.MoveStall, 500*time.Millisecond).Seconds()
+	return rate * (1 - s.mix().CopyReads) * stall * stall / 2
+}
+
+func (s Service) copyTime() time.Duration {
 	return copySetUp + time.Duration(float64(s.StateBytes)/copyBytesPerSecond*float64(time.Second))
 }
 
@@ -88,9 +96,9 @@ func (s *service) look() {
 	for site := range sim.lostAt {
 		s.expected[site], s.sampled[site] = 0, 0
 	}
-	waits.Planner += sim.judge.wait(s.expected, s.Linearizable, s.primary, s.ready)
+	waits.Planner += sim.judge.wait(s.expected, s.mix(), s.primary, s.ready)
 	s.naive.advance(sim.judge, sim.at, s.sampled, s.copyTime())
-	waits.Centroid += sim.judge.wait(s.expected, s.Linearizable, s.naive.copies[0], s.naive.copies)
+	waits.Centroid += sim.judge.wait(s.expected, s.mix(), s.naive.copies[0], s.naive.copies)
 	if sim.at/sim.Tick%idealEvery == 0 {
 		s.judgeIdeal()
 	}
@@ -102,7 +110,8 @@ func (s *service) look() {
 	s.outlook = s.planner.Look(s.situation())
 }
 
-func (s *service) mix() placement.Demand {
+func (s Service) mix() placement.Demand {
+	writeShare := cmp.Or(s.WriteShare, 0.2)
 	if s.Linearizable {
 		return placement.Demand{Writes: writeShare, PrimaryReads: 1 - writeShare}
 	}
@@ -110,7 +119,7 @@ func (s *service) mix() placement.Demand {
 }
 
 func (s *service) judgeIdeal() {
-	s.outcome.Ideal += s.sim.judge.best(s.recent, s.Linearizable)
+	s.outcome.Ideal += s.sim.judge.best(s.recent, s.mix())
 	clear(s.recent)
 }
 
@@ -118,7 +127,7 @@ func (s *service) conclude() {
 	s.outcome.CentroidCopies, s.outcome.Copies = s.naive.made, s.copies()
 	if s.Rate != nil {
 		s.judgeIdeal()
-		s.outcome.Fixed, s.outcome.Bare = s.sim.judge.best(s.total, s.Linearizable), s.sim.judge.bare(s.total)
+		s.outcome.Fixed, s.outcome.Bare = s.sim.judge.best(s.total, s.mix()), s.sim.judge.bare(s.total)
 	}
 }
 
@@ -162,7 +171,7 @@ func (s *service) act() error {
 		return nil
 	}
 	index := func(name id.Site) int {
-		return slices.IndexFunc(s.sim.World.Sites, func(site Site) bool { return site.Name == name })
+		return slices.IndexFunc(s.sim.World.Sites, func(site days.Site) bool { return site.Name == name })
 	}
 	site := index(step.Site)
 	if step.Copy != "" && !s.permit(index(step.CopySite), false).Fits(s.sim.permits) {
@@ -175,7 +184,7 @@ func (s *service) act() error {
 	case placement.Move:
 		s.primary = site
 		for _, n := range s.expected {
-			s.outcome.Planner += n / s.sim.Tick.Seconds() * (1 - s.mix().CopyReads) * moveStall * moveStall / 2
+			s.outcome.Planner += s.moveWait(n / s.sim.Tick.Seconds())
 		}
 	case placement.AddCopy:
 		s.beginCopy(site, false)
@@ -201,13 +210,13 @@ func (s *service) survive() error {
 		return errors.New("every copy was lost before a repair was made")
 	}
 	if sim.lost(s.primary) {
-		s.primary, s.outlook = sim.World.nearest(s.primary, s.ready), placement.Outlook{}
+		s.primary, s.outlook = sim.World.Nearest(s.primary, s.ready), placement.Outlook{}
 		s.note(Failover, s.primary, "")
 	}
 	if len(s.ready)+len(s.transit) > f || sim.at-sim.lostAt[s.dead[len(s.dead)-1]] < mover.ReplaceCopyAfter {
 		return nil
 	}
-	if to := sim.World.nearest(s.primary, sim.judge.up); s.permit(to, true).Fits(sim.permits) {
+	if to := sim.World.Nearest(s.primary, sim.judge.up); s.permit(to, true).Fits(sim.permits) {
 		s.dead = nil
 		s.beginCopy(to, true)
 		s.note(Repair, to, "")
@@ -221,7 +230,7 @@ func (s *service) source(to int) int {
 	if len(backups) == 0 {
 		return s.primary
 	}
-	return s.sim.World.nearest(to, backups)
+	return s.sim.World.Nearest(to, backups)
 }
 
 func (s *service) permit(to int, urgent bool) placement.Permit {

@@ -19,12 +19,17 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/days"
 )
 
 // Service is one simulated tenant.
 type Service struct {
 	StateBytes   int64
 	Linearizable bool
+	// WriteShare is a fifth if it is zero. MoveStall, for which a move holds up the
+	// requests that need the primary, is then half a second.
+	WriteShare float64
+	MoveStall  time.Duration
 	// Home is the site at which it is deployed.
 	Home int
 	// Rate is a site's requests a second. It is nil for an idle service.
@@ -39,7 +44,7 @@ type Loss struct {
 
 // Config describes a run.
 type Config struct {
-	World    World
+	World    days.World
 	Services []Service
 	Losses   []Loss
 	// Tick is how often demand is reported and planners look.
@@ -146,18 +151,24 @@ func Run(config Config) (Result, error) {
 func newSim(config Config) *sim {
 	s := &sim{Config: config, lostAt: map[int]time.Duration{}}
 	var names []id.Site
-	var all []int
-	for i, site := range s.World.Sites {
-		names, all = append(names, site.Name), append(all, i)
+	for _, site := range s.World.Sites {
+		names = append(names, site.Name)
 	}
 	s.network = placement.NewNetwork(names, func(a, b id.Site) time.Duration {
 		return time.Duration(s.World.RTT[slices.Index(names, a)][slices.Index(names, b)] * float64(time.Second))
 	})
-	s.judge = newJudge(s.World, all)
+	s.judge = newJudge(s.World, allSites(s.World))
 	for i, declared := range s.Services {
 		s.services = append(s.services, newService(s, i, declared))
 	}
 	return s
+}
+
+func allSites(w days.World) (all []int) {
+	for site := range w.Sites {
+		all = append(all, site)
+	}
+	return all
 }
 
 func (s *sim) loseSites() {
@@ -172,6 +183,10 @@ func (s *sim) loseSites() {
 func (s *sim) lost(site int) bool { return len(s.lostAt) > 0 && s.lostAt[site] > 0 }
 
 func (s *sim) inParallel(f func(*service)) {
+	if len(s.services) == 1 {
+		f(s.services[0])
+		return
+	}
 	workers := min(runtime.GOMAXPROCS(0), len(s.services))
 	var working sync.WaitGroup
 	for first := range workers {

@@ -2,8 +2,6 @@ package placesim_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -11,7 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/control/placement"
-	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/placesim"
 )
 
@@ -21,18 +19,6 @@ const (
 )
 
 var sites = slices.Concat(bench.Continents...)
-
-func reference() (w placesim.World) {
-	topology := bench.Reference(1)
-	for _, a := range sites {
-		var row []float64
-		for _, b := range sites {
-			row = append(row, topology.RTT(a, b).Seconds())
-		}
-		w.Sites, w.RTT = append(w.Sites, placesim.Site{Name: id.Site(a)}), append(w.RTT, row)
-	}
-	return w
-}
 
 func continent(site int) int { return bench.ContinentOf(sites[site]) }
 
@@ -56,7 +42,7 @@ func atBothLevels(t *testing.T, config placesim.Config, rate func(int, time.Dura
 	}
 	for level, linearizable := range map[string]bool{"linearizable": true, "session": false} {
 		t.Run(level, func(t *testing.T) {
-			config.World, config.Services = reference(), []placesim.Service{{StateBytes: 8 << 30, Linearizable: linearizable, Home: home, Rate: rate}}
+			config.World, config.Services = days.Reference(), []placesim.Service{{StateBytes: 8 << 30, Linearizable: linearizable, Home: home, Rate: rate}}
 			o := run(t, config).Outcomes[0]
 			for _, step := range o.Steps {
 				t.Logf("%8v %-9s %-9s %s", step.At, step.Kind, sites[step.Site], step.Reason)
@@ -171,7 +157,7 @@ func TestCopiesThatNoLongerPayAreGivenBack(t *testing.T) {
 
 func TestAFleetKeepsToItsPermitsAndRepairsALostSite(t *testing.T) {
 	const day = 20 * time.Minute
-	world := placesim.Invent(16, seed)
+	world := days.Invent(16, seed)
 	config := placesim.Config{World: world, Services: placesim.Fleet(world, 200, placesim.Daylight(day), seed), Length: day, Tick: 4 * time.Second}
 	calm := run(t, config)
 	if calm.MostPerSite != placement.PermitsPerSite || calm.MostPerLink != placement.PermitsPerLink {
@@ -192,19 +178,5 @@ func TestAFleetKeepsToItsPermitsAndRepairsALostSite(t *testing.T) {
 	}
 	if !reflect.DeepEqual(struck, run(t, config)) {
 		t.Error("the same configuration gave another result")
-	}
-}
-
-func TestLoadFindsRoundTripsByName(t *testing.T) {
-	dir := t.TempDir()
-	for name, text := range map[string]string{"sites.csv": "site,latitude,longitude\na,1,2\nb,3,4\n", "rtt-ms.csv": "site,b,a\nb,0,50\na,50,0\n"} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	got, err := placesim.Load(dir)
-	want := placesim.World{Sites: []placesim.Site{{Name: "a", Lat: 1, Lon: 2}, {Name: "b", Lat: 3, Lon: 4}}, RTT: [][]float64{{0, 0.05}, {0.05, 0}}}
-	if err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %v, %v; want %v", got, err, want)
 	}
 }

@@ -3,50 +3,57 @@ package placesim
 import (
 	"math"
 	"slices"
-)
 
-// writeShare is the part of every service's requests that are writes.
-const writeShare = 0.2
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/test/days"
+)
 
 // judge prices placements. It shares no code with the planner's model.
 type judge struct {
-	World
+	days.World
 	up []int
 	// commit is each site's round trip to the nearest other that is up.
 	commit []float64
 }
 
-func newJudge(w World, up []int) *judge {
+func newJudge(w days.World, up []int) *judge {
 	j := &judge{World: w, up: up}
 	for site := range w.Sites {
-		j.commit = append(j.commit, w.RTT[site][w.nearest(site, up)])
+		j.commit = append(j.commit, w.RTT[site][w.Nearest(site, up)])
 	}
 	return j
 }
 
-// wait returns the seconds that so many requests from each site wait in all.
-func (j *judge) wait(requests []float64, linearizable bool, primary int, copies []int) (total float64) {
+// wait returns the seconds that so many requests from each site wait in all. The parts of mix add up to one.
+func (j *judge) wait(requests []float64, mix placement.Demand, primary int, copies []int) float64 {
+	total := j.primaryWait(requests, mix, primary)
 	for site, n := range requests {
-		if n == 0 {
-			continue
+		if n*mix.CopyReads > 0 {
+			total += n * mix.CopyReads * j.toNearest(site, copies)
 		}
-		rtt := j.RTT[site]
-		read := rtt[primary]
-		if !linearizable {
-			for _, at := range copies {
-				if rtt[at] < read {
-					read = rtt[at]
-				}
-			}
-		}
-		total += n * (writeShare*(rtt[primary]+j.commit[primary]) + (1-writeShare)*read)
 	}
 	return total
 }
 
+// primaryWait is the part of the wait that falls on the requests that need the primary.
+func (j *judge) primaryWait(requests []float64, mix placement.Demand, primary int) (total float64) {
+	for site, n := range requests {
+		total += n * ((mix.Writes+mix.PrimaryReads)*j.RTT[site][primary] + mix.Writes*j.commit[primary])
+	}
+	return total
+}
+
+func (j *judge) toNearest(site int, copies []int) float64 {
+	nearest := math.Inf(1)
+	for _, at := range copies {
+		nearest = min(nearest, j.RTT[site][at])
+	}
+	return nearest
+}
+
 // best returns the wait under the best placement that it finds: the best primary,
 // and then each copy where it adds most.
-func (j *judge) best(requests []float64, linearizable bool) float64 {
+func (j *judge) best(requests []float64, mix placement.Demand) float64 {
 	least := func(wait func(site int) float64) (best int, total float64) {
 		total = math.Inf(1)
 		for _, site := range j.up {
@@ -56,17 +63,13 @@ func (j *judge) best(requests []float64, linearizable bool) float64 {
 		}
 		return best, total
 	}
-	var readsAtHome []int
-	if !linearizable {
-		readsAtHome = j.up
-	}
-	primary, total := least(func(site int) float64 { return j.wait(requests, linearizable, site, readsAtHome) })
+	primary, total := least(func(site int) float64 { return j.primaryWait(requests, mix, site) })
 	copies := []int{primary}
-	for !linearizable && len(copies) < maxCopies {
+	for mix.CopyReads > 0 && len(copies) < maxCopies {
 		more := append(slices.Clone(copies), 0)
 		more[len(copies)], total = least(func(site int) float64 {
 			more[len(copies)] = site
-			return j.wait(requests, false, primary, more)
+			return j.wait(requests, mix, primary, more)
 		})
 		copies = more
 	}

@@ -1,5 +1,6 @@
 // Command placesim simulates a fleet's placement under several kinds of demand,
-// and prints how the planner compares with other policies.
+// and prints how the planner compares with other policies. With -days it
+// plays generated days instead, and compares it with the best plan with hindsight.
 package main
 
 import (
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/placesim"
 )
 
@@ -19,7 +21,7 @@ var (
 	services = flag.Int("services", 5000, "how many services there are")
 	only     = flag.String("only", "", "run only the scenarios whose names contain this")
 	warmUp   = flag.Duration("warm-up", 20*time.Minute, "how long services have to leave the random sites at which they start, before waits count")
-	story    = flag.Bool("story", false, "list the steps of each service that began more than one copy in 10 minutes")
+	story    = flag.Bool("story", false, "list the steps of each service that began more than one copy in 10 minutes, or of the worst days")
 	seed     = flag.Uint64("seed", 1, "the seed of all that is random")
 )
 
@@ -48,12 +50,16 @@ const row = "%-15v %-12v %7v %7v %7v %8v %7v %7v %7v %8v %6v %9v\n"
 
 func main() {
 	flag.Parse()
-	world := placesim.Invent(*sites, *seed)
+	world := days.Invent(*sites, *seed)
 	if *data != "" {
 		var err error
-		if world, err = placesim.Load(*data); err != nil {
+		if world, err = days.Load(*data); err != nil {
 			log.Fatal(err)
 		}
+	}
+	if *dayCount > 0 {
+		playDays(world)
+		return
 	}
 	fmt.Printf("Simulated: %d sites, %d services, seed %d. Waits are mean network time in ms.\n", len(world.Sites), *services, *seed)
 	fmt.Printf(row, "scenario", "level", "planner", "fixed", "ideal", "centroid", "bare", "moves", "copies", "centroid", "most", "site/link")
@@ -99,8 +105,12 @@ func tell(config placesim.Config, result placesim.Result) {
 		}
 		s := config.Services[i]
 		fmt.Printf("\nservice %d: %d MiB, %.0f requests/s, linearizable: %v\n", i, s.StateBytes>>20, o.Requests/(config.Length-config.WarmUp).Seconds(), s.Linearizable)
-		for _, step := range o.Steps {
-			fmt.Printf("%8v %-9s %-14s %s\n", step.At, step.Kind, config.World.Sites[step.Site].Name, step.Reason)
-		}
+		tellSteps(config.World, o.Steps)
+	}
+}
+
+func tellSteps(world days.World, steps []placesim.Step) {
+	for _, step := range steps {
+		fmt.Printf("%8v %-9s %-14s %s\n", step.At, step.Kind, world.Sites[step.Site].Name, step.Reason)
 	}
 }
