@@ -243,7 +243,8 @@ func (m *Mesh) Callers() []id.Node {
 	in := m.server.inbound
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return slices.Compact(slices.Sorted(maps.Values(in.conns)))
+	nodes := slices.Compact(slices.Sorted(maps.Values(in.conns)))
+	return slices.DeleteFunc(nodes, func(node id.Node) bool { return node == "" }) // still in its handshake
 }
 
 // Stats describes this node's dealings with one peer.

@@ -1,0 +1,96 @@
+package inquiry_test
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/replica/inquiry"
+)
+
+var shop = id.Service{Name: "shop", Incarnation: 1}
+
+// node is what one node knows. It cannot reach the catalog unless that is set.
+type node struct {
+	mirror    catalog.Service
+	lists     []id.Node
+	catalog   bool
+	brokenLog bool
+}
+
+func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
+func (n node) Revoked(name id.Node) bool              { return name == "revoked" }
+
+func (n node) Fetch(context.Context, string) (catalog.Service, error) {
+	if !n.catalog {
+		return catalog.Service{}, catalog.ErrUnavailable
+	}
+	return n.mirror, nil
+}
+
+func (n node) Nodes() (nodes []catalog.Node) {
+	for _, name := range append(slices.Clone(n.lists), "a", "b") {
+		nodes = append(nodes, catalog.Node{Name: name})
+	}
+	return nodes
+}
+
+func (n node) log() (*wal.WAL, error) {
+	if n.brokenLog {
+		return nil, syscall.EIO
+	}
+	return wal.Open(crashdisk.New(1), "wal", wal.Options{})
+}
+
+func TestWhatAnInquiryFinds(t *testing.T) {
+	moved := catalog.Service{ID: shop, Members: []id.Node{"x"}, Voting: catalog.Voting{Voters: []id.Node{"x"}, Index: 9, Term: 2}}
+	latest := group.Position{Index: 9, Term: 2}
+	// Node a asks. Node c is connected to it, and on nobody's list.
+	for name, test := range map[string]struct {
+		a, b, c node
+		want    group.Findings
+	}{
+		"a node that is not listed is asked too": {
+			c: node{mirror: moved}, want: group.Findings{Latest: latest, Contacts: moved.Members},
+		},
+		"a node that only another lists is silent, unless it is revoked": {
+			b: node{lists: []id.Node{"d", "revoked"}}, want: group.Findings{Silent: []id.Node{"d"}},
+		},
+		"a node that cannot read its log is silent": {
+			b: node{brokenLog: true}, want: group.Findings{Silent: []id.Node{"b"}},
+		},
+		"a recorded voter that is not listed is silent": {
+			a:    node{mirror: moved, catalog: true},
+			want: group.Findings{Latest: latest, Contacts: moved.Members, Silent: moved.Members, CatalogRead: true, RecordedVoters: moved.Members},
+		},
+		"a later incarnation outweighs any configuration": {
+			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, services := peertest.New(t, "a", "b", "c"), map[id.Node]*inquiry.Service{}
+			for name, n := range map[id.Node]node{"a": test.a, "b": test.b, "c": test.c} {
+				services[name] = inquiry.New(cluster.Mesh(name), n, n.log)
+				t.Cleanup(services[name].Stop)
+			}
+			found := make(chan group.Findings, 1)
+			services["a"].Inquire(shop, func(f group.Findings) { found <- f })
+			got := <-found
+			if len(got.Silent) == 0 {
+				got.Silent = nil
+			}
+			if !reflect.DeepEqual(got, test.want) {
+				t.Errorf("got %+v, want %+v", got, test.want)
+			}
+		})
+	}
+}
