@@ -46,7 +46,7 @@ up to 2 s more if a node is down, and 2 s more if the catalog is.
 ## Evidence
 
 - `TestFormerMembersDoNotReviveTheGroup` and `TestAFormerLoneMemberDoesNotReviveTheGroup`, on real processes under load. With the inquiry
-  taken out, seven of their eight cases failed. In the eighth nothing is cut off, and the former members lost their race with the catalog.
+  taken out, seven of their eight cases failed. In the eighth nothing is cut off, so the former members probably heard of the move in time.
 - `TestFormerMembersNeverReviveTheGroup` in the simulation keeps a group moving, and brings back all the nodes that it has left. In 100 seeds,
   15 whole groups and 179 quorums of former members returned. The planted bug `SkipsInquiries` is found.
 - `make soak-former`, and the scripts `inquiry`, `former_lone_member` and `former_members_with_proofs` in `internal/consensus/group/testdata`.
