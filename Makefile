@@ -104,7 +104,7 @@ placesim: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-neighbour bench-examples bench-fleet bench-fleet-simulated
+.PHONY: bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -146,6 +146,10 @@ bench-bytes: can-run
 ## bench-move: 8 GiB across an ocean at 6,000 requests/s, then a power loss (about 10 minutes, 40 GB of disk)
 bench-move: can-run
 	$(BENCH) -timeout 1h -bench 'Move$$' $(BENCHFLAGS)
+
+## bench-failover: the stop and the backlog of three failovers and three handovers at 8 GiB (about 5 minutes, 40 GB of disk)
+bench-failover: can-run
+	$(BENCH) -timeout 1h -bench 'Failover$$' $(BENCHFLAGS)
 
 ## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
 bench-releases: can-run
