@@ -214,7 +214,6 @@ func (m *Mount) refreshKernel(changes []volume.Change, flushed func() error) err
 				return err
 			}
 		}
-		const attributesOnly = -1
 		if err := notified(m.server.InodeNotify(uint64(c.Inode), attributesOnly, 0)); err != nil {
 			return err
 		}

@@ -38,6 +38,7 @@ type outcome struct {
 	Errno syscall.Errno
 	Text  string
 	Tree  tree
+	Stats map[string]unix.Stat_t `json:",omitempty"`
 }
 
 // tree maps each path to a description of all that is replicated about it.
@@ -143,6 +144,9 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return os.WriteFile(c.Path, c.data(), 0o666)
 	case "tree":
 		o.Tree, err = readTree()
+		return err
+	case "stats":
+		o.Stats, err = readStats()
 		return err
 	case "statfs":
 		var st unix.Statfs_t
@@ -269,6 +273,18 @@ func readTree() (tree, error) {
 			state.Content, err = os.Readlink(path)
 		}
 		found[path] = state
+		return err
+	})
+}
+
+// readStats returns all that lstat says of each path, but for the mount's device.
+func readStats() (map[string]unix.Stat_t, error) {
+	found := map[string]unix.Stat_t{}
+	return found, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		var st unix.Stat_t
+		err = errors.Join(err, unix.Lstat(path, &st))
+		st.Dev = 0
+		found[path] = st
 		return err
 	})
 }

@@ -64,6 +64,10 @@
 //     Attributes in any other answer are not cached.
 //   - An open of a file that has lost its name meanwhile is made to look again.
 //
+// # Standbys
+//
+// A [Standby] is a primary's mount that is made, and has its cache filled, before it has an app.
+//
 // # Goroutines
 //
 // A Mount owns the FUSE server's goroutines, one that probes for background writes

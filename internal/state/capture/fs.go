@@ -21,6 +21,9 @@ const (
 	// or with the kernel told.
 	cacheTime = 24 * time.Hour
 
+	// attributesOnly is the offset that makes a notification leave a file's pages alone.
+	attributesOnly = -1
+
 	// What statfs reports as free where there is no limit.
 	unlimitedBytes  = 1 << 40
 	unlimitedInodes = 1 << 32
@@ -46,6 +49,7 @@ type fileSystem struct {
 	unmounted chan struct{}
 
 	flusherThread atomic.Uint32
+	standingBy    atomic.Bool // see Standby
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	advancing     atomic.Bool  // so an open may have to wait
@@ -205,6 +209,11 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := volume.Inode(in.NodeId)
+	if fs.refusesAccess(&in.InHeader) {
+		return fuse.EACCES
+	} else if fs.fromFlusher(&in.InHeader) && fs.standingBy.Load() { // it only tells the kernel what the view says
+		return fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
+	}
 	return fs.change(func(now int64) error {
 		update := fs.attrUpdate(in, now)
 		if fs.opts.Follow {

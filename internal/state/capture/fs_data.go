@@ -52,7 +52,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	if err != nil {
 		return nil, fs.status(err)
 	}
-	fs.dropBehind(volume.Inode(in.NodeId), int64(in.Offset), int64(n))
+	fs.noteRead(volume.Inode(in.NodeId), int64(in.Offset), int64(n))
 	return fuse.ReadResultData(buf[:n]), fuse.OK
 }
 

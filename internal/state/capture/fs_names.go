@@ -13,6 +13,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(in, name, out)
 	}
+	if fs.refusesAccess(in) {
+		return fuse.EACCES
+	}
 	fs.lookups.Add(1)
 	if fs.opts.Follow { // so that no advance removes the file between finding and holding it
 		fs.gate.RLock()
@@ -33,10 +36,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	return fuse.OK
 }
 
-// lookUpByHandle lets the flusher lock a file that the app has yet to open.
+// lookUpByHandle lets the flusher lock or pin a file that the app has yet to open.
 // Nobody else may reach an inode by its number: it could be the ledger's.
 func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if name != "." || !fs.fromFlusher(in) {
+	if name != "." || !fs.fromFlusher(in) || !fs.opts.Follow && !fs.standingBy.Load() {
 		return fuse.ENOENT
 	}
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/blockset"
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -44,7 +45,9 @@ type Options struct {
 	// node's sake. The app is then told ENOSPC, as it is at its quota.
 	Crowded func(stateBytes int64) bool
 	// Hot, if set, returns the blocks that the app is likely to use first. It is called once, in the background.
-	Hot    func() []volume.Extent
+	Hot func() []volume.Extent
+	// Reads, if set, is told of the blocks that the app reads and the kernel does not have, apart from long scans.
+	Reads  *blockset.Recent
 	Logger *slog.Logger
 }
 
@@ -88,6 +91,16 @@ type Mount struct {
 // New mounts view at dir, making dir and clearing any dead mount from it. The
 // caller keeps view, and closes it after the Mount.
 func New(dir string, view *volume.View, opts Options) (*Mount, error) {
+	m, err := mount(dir, view, opts, false)
+	if err != nil {
+		return nil, err
+	}
+	go m.fs.warming.hot()
+	m.start()
+	return m, nil
+}
+
+func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount, error) {
 	if opts.Logger == nil {
 		opts.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -97,6 +110,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 		served:  make(chan struct{}),
 		closing: make(chan struct{}),
 	}
+	m.fs.standingBy.Store(standingBy)
 	m.close = sync.OnceValue(m.shutDown)
 	if err := m.serve(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
@@ -116,10 +130,13 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 			opts.Logger.Warn("a flood of writes will make larger cuts, because the kernel's dirty pages cannot be limited", "error", err)
 		}
 	}
-	go m.fs.warming.hot()
+	return m, nil
+}
+
+// start begins the work that a mount does in the background for its app.
+func (m *Mount) start() {
 	m.background.Go(m.probe)
 	m.background.Go(m.prefetchNames)
-	return m, nil
 }
 
 func (m *Mount) serve() (err error) {
@@ -149,16 +166,14 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 		ExplicitDataCacheControl: true,
 		IDMappedMount:            true,
 		DisableXAttrs:            true,
-		ExtraCapabilities:        fuse.CAP_READDIRPLUS_AUTO,
+		ExtraCapabilities:        fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_EXPORT_SUPPORT,
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,
 		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
 			return fs.status(fmt.Errorf("panic while serving a request: %v", cause))
 		},
 	}
-	if fs.opts.Follow {
-		opts.ExtraCapabilities |= fuse.CAP_EXPORT_SUPPORT
-	} else {
+	if !fs.opts.Follow {
 		opts.ExtraCapabilities |= fuse.CAP_WRITEBACK_CACHE
 	}
 	return opts

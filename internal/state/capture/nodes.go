@@ -39,6 +39,7 @@ type node struct {
 
 	everOpened bool      // by the app, so the kernel may have pages that the view lacks
 	staleAttrs bool      // it has been closed since the kernel was last told them
+	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
 }
 
@@ -51,8 +52,9 @@ type handle struct {
 
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
 type nodeTable struct {
-	trackAll bool   // files that are open only for reading matter too, for their locks
-	opened   signal // raised when a file is first tracked
+	trackAll    bool   // files that are open only for reading matter too, for their locks
+	opened      signal // raised when a file is first tracked
+	pinOrphaned signal // raised when a pinned file loses its last name
 
 	mu         sync.Mutex
 	nodes      map[volume.Inode]*node
@@ -65,11 +67,12 @@ type nodeTable struct {
 
 func newNodeTable(trackAll bool) *nodeTable {
 	return &nodeTable{
-		trackAll: trackAll,
-		opened:   newSignal(),
-		nodes:    map[volume.Inode]*node{volume.RootInode: {name: "."}},
-		handles:  make(map[uint64]*handle),
-		tracked:  make(map[volume.Inode]bool),
+		trackAll:    trackAll,
+		opened:      newSignal(),
+		pinOrphaned: newSignal(),
+		nodes:       map[volume.Inode]*node{volume.RootInode: {name: "."}},
+		handles:     make(map[uint64]*handle),
+		tracked:     make(map[volume.Inode]bool),
 	}
 }
 
@@ -178,7 +181,11 @@ func (t *nodeTable) update(inode volume.Inode, change func(*node)) {
 func (t *nodeTable) orphan(inode volume.Inode) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.update(inode, func(n *node) { n.orphan = true })
+	t.update(inode, func(n *node) {
+		if n.orphan = true; n.pinned {
+			t.pinOrphaned.raise()
+		}
+	})
 }
 
 // crowded reports whether the app may open no more.

@@ -28,17 +28,27 @@ func (s *scan) extend(offset, length int64) (behind scan, due bool) {
 	return behind, true
 }
 
-func (fs *fileSystem) dropBehind(inode volume.Inode, offset, length int64) {
-	// A reader comes and goes, and the next would have to wait for the disk.
-	if fs.opts.Follow || length < minScanReadBytes {
-		return
-	}
+// noteRead records a read, unless it is far into a scan, and drops behind a scan.
+func (fs *fileSystem) noteRead(inode volume.Inode, offset, length int64) {
 	var behind scan
-	var due bool
-	fs.nodes.withNode(inode, func(n *node) { behind, due = n.scan.extend(offset, length) })
-	if due {
-		fs.view.Uncache(volume.Extent{Inode: inode, Range: volume.Range{
-			First: behind.start / volume.BlockSize, Count: (behind.end - behind.start) / volume.BlockSize,
-		}})
+	var due, scanning bool
+	if length >= minScanReadBytes {
+		fs.nodes.withNode(inode, func(n *node) {
+			behind, due = n.scan.extend(offset, length)
+			scanning = n.scan.end-n.scan.start > maxScanGapBytes
+		})
 	}
+	if fs.opts.Reads != nil && !scanning {
+		fs.opts.Reads.Add(blocksOf(inode, offset, offset+length+volume.BlockSize-1))
+	}
+	// A reader comes and goes, and the next would have to wait for the disk.
+	if due && !fs.opts.Follow {
+		fs.view.Uncache(blocksOf(inode, behind.start, behind.end))
+	}
+}
+
+// blocksOf returns the blocks from the one with the byte at start, up to the one with the byte at end.
+func blocksOf(inode volume.Inode, start, end int64) volume.Extent {
+	first := start / volume.BlockSize
+	return volume.Extent{Inode: inode, Range: volume.Range{First: first, Count: end/volume.BlockSize - first}}
 }

@@ -41,7 +41,6 @@ func (fs *fileSystem) checkRoom() (full bool) {
 // watchRoom is told of each writeback, and of how much has been written with it.
 func (fs *fileSystem) watchRoom(inode volume.Inode, bytes, totalBytes uint64) {
 	if due := totalBytes%roomCheckBytes < bytes; (due || fs.full.Load()) && fs.checkRoom() {
-		const attributesOnly = -1
 		fs.server.InodeNotify(uint64(inode), attributesOnly, 0) // it fails only if the kernel has forgotten the file
 	}
 }

@@ -39,6 +39,9 @@ const (
 // tree returns the index of the tree that holds the inode, in a [2]T.
 func (i Inode) tree() int { return int(i & 1) }
 
+// UnderRoot reports whether the inode is one that the app may see.
+func (i Inode) UnderRoot() bool { return i.tree() == RootInode.tree() }
+
 // Sum is a checksum of a whole state: every inode, entry and block.
 type Sum uint64
 

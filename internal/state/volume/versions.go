@@ -180,15 +180,33 @@ func (v *Volume) Head() (*View, error) {
 func (v *Volume) newWriter() (*View, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if err := v.usable(); err != nil {
+	if err := v.acceptsWriter(); err != nil {
 		return nil, err
-	}
-	if v.writer != nil {
-		return nil, ErrBusy
 	}
 	v.writer = v.newView(v.newest, nil)
 	v.writer.isWriter = true
 	return v.writer, nil
+}
+
+// claimWriter makes w the volume's writer, and returns the newest version with a pin for it.
+func (v *Volume) claimWriter(w *View) (*snapshot, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.acceptsWriter(); err != nil {
+		return nil, err
+	}
+	v.writer = w
+	v.newest.pins++
+	return v.newest, nil
+}
+
+// acceptsWriter returns why there can be no new writer. The caller holds mu.
+func (v *Volume) acceptsWriter() error {
+	err := v.usable()
+	if err == nil && v.writer != nil {
+		return ErrBusy
+	}
+	return err
 }
 
 // extend makes the writer's draft the next tentative version, and returns it

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -242,11 +243,43 @@ func (w *View) Advance(to *View) ([]Change, error) {
 		w.volume.unpin(target.snapshot)
 		return nil, err
 	}
+	return w.moveTo(target), nil
+}
+
+// moveTo takes over the caller's pin on target. The caller holds both locks.
+func (w *View) moveTo(target checkpoint) []Change {
 	changes := listChanges(&w.draft.state, target.state)
 	w.draft.discard()
 	w.volume.unpin(w.base)
 	w.base, w.mark, w.draft = target.snapshot, target.mark, newDraft(target.state, w.volume.store)
+	return changes
+}
+
+// BecomeHead turns a view of a committed version into what [Volume.Head] would return,
+// but keeps its holds. It returns all that now reads differently, as [View.Advance] does.
+func (w *View) BecomeHead() ([]Change, error) {
+	changes, err := w.becomeWriter()
+	if err == nil {
+		err = w.dropOrphans()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the head: %w", err)
+	}
 	return changes, nil
+}
+
+func (w *View) becomeWriter() ([]Change, error) {
+	w.lock()
+	defer w.unlock()
+	if err := w.usable(); err != nil {
+		return nil, err
+	}
+	newest, err := w.volume.claimWriter(w)
+	if err != nil {
+		return nil, err
+	}
+	w.isWriter = true
+	return w.moveTo(checkpoint{snapshot: newest}), nil
 }
 
 func listChanges(from, to *state) (changes []Change) {

@@ -14,29 +14,42 @@ import (
 
 // mount is the flusher's side of a link.
 type mount struct {
-	files fileSet
+	files, pinned fileSet
 
 	mu   sync.Mutex // keeps abort from using root's number after it is closed
 	root int
 }
 
-func (m *mount) do(c conn, r request) ([]locks.Lock, error) {
+func (m *mount) do(c conn, r request) (answer reply, err error) {
 	switch r.op {
 	case opStat:
-		return nil, m.stat(r.files)
+		err = m.stat(r.files)
 	case opLend:
-		return nil, m.lend(c, r.files[0].Node)
+		err = m.lend(c, r.files[0].Node)
 	case opList:
-		return nil, m.list(r.files[0].Node)
+		err = m.list(r.files[0].Node)
 	case opPrefetch:
-		return nil, m.prefetch(r.files[0].Node, r.spans)
+		err = m.prefetch(r.files[0].Node, r.spans)
+	case opPin:
+		err = m.pin(r.files)
+	case opUnpin:
+		err = m.unpin(r.files)
+	case opSetMtime:
+		answer.time, err = m.setMtime(r.files[0].Node, r.time)
 	case opTrack:
 		m.files.track(r.files)
+		fallthrough
+	default:
+		answer.locks, err = m.pass(r.mode)
 	}
+	return answer, err
+}
+
+func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
 	if err := m.files.openAll(func(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }); err != nil {
 		return nil, err
 	}
-	held, err := m.listLocks(r.mode)
+	held, err := m.listLocks(mode)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +161,7 @@ func (m *mount) abort() {
 func (m *mount) close() {
 	m.abort()
 	m.files.close()
+	m.pinned.close()
 	m.mu.Lock()
 	root := m.root
 	m.root = notOpen

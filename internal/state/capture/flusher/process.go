@@ -62,7 +62,7 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 		_ = conn.writeReply(reply{}, err) // closing the link says as much
 		return
 	}
-	m := &mount{root: root, files: fileSet{}}
+	m := &mount{root: root, files: fileSet{}, pinned: fileSet{}}
 	mounts.Store(m, nil)
 	defer mounts.Delete(m)
 	defer m.close()
@@ -74,6 +74,6 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 		if readErr != nil {
 			return
 		}
-		answer.locks, err = m.do(conn, r)
+		answer, err = m.do(conn, r)
 	}
 }

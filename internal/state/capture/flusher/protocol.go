@@ -26,6 +26,9 @@ const (
 	opPrefetch
 	opTrickle
 	opList
+	opPin
+	opUnpin
+	opSetMtime
 )
 
 type request struct {
@@ -33,11 +36,13 @@ type request struct {
 	mode  Mode
 	files []File
 	spans []Span
+	time  int64
 }
 
 type reply struct {
 	thread uint32
 	locks  []locks.Lock
+	time   int64
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -78,6 +83,7 @@ func (c conn) readable(wait time.Duration) bool {
 
 func (c conn) writeRequest(r request) error {
 	w := wire.Writer{byte(r.op), byte(r.mode)}
+	w.Int(r.time)
 	w.Uint(uint64(len(r.files)))
 	for _, f := range r.files {
 		w.Uint(f.Node)
@@ -96,7 +102,7 @@ func (c conn) readRequest() (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	r := request{op: op(in.Byte()), mode: Mode(in.Byte())}
+	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int()}
 	for range in.Count() {
 		r.files = append(r.files, File{in.Uint(), in.Bool()})
 	}
@@ -115,6 +121,7 @@ func (c conn) writeReply(r reply, failure error) error {
 	w.Uint(uint64(errno))
 	w.Uint(uint64(r.thread))
 	locks.WriteList(&w, r.locks)
+	w.Int(r.time)
 	return c.write(w)
 }
 
@@ -126,6 +133,6 @@ func (c conn) readReply() (reply, error) {
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
 		return reply{}, fmt.Errorf("flusher: %w", errno)
 	}
-	r := reply{uint32(in.Uint()), locks.ReadList(in)}
+	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int()}
 	return r, in.Finish()
 }
