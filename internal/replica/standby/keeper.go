@@ -1,0 +1,252 @@
+// Package standby lets a new primary start with a warm page cache.
+//
+// A miss in a mount's cache costs the app a round trip to the node. A cold database misses
+// several times in each write, which halves its rate just when it has a backlog to clear.
+// So the leader of a busy service asks its likely [Successors] to stand by. Each has a
+// [Keeper], which keeps a [capture.Standby] filled until the request lapses or is needed.
+//
+// No promise rests on this package. Whatever fails here, the next primary only starts cold.
+//
+// A Keeper has one goroutine while it has a mount, and Successors one for each request
+// that is on its way. An idle service has neither.
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/blockset"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// lease is how long a Keeper stands by after it was last asked to. It outlasts a renewal that fails.
+	lease = 2*renewal + renewal/2
+	// catchUpInterval bounds what is left to do at a promotion. A shorter one stores hot blocks more often.
+	catchUpInterval = 200 * time.Millisecond
+	// fillStep bounds how long a promotion waits for the mount to be free.
+	fillStep = 3 * time.Millisecond
+
+	// All of a node's standbys share its memory divided by memoryShare, and none has more than maxBytes.
+	memoryShare, maxBytes = 8, 2 << 30
+)
+
+var (
+	errGone   = errors.New("the standby was promoted or closed")
+	errLapsed = errors.New("nobody has asked for it lately")
+)
+
+// Memory divides a part of a node's memory evenly among its standbys. It is safe for concurrent use.
+type Memory struct {
+	MachineBytes int64
+	users        atomic.Int64
+}
+
+func (m *Memory) shareBytes() int64 {
+	return min(maxBytes, m.MachineBytes/memoryShare/max(1, m.users.Load()))
+}
+
+// Config is what a Keeper works with.
+type Config struct {
+	Volume *volume.Volume
+	// Dir is where the Keeper may make directories to mount on.
+	Dir    string
+	Memory *Memory
+	// Mount is [capture.NewStandby].
+	Mount  func(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error)
+	Logger *slog.Logger
+}
+
+// Keeper looks after the standby mount of one copy. It is safe for concurrent use.
+type Keeper struct {
+	// Reads holds the blocks that the app has lately been seen to read, here or at the primary.
+	Reads blockset.Recent
+
+	cfg         Config
+	goroutines  sync.WaitGroup
+	cachedBytes atomic.Int64
+	// progress is broadcast when a mount has been filled, or is gone.
+	progress notify.Signal
+
+	mu      sync.Mutex
+	current *mount
+	closed  bool
+	// slot alternates between two directories, since the last standby may be the running primary's mount.
+	slot int
+}
+
+// mount is a standby with the Keeper's notes on it. The Keeper's lock guards it.
+type mount struct {
+	*capture.Standby
+	locks   bool
+	expires time.Time
+	filled  bool
+	stop    context.CancelFunc
+}
+
+// NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.
+func NewKeeper(cfg Config) *Keeper { return &Keeper{cfg: cfg} }
+
+// Prepare starts or renews standing by for a primary whose mount has the given options.
+// It returns once the mount holds what the app has lately written and read, and goes on filling
+// it if ctx ends first.
+func (k *Keeper) Prepare(ctx context.Context, options capture.Options) error {
+	m, err := k.renew(options)
+	if err != nil {
+		return err
+	}
+	wanted, limitBytes := k.choose()
+	if err := k.use(m, func() error {
+		m.filled = false
+		return cmp.Or(m.CatchUp(), m.Want(wanted, limitBytes)) // some of the blocks may be new
+	}); err != nil {
+		return err
+	}
+	filled := false
+	waitErr := k.progress.Until(ctx, func() bool {
+		err = k.use(m, func() error { filled = m.filled; return nil })
+		return filled || err != nil
+	})
+	return errors.Join(err, waitErr)
+}
+
+// renew returns a mount for the options, with a new lease.
+func (k *Keeper) renew(options capture.Options) (*mount, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.closed {
+		return nil, errGone
+	}
+	if k.current != nil && k.current.locks != options.Locks {
+		k.drop()
+	}
+	if k.current == nil {
+		standby, err := k.cfg.Mount(filepath.Join(k.cfg.Dir, fmt.Sprint("standby-", k.slot)), k.cfg.Volume, options)
+		if err != nil {
+			return nil, err
+		}
+		ctx, stop := context.WithCancel(context.Background())
+		m := &mount{Standby: standby, locks: options.Locks, stop: stop}
+		k.current = m
+		k.cfg.Memory.users.Add(1)
+		k.goroutines.Go(func() { k.follow(ctx, m) })
+	}
+	k.current.expires = time.Now().Add(lease)
+	return k.current, nil
+}
+
+// choose returns the blocks to cache, most important first, and how much may be cached.
+func (k *Keeper) choose() (wanted []volume.Extent, limitBytes int64) {
+	v := k.cfg.Volume
+	limitBytes = k.cfg.Memory.shareBytes()
+	half := int(limitBytes / 2 / volume.BlockSize)
+	if v.Stats().StateBytes <= limitBytes/2 {
+		return v.Blocks(half), limitBytes
+	}
+	return append(v.Recent(half), k.Reads.Extents()...), limitBytes
+}
+
+// follow keeps a mount up to date and fills it, until it is gone.
+func (k *Keeper) follow(ctx context.Context, m *mount) {
+	for caughtUp := (time.Time{}); ; {
+		filled := false
+		err := k.use(m, func() (err error) {
+			if time.Now().After(m.expires) {
+				return errLapsed
+			}
+			if time.Since(caughtUp) >= catchUpInterval {
+				if caughtUp, err = time.Now(), m.CatchUp(); err != nil {
+					return err
+				}
+			}
+			m.filled, err = m.Fill(fillStep)
+			filled = m.filled
+			k.cachedBytes.Store(m.CachedBytes())
+			return err
+		})
+		if err != nil {
+			return
+		}
+		if filled {
+			k.progress.Broadcast()
+			notify.Sleep(ctx, catchUpInterval)
+		}
+	}
+}
+
+// use calls f if m is still the Keeper's mount, and drops the mount if f fails.
+func (k *Keeper) use(m *mount, f func() error) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.current != m {
+		return errGone
+	}
+	err := f()
+	if err != nil {
+		k.cfg.Logger.Info("giving up the standby mount", "reason", err)
+		k.drop()
+	}
+	return err
+}
+
+// detach returns the mount, if there is one, and is rid of it. The caller holds mu.
+func (k *Keeper) detach() *mount {
+	m := k.current
+	if m != nil {
+		k.current = nil
+		m.stop()
+		k.cfg.Memory.users.Add(-1)
+		k.cachedBytes.Store(0)
+		k.progress.Broadcast()
+	}
+	return m
+}
+
+// drop closes the mount, if there is one. The caller holds mu.
+func (k *Keeper) drop() {
+	if m := k.detach(); m != nil {
+		if err := m.Close(); err != nil {
+			k.cfg.Logger.Warn("closing the standby mount", "error", err)
+		}
+	}
+}
+
+// Promote returns the standby as the mount of the volume's head, which it opens. It returns
+// nil if there is none that was prepared with the same [capture.Options.Locks], and the caller
+// must then make a cold one. Either way the Keeper no longer stands by.
+func (k *Keeper) Promote(options capture.Options) (*capture.Mount, *volume.View) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.current == nil || k.current.locks != options.Locks {
+		k.drop()
+		return nil, nil
+	}
+	promoted, head, err := k.detach().Promote()
+	if err != nil {
+		k.cfg.Logger.Warn("the primary starts with a cold mount", "error", err)
+		return nil, nil
+	}
+	k.slot = 1 - k.slot
+	return promoted, head
+}
+
+// CachedBytes returns how much the standby has in the page cache. It never waits.
+func (k *Keeper) CachedBytes() int64 { return k.cachedBytes.Load() }
+
+// Close unmounts the standby, and returns when the Keeper's goroutine has ended.
+func (k *Keeper) Close() {
+	k.mu.Lock()
+	k.closed = true
+	k.drop()
+	k.mu.Unlock()
+	k.goroutines.Wait()
+}
