@@ -31,6 +31,7 @@ var (
 	logBytes      = describe("log_bytes", "The log that this node keeps.", "service")
 	indexBytes    = describe("index_bytes", "The memory that the delta index takes.", "service")
 	indexReady    = describe("index_ready", "1 once the delta index covers the whole state.", "service")
+	standbyBytes  = describe("standby_bytes", "The page cache that this copy keeps filled, in case it becomes the primary.", "service")
 	fallbacks     = describe("delta_fallbacks_total", "Deltas that did not decode, and were sent as plain bytes. Each is a bug.", "service")
 	ledgerBytes   = describe("ledger_bytes", "The size of request IDs and saved answers, at a primary.", "service")
 	cuts          = describe("cuts_total", "Cuts that this primary took.", "service")
@@ -134,6 +135,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			continue // the rest describes work, and would swamp a scrape of thousands of members
 		}
 		gauge(indexBytes, float64(member.IndexBytes), service)
+		gauge(standbyBytes, float64(member.StandbyBytes), service)
 		gauge(indexReady, oneIf(member.IndexReady), service)
 		counter(fallbacks, float64(member.DeltaFallbacks), service)
 		gauge(ledgerBytes, float64(member.LedgerBytes), service)

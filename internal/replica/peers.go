@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 )
@@ -34,6 +35,7 @@ func (h *Host) handlePeers() {
 	handle(h, status.Method, h.report)
 	handle(h, telemetry.DemandMethod, h.addDemand)
 	handle(h, rollout.MethodStage, h.stageImage)
+	handle(h, standby.Method, h.standBy)
 	handle(h, operator.MethodLogs, h.output)
 	handle(h, operator.MethodDigest, h.digest)
 	handle(h, operator.MethodSurvey, h.surveyRemains)
@@ -99,6 +101,13 @@ func (h *Host) addDemand(_ context.Context, report telemetry.DemandReport) (noth
 func (h *Host) stageImage(ctx context.Context, r rollout.StageRequest) (nothing, error) {
 	if m := h.member(r.Service); m != nil {
 		return nothing{}, m.StageImage(ctx, r.Digest, r.From)
+	}
+	return nothing{}, errNotMember
+}
+
+func (h *Host) standBy(ctx context.Context, r standby.Request) (nothing, error) {
+	if m := h.member(r.Service); m != nil {
+		return nothing{}, m.StandBy(ctx, r)
 	}
 	return nothing{}, errNotMember
 }

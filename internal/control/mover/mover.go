@@ -86,7 +86,8 @@ type Group struct {
 	Plan         Plan
 	// TransfereeWaited is how long there has been a [Group.Transferee].
 	TransfereeWaited time.Duration
-	// TransfereeCold says that it is still building its delta index, without which its cuts would be many times larger.
+	// TransfereeCold says that it is still building its delta index, without which its cuts would be many times larger,
+	// or still warming its cache.
 	TransfereeCold bool
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool

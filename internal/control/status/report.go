@@ -33,6 +33,8 @@ type MemberStats struct {
 	IndexBytes int64 `json:"index_bytes"`
 	// IndexReady is set once the delta index covers the whole state.
 	IndexReady bool `json:"index_ready"`
+	// StandbyBytes is the page cache that a copy keeps filled, in case it becomes the primary.
+	StandbyBytes int64 `json:"standby_bytes"`
 	// DeltaFallbacks counts the deltas that did not decode, and were sent as plain bytes instead.
 	DeltaFallbacks uint64 `json:"delta_fallbacks"`
 	// Reader counts from when the copy was opened.

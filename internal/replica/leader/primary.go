@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -14,16 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/replica/store"
-	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
-)
-
-const (
-	// A new primary's cache is warmed with up to maxWarmBytes of what has changed lately.
-	maxWarmBytes = 1 << 30
-	// After an import it is filled up to the machine's memory divided by importWarmShare.
-	importWarmShare = 3
 )
 
 // Trial is the first start of a release as the primary. Nothing is cut until its app
@@ -55,8 +45,8 @@ func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
 		return nil, l.endTrial(err)
 	}
 	l.cfg.Store.Volume.SetQuota(code.Spec.Resources.DiskBytes)
-	if err := l.cfg.Store.Lead(func(head *volume.View, quiet bool) (store.Primary, error) {
-		p, err = l.launch(launcher, head, quiet)
+	if err := l.cfg.Store.Lead(launcher.Spec, l.cfg.Imported, func(head store.Head) (store.Primary, error) {
+		p, err = l.launch(launcher, head)
 		return p, err
 	}); err != nil {
 		l.cfg.Store.RollBack()
@@ -67,15 +57,8 @@ func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
 	return p, nil
 }
 
-func (l *Leader) launch(launcher app.Launcher, head *volume.View, quiet bool) (*primary.Primary, error) {
-	box, imported := l.cfg.Sandbox, l.cfg.Imported
-	mount, err := box.Mount(sandbox.Primary, head, capture.Options{
-		Locks: launcher.Spec.Readers == spec.ReadersLive, OverdraftBytes: capture.UsualOverdraftBytes,
-		Crowded: l.cfg.Space.Crowded, Hot: func() []volume.Extent { return hotBlocks(l.cfg.Store.Volume, imported) },
-	})
-	if err != nil {
-		return nil, err
-	}
+func (l *Leader) launch(launcher app.Launcher, head store.Head) (*primary.Primary, error) {
+	mount := head.Mount
 	l.mount, l.cfg.Imported, launcher.HeldFor = mount, false, mount.HeldFor
 	var promote func() error
 	var succession statecheck.Succession
@@ -83,27 +66,15 @@ func (l *Leader) launch(launcher app.Launcher, head *volume.View, quiet bool) (*
 		succession = l.onTrial.Succession
 		launcher.Output = io.MultiWriter(launcher.Output, l.onTrial.Output)
 		promote = func() error {
-			return release.Edit(head, func(h release.History) (release.History, error) { return h.Promote(launcher.Release), nil })
+			return release.Edit(head.View, func(h release.History) (release.History, error) { return h.Promote(launcher.Release), nil })
 		}
 	}
-	p, err := primary.Start(primary.Config{
-		Service: box.Service, Release: launcher.Release, Spec: launcher.Spec, Callers: l.cfg.Store.Releases().History.Callers(),
-		Group: l, Proven: promote, Head: head, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !quiet,
+	return primary.Start(primary.Config{
+		Service: l.cfg.Sandbox.Service, Release: launcher.Release, Spec: launcher.Spec, Callers: l.cfg.Store.Releases().History.Callers(),
+		Group: l, Proven: promote, Head: head.View, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !head.Quiet,
 		Launch:       l.watchedLaunch(launcher, mount, succession),
 		RoomForWrite: l.cfg.RoomForWrite, RoomForEntry: l.cfg.Space.ForProposal, Report: l.report,
 	})
-	if err != nil {
-		return nil, errors.Join(err, mount.Close())
-	}
-	return p, nil
-}
-
-// hotBlocks guesses what a new primary's app will use first.
-func hotBlocks(v *volume.Volume, imported bool) []volume.Extent {
-	if imported {
-		return v.Blocks(int(container.MachineBytes() / importWarmShare / volume.BlockSize))
-	}
-	return v.Recent(maxWarmBytes / volume.BlockSize)
 }
 
 // stopPrimary returns why the primary ended, once all trace of it is gone.

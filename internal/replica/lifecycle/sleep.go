@@ -63,6 +63,9 @@ func (m *Member) Busyness() int64 {
 	return 1 + m.uses + m.earlierUses
 }
 
+// UsesPerTick returns the steady rate of use that gives a [Member.Busyness].
+func UsesPerTick(busyness int64) int64 { return busyness / busynessMemoryTicks }
+
 // Alert reports that the group may need its leader's attention. It opens a sleeping leader's copy for a while.
 func (m *Member) Alert() {
 	if m.term != 0 {

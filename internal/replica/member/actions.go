@@ -111,6 +111,7 @@ func (m *Member) openStore(ctx context.Context, r *run, v *volume.Volume) (*stor
 	record, _ := m.node.Catalog.Service(m.ID.Name)
 	s, err := store.New(ctx, store.Config{
 		Sandbox: m.Sandbox, Log: r.space.Log, PublishedRelease: record.Release, Fail: r.fail,
+		Crowded: r.space.Crowded, StandbyMemory: &m.node.standbyMemory,
 		HasCopy:    func() bool { return r.group().Status().HasCopy },
 		AwaitAwake: func(ctx context.Context) bool { return m.changed.Until(ctx, m.awake) == nil && ctx.Err() == nil },
 		Checkpointed: func(mark []byte) {

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/store"
 )
 
@@ -23,8 +24,9 @@ type Lead struct {
 	Rollout    *rollout.Rollout
 	Store      *store.Store
 
-	cancel context.CancelCauseFunc
-	parts  sync.WaitGroup
+	successors *standby.Successors
+	cancel     context.CancelCauseFunc
+	parts      sync.WaitGroup
 }
 
 func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
@@ -34,6 +36,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l := &Lead{Store: s, cancel: cancel}
+	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
 	l.Leader = leader.New(ctx, leader.Config{
 		Self: n.Self, Term: term, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Pace: &m.pace, Clock: n.Clock, RTT: n.Peers.RTT,
 		Changed: &m.changed, Awake: m.awake, KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
@@ -42,17 +45,18 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	})
 	l.Rollout = rollout.New(ctx, rollout.Config{
 		Leader: l.Leader, Store: s, Sandbox: m.Sandbox, Catalog: n.Catalog, Crowded: r.space.Crowded, Engage: m.Engage, Changed: &m.changed,
-		Members: func() []id.Node { return r.driver.Status().Nodes() },
+		Busy: l.successors.Busy, Members: func() []id.Node { return r.driver.Status().Nodes() },
 	})
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
 		Service: m.ID, Self: n.Self, Site: n.Site, Group: r.driver, Leader: l.Leader, Store: s, Catalog: n.Catalog, Peers: n.Peers, Space: r.space,
-		Topology: n.surveyor.Topology, Demand: &m.demand, DownSince: r.downSince,
+		Topology: n.surveyor.Topology, Demand: &m.demand, DownSince: r.downSince, Warm: l.successors.Ready,
 		Changed: &m.changed, Spec: m.Spec, Awake: m.awake, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false
 	l.parts.Go(l.Run)
 	l.parts.Go(l.Rollout.Run)
 	l.parts.Go(l.Reconciler.Run)
+	l.parts.Go(l.successors.Wait)
 	return l
 }
 

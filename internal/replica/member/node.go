@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/threads"
 )
@@ -70,11 +71,12 @@ type Config struct {
 // Node is what all the members on one node share. It does not know them.
 type Node struct {
 	Config
-	Logs      Logs
-	Inquiries *inquiry.Service
-	retained  diskspace.RetainedCopies
-	surveyor  *telemetry.Surveyor
-	activity  fair.Activity
+	Logs          Logs
+	Inquiries     *inquiry.Service
+	retained      diskspace.RetainedCopies
+	surveyor      *telemetry.Surveyor
+	activity      fair.Activity
+	standbyMemory standby.Memory
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.Turnstile
 }
@@ -96,6 +98,7 @@ func NewNode(cfg Config) (*Node, error) {
 		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")},
 		opens:    fair.NewTurnstile(max(4, cpus)), starts: fair.NewTurnstile(max(2, cpus)), fetches: fair.NewTurnstile(maxFetches),
 	}
+	n.standbyMemory.MachineBytes = container.MachineBytes()
 	n.surveyor = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes})
 	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
 	return n, n.Disk.MkdirAll(n.ServicesDir())

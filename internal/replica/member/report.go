@@ -31,6 +31,7 @@ func (m *Member) Report() (r status.Report) {
 		stats, codec := s.Stats(), s.Encoder.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
 		r.Indexing, r.IndexBytes, r.IndexReady, r.DeltaFallbacks = s.Indexing(), codec.IndexBytes, codec.IndexReady, codec.Fallbacks
+		r.StandbyBytes = s.Standby.CachedBytes()
 		r.Reader, r.Release = status.ReaderStats(s.Reader.Stats()), s.Releases().Current.Number
 	}
 	if p := v.run.copying.Load(); p != nil {

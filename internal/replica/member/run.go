@@ -249,6 +249,9 @@ func (m *Member) Tick(freeBytes int64) {
 	if r.frugal = !v.awake && (r.frugal || fellAsleep && r.allUp()); v.awake {
 		m.heed(v)
 	}
+	if v.lead != nil {
+		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
+	}
 	r.fitLogTo(freeBytes)
 	if err := r.logs.Err(); err != nil {
 		r.fail(fmt.Errorf("the node's log failed: %w", err))

@@ -103,6 +103,8 @@ type Config struct {
 	Demand   *Demand
 	// DownSince is [Surveyor.DownSince].
 	DownSince map[id.Node]time.Time
+	// Warm is [Facts.Warm].
+	Warm func(id.Node) bool
 
 	// Changed is broadcast when the group, the spec, the plan or Awake may have changed.
 	Changed *notify.Signal
@@ -228,7 +230,7 @@ func (r *Reconciler) survey() mover.Group {
 	}
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
-		Members: r.cfg.Group.Status().Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers,
+		Members: r.cfg.Group.Status().Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

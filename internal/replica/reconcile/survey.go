@@ -35,7 +35,9 @@ type Facts struct {
 	// Nodes is the whole cluster.
 	Nodes   []catalog.Node
 	Revoked func(id.Node) bool
-	Peers   interface {
+	// Warm, if set, is asked about a transferee, and reports whether its cache is ready. Asking makes it so.
+	Warm  func(id.Node) bool
+	Peers interface {
 		Alive(id.Node) bool
 		RTT(id.Node) time.Duration
 	}
@@ -75,7 +77,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
-	s.describeTransferee(now, &g)
+	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	g.UseTightDisks()
 	return g
@@ -104,7 +106,7 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 	return nodes
 }
 
-func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group) {
+func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group, warm func(id.Node) bool) {
 	transferee, ready := g.Transferee()
 	if !ready {
 		// One that lags for a moment does not begin its wait again.
@@ -114,7 +116,8 @@ func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group) {
 		return
 	}
 	r := s.reports[transferee.Name]
-	if g.TransfereeCold = r.answered && r.Indexing; g.TransfereeCold || transferee.Name != s.transferee {
+	g.TransfereeCold = warm != nil && !warm(transferee.Name) || r.answered && r.Indexing
+	if g.TransfereeCold || transferee.Name != s.transferee {
 		s.transferee, s.transfereeSince = transferee.Name, now
 	}
 	g.TransfereeWaited = now.Sub(s.transfereeSince)

@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -79,6 +80,7 @@ func (r *Rollout) attempt(pending release.Release) error {
 			return err
 		}
 	}
+	r.warmUp(pending)
 	r.enter("starting the new release", "release-switching", pending)
 	if err := r.switchTo(pending); err != nil {
 		return err
@@ -151,6 +153,18 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 		}
 	}
 	return nil
+}
+
+// warmUp prepares the mount on which a busy service's next release will start.
+func (r *Rollout) warmUp(pending release.Release) {
+	if !r.cfg.Busy() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, standby.Patience)
+	defer cancel()
+	if err := r.cfg.Store.StandBy(ctx, pending.Spec); err != nil {
+		r.cfg.Sandbox.Logger.Info("the new release may start with a cold cache", "error", err)
+	}
 }
 
 // switchTo returns nil once a release's first cut has committed.

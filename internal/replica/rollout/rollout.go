@@ -72,6 +72,8 @@ type Config struct {
 	Members func() []id.Node
 	// Crowded reports whether a state of that size must stop growing, for the node's sake.
 	Crowded func(stateBytes int64) bool
+	// Busy reports whether the service has enough requests for a cold start to matter.
+	Busy func() bool
 	// Engage keeps the member awake until done is called.
 	Engage func() (done func())
 	// Changed is broadcast when the release history changes. The Rollout broadcasts it when Publish has work.

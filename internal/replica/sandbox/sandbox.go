@@ -54,6 +54,8 @@ type Mount interface {
 // Platform makes mounts and starts containers.
 type Platform interface {
 	Mount(dir string, view *volume.View, options capture.Options) (Mount, error)
+	// Standby may fail with [errors.ErrUnsupported]. Primaries then start on a new Mount.
+	Standby(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error)
 	Start(launcher app.Launcher, state Mount) (statecheck.App, error)
 }
 
@@ -63,6 +65,11 @@ type Linux struct{}
 // Mount implements [Platform].
 func (Linux) Mount(dir string, view *volume.View, options capture.Options) (Mount, error) {
 	return capture.New(dir, view, options)
+}
+
+// Standby implements [Platform].
+func (Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error) {
+	return capture.NewStandby(dir, v, options)
 }
 
 // Start implements [Platform].

@@ -1,5 +1,5 @@
 // Package store is a member's full copy while it is open: the volume, the follower
-// that applies the log to it, the encoder, the reader, and the release history.
+// that applies the log to it, the encoder, the reader, the standby mount and the release history.
 //
 // It keeps these invariants:
 //
@@ -31,6 +31,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -52,6 +53,10 @@ type Config struct {
 	Checkpointed func(mark []byte)
 	// OnReleases is told each new release history, with the Store locked.
 	OnReleases func(*Releases)
+	// Crowded is [capture.Options.Crowded] for a primary.
+	Crowded func(stateBytes int64) bool
+	// StandbyMemory is the node's.
+	StandbyMemory *standby.Memory
 	// Fail is told why the copy cannot go on. It must not block.
 	Fail func(error)
 }
@@ -66,6 +71,7 @@ type Store struct {
 	Volume  *volume.Volume
 	Encoder *patch.Encoder
 	Reader  *reader.Reader
+	Standby *standby.Keeper
 
 	cfg        Config
 	ctx        context.Context // ends at Close
@@ -94,8 +100,9 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 		return nil, errors.Join(err, v.Close())
 	}
 	box := cfg.Sandbox
+	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
 	s := &Store{
-		cfg: cfg, Volume: v, follower: follower, pins: map[string]*volume.View{},
+		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
 		Encoder: patch.NewEncoder(v, patch.Options{Logger: box.Logger}),
 		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Logger: box.Logger, OnEvent: box.Record}),
 	}
@@ -125,6 +132,7 @@ func (s *Store) Close(checkpoint bool) (err error) {
 	if checkpoint {
 		_, err = s.follower.Checkpoint()
 	}
+	s.Standby.Close()
 	s.Reader.Close()
 	s.follower.Reset()
 	s.Encoder.Close()
@@ -180,23 +188,6 @@ func (s *Store) publish() error {
 // Speculate decodes an entry before it commits. See [driver.Config].
 func (s *Store) Speculate(previous []byte, e driver.Entry) (bool, error) {
 	return s.follower.Speculate(previous, e.Data, e.Mark)
-}
-
-// Lead gives the volume's writable view to a new primary. No entry is applied while
-// start runs. Whether or not it succeeds, the caller must call RollBack in the end.
-func (s *Store) Lead(start func(head *volume.View, quiet bool) (Primary, error)) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.follower.Lead()
-	head, err := s.Volume.Head()
-	if err != nil {
-		return err
-	}
-	p, err := start(head, s.follower.Moment().Quiet)
-	if err == nil {
-		s.primary = p
-	}
-	return err
 }
 
 // RollBack drops all that a primary, which must have stopped, had not committed (I4).

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// A primary that had no standby warms its cache with up to maxWarmBytes of what has changed lately.
+	maxWarmBytes = 1 << 30
+	// After an import it fills it up to the machine's memory divided by importWarmShare.
+	importWarmShare = 3
+)
+
+// StandBy keeps a mount ready for a primary with the given spec, and returns once it is warm.
+// See [standby.Keeper.Prepare].
+func (s *Store) StandBy(ctx context.Context, declared spec.Spec) error {
+	return s.Standby.Prepare(ctx, s.mountOptions(declared))
+}
+
+func (s *Store) mountOptions(declared spec.Spec) capture.Options {
+	return capture.Options{
+		Locks: declared.Readers == spec.ReadersLive, OverdraftBytes: capture.UsualOverdraftBytes,
+		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
+	}
+}
+
+// mountHead opens the volume's writable view and mounts it, by promoting the standby if there is one.
+func (s *Store) mountHead(declared spec.Spec, imported bool) (sandbox.Mount, *volume.View, error) {
+	options := s.mountOptions(declared)
+	cachedBytes := s.Standby.CachedBytes()
+	if mount, head := s.Standby.Promote(options); mount != nil {
+		s.cfg.Sandbox.Record("standby-promoted", fmt.Sprintf("the app starts on a warm mount, with %d MiB in its cache", cachedBytes>>20))
+		return mount, head, nil
+	}
+	head, err := s.Volume.Head()
+	if err != nil {
+		return nil, nil, err
+	}
+	options.Hot = func() []volume.Extent { return s.hotBlocks(imported) }
+	mount, err := s.cfg.Sandbox.Mount(sandbox.Primary, head, options)
+	return mount, head, err
+}
+
+// hotBlocks guesses what a new primary's app will use first.
+func (s *Store) hotBlocks(imported bool) []volume.Extent {
+	if imported {
+		return s.Volume.Blocks(int(container.MachineBytes() / importWarmShare / volume.BlockSize))
+	}
+	return s.Volume.Recent(maxWarmBytes / volume.BlockSize)
+}
+
+// Head is what a new primary is given.
+type Head struct {
+	View  *volume.View
+	Mount sandbox.Mount
+	// Quiet says that no write request was running at the view's version.
+	Quiet bool
+}
+
+// Lead gives the volume's writable view to a new primary, mounted as its spec asks. imported
+// says that nothing is known yet of which parts the app uses. No entry is applied while start
+// runs. If start succeeds, the caller must close the mount. In any case it must call RollBack in the end.
+func (s *Store) Lead(declared spec.Spec, imported bool, start func(Head) (Primary, error)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follower.Lead()
+	mount, view, err := s.mountHead(declared, imported)
+	if err != nil {
+		return err
+	}
+	p, err := start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet})
+	if err != nil {
+		return errors.Join(err, mount.Close())
+	}
+	s.primary = p
+	return nil
+}
