@@ -422,20 +422,20 @@ primary could have run a delayed attempt with a key that had been given up. Foun
 A node's refusal of a stream arrives at its first read, which came after the loop that asks the next primary. Found by exporting in a
 loop during moves: 1 of 171 failed. Regression test: `TestARefusedDownloadFailsAsItIsOpened`.
 
-## capture: a reader's opens waited behind its own vigil
+## capture: a reader's opens waited behind its own busy poll
 
 Soak seed 645102516, with four clusters on 8 cores: a live reader took over 5 s to read some 3,000 small files. It gave each open
 a goroutine, which was queued on the processor where the server was waiting awake for the next request. On a crowded machine each
 of that wait's yields also cost a whole time slice. Now an open is answered at once unless the mount is advancing, a hand-off ends
-the vigil, and a slow yield suspends vigils for 50 ms. A first read of a small file, in a throwaway loop over 1,000:
+the busy poll, and a slow yield suspends busy polls for 50 ms. A first read of a small file, in a throwaway loop over 1,000:
 
 | | idle | beside 16 busy loops, three runs |
 |---|---|---|
 | before | 320 µs | 2,800–3,600 µs |
-| opens at once, and hand-offs end the vigil | 136 µs | 290–1,000 µs |
+| opens at once, and hand-offs end the busy poll | 136 µs | 290–1,000 µs |
 | and a slow yield suspends it (**kept**) | 145 µs | 170–630 µs |
 
-Doing without FLUSH saved a third of a warm read, but `flock` needs it. Regression tests: `TestAHandOffEndsTheVigil`, and
+Doing without FLUSH saved a third of a warm read, but `flock` needs it. Regression tests: `TestAHandOffEndsTheBusyPoll`, and
 `TestOpensNeverHoldUpAnAdvance` for the deadlock that answering at once must avoid. Nothing tests the suspension.
 
 ## primary: overload got the app killed, again and again

@@ -45,7 +45,7 @@ type server struct {
 	fs         FileSystem
 	protocol   *fuse.ProtocolServer
 	goroutines sync.WaitGroup
-	vigil      vigil
+	busyPoll   busyPoll
 	streak     streak
 
 	helpers    atomic.Int32
@@ -78,9 +78,9 @@ func (s *server) attend() (connected bool) {
 // converse takes requests while there are or may soon be any. It returns false once there never will be.
 func (s *server) converse() (connected bool) {
 	connected = s.drain()
-	if connected && s.vigil.begin() {
-		defer s.vigil.end()
-		for connected && s.vigil.pause() {
+	if connected && s.busyPoll.begin() {
+		defer s.busyPoll.end()
+		for connected && s.busyPoll.pause() {
 			connected = s.drain()
 		}
 	}
@@ -146,7 +146,7 @@ func (s *server) dispatch(request []byte) {
 		})
 	default:
 		s.answer(request)
-		s.vigil.answered(op)
+		s.busyPoll.answered(op)
 	}
 }
 
@@ -162,16 +162,16 @@ func (s *server) dispatchRead(request []byte) {
 	}
 	if small && s.quickReads.Load() >= quickReadsTrusted {
 		answer(request)
-		s.vigil.answered(opRead)
+		s.busyPoll.answered(opRead)
 		return
 	}
 	own := bytes.Clone(request)
 	s.handOff(opRead, func() { answer(own) })
 }
 
-// handOff ends any vigil, because a new goroutine is queued on this processor, which a vigil would keep from it.
+// handOff ends any busy poll, because a new goroutine is queued on this processor, which a busy poll would keep from it.
 func (s *server) handOff(op Op, answer func()) {
-	s.vigil.cancel()
+	s.busyPoll.cancel()
 	if op != opRead && op != OpWrite {
 		s.goroutines.Go(answer)
 		return

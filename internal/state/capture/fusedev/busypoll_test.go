@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-func TestAHandOffEndsTheVigil(t *testing.T) {
+func TestAHandOffEndsTheBusyPoll(t *testing.T) {
 	var s server
-	s.vigil.until.Store(math.MaxInt64)
+	s.busyPoll.until.Store(math.MaxInt64)
 	s.handOff(OpOpen, func() {})
 	s.goroutines.Wait()
-	if s.vigil.pause() {
+	if s.busyPoll.pause() {
 		t.Error("the server keeps its processor from the goroutine that it started")
 	}
 }
