@@ -103,7 +103,7 @@ placesim: setup
 	go run ./test/cmd/placesim $(SIMFLAGS)
 
 ### Benchmarks, which take BENCHFLAGS
-.PHONY: bench bench-short bench-crowds bench-capacity bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
+.PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
 .PHONY: bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
@@ -125,6 +125,10 @@ bench-crowds: can-run
 ## bench-capacity: the highest write rate, and waits and costs at 6,000 requests/s, each against the bare app (5 minutes)
 bench-capacity: can-run
 	$(BENCH) -timeout 1h -bench 'Capacity$$|Peak$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-cost: the CPU that a read and a write take at each hop, at the main job's peak (3 minutes; DRIFTWELL_BINARY measures another build)
+bench-cost: can-run
+	$(BENCH) -timeout 1h -bench 'Cost$$' -state-mib 1024 $(BENCHFLAGS)
 
 ## bench-overload: four apps at up to 4 times their capacity, then a move, a stall and a failover (25 minutes, 8 cores)
 bench-overload: can-run

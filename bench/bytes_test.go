@@ -47,7 +47,7 @@ func BenchmarkBytesQuaystall(b *testing.B) {
 		c.Run("copy", "add", service.Name, "--site", farSite)
 		backups = append(backups, farSite)
 	}
-	awaitIndex(c)
+	awaitIndex(c, homeNode)
 
 	writers := startWriters(service, float64(requestsPerSecond-len(backups)*readsPerBackup))
 	var readers []*rig.Load
@@ -110,7 +110,7 @@ func BenchmarkBytesWriteAheadLog(b *testing.B) {
 func benchmarkStore(b *testing.B, spec rig.Spec, seed string) {
 	table := NewTable(b)
 	service := deployAtHome(b, spec, seed)
-	awaitIndex(service.Cluster)
+	awaitIndex(service.Cluster, homeNode)
 	writers := startWriters(service, 1.6*bookingsPerSecond)
 	Hold(b, 10*time.Second)
 	measure(service, writers, Length(time.Minute)).report(table, "1 Gbit/s")
@@ -124,7 +124,7 @@ func BenchmarkBytesRandom(b *testing.B) {
 	table := NewTable(b)
 	service := deployAtHome(b, rig.Hostile("blobs"), Seed(b, StateBytes()))
 	c := service.Cluster
-	awaitIndex(c)
+	awaitIndex(c, homeNode)
 	for _, blobBytes := range []int{64 * KiB, MiB, 64 * MiB} {
 		before, written := c.Sample(), 0
 		for i := range max(4, 128*MiB/blobBytes) {
@@ -157,10 +157,10 @@ func deployAtHome(b *testing.B, spec rig.Spec, seed string) *rig.Service {
 	return service
 }
 
-func awaitIndex(c *rig.Cluster) {
+func awaitIndex(c *rig.Cluster, node string) {
 	c.Eventually("the primary's index", func() error {
-		if c.Metrics(homeNode).Sum("driftwell_index_ready") == 0 {
-			return fmt.Errorf("%s is still building it", homeNode)
+		if c.Metrics(node).Sum("driftwell_index_ready") == 0 {
+			return fmt.Errorf("%s is still building it", node)
 		}
 		return nil
 	})

@@ -116,7 +116,7 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	service := deployAtHome(b, spec, Seed(b, StateBytes()))
 	c := service.Cluster
 	if !*fresh {
-		awaitIndex(c)
+		awaitIndex(c, homeNode)
 	}
 	config.Gateways = gatewayAt(c, homeSite)
 	warmUp := chill(b)

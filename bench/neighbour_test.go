@@ -22,7 +22,7 @@ func BenchmarkNeighbour(b *testing.B) {
 	defer CollectRarely()()
 	service := deployAtHome(b, Quaystall(), Seed(b, StateBytes()))
 	c := service.Cluster
-	awaitIndex(c)
+	awaitIndex(c, homeNode)
 	mallory := c.Tenant("mallory")
 	config := load.Config{Rate: *neighbourRate, Mix: load.DefaultMix, MaxInFlight: maxInFlightWriters, Gateways: gatewayAt(c, homeSite)}
 

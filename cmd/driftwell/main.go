@@ -4,6 +4,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 
 	"github.com/driftwell/driftwell/internal/cli"
 	"github.com/driftwell/driftwell/internal/container"
@@ -12,8 +13,18 @@ import (
 
 func main() {
 	// A node starts this binary again for its containers and its flusher, and in
-	// those processes these calls do not return.
+	// those processes the calls of Init do not return.
 	container.Init()
+	nameProcess()
 	capture.Init()
 	os.Exit(cli.Main())
+}
+
+// nameProcess makes top and ps show the program's name. The kernel names a process
+// after the file that it was started from, which for a node is /proc/self/exe.
+func nameProcess() {
+	threads, _ := filepath.Glob("/proc/self/task/*/comm")
+	for _, thread := range threads {
+		_ = os.WriteFile(thread, []byte(filepath.Base(os.Args[0])), 0) // the name is only a convenience
+	}
 }
