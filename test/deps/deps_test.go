@@ -24,6 +24,12 @@ var rules = []struct {
 	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/control/", "control says what should be, and knows members only by their answers", []string{"internal/replica", "internal/admin"}},
 	{"internal/replica/", "a member's parts know nothing of the host that puts them together", []string{"internal/replica ", "internal/gateway", "internal/admin"}},
+	{"internal/replica/lifecycle", "the lifecycle only decides, so that it can be simulated", []string{"internal/replica/", "internal/consensus", "internal/control", "internal/state", "internal/disk", "internal/peer"}},
+	{"internal/replica/sandbox", "a sandbox knows nothing of the copy or the member that uses it", parts("store", "leader", "rollout", "reconcile", "member")},
+	{"internal/replica/store", "a store is the same whether or not its member leads", parts("lifecycle", "leader", "rollout", "reconcile", "member")},
+	{"internal/replica/leader", "a leader is told when to hand over or deploy, and does not know by whom", parts("rollout", "reconcile", "member")},
+	{"internal/replica/rollout", "a deploy does not depend on the group's shape", parts("reconcile", "member")},
+	{"internal/replica/reconcile", "the group's shape does not depend on deploys", parts("rollout", "member")},
 	{"internal/replica/primary", "a primary knows its group only by an interface", []string{"internal/consensus", "internal/control"}},
 	{"internal/replica/primary/", "the pipeline and admission are pure, so that they can be simulated", []string{"internal/replica/primary ", "internal/replica/app", "internal/state/capture", "internal/container"}},
 	{"internal/replica/reader", "a reader is only shown committed versions", []string{"internal/consensus", "internal/control"}},
@@ -36,6 +42,13 @@ var rules = []struct {
 	{"examples/", "a customer's app knows nothing of Driftwell", []string{"internal/", "test/"}},
 	{"test/load", "the load generator sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
 	{"test/check", "the checker sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
+}
+
+func parts(names ...string) (packages []string) {
+	for _, name := range names {
+		packages = append(packages, "internal/replica/"+name)
+	}
+	return packages
 }
 
 func TestImportsRunDownward(t *testing.T) {
