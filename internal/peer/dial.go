@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ var (
 // dialer makes connections to one node.
 type dialer struct {
 	addr    string
-	source  net.Addr // or nil
+	network Network
 	tls     *tls.Config
 	traffic traffic
 }
@@ -133,16 +132,15 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 		return handshake{err: fmt.Errorf("connect to %s: %w", d.addr, err)}
 	}
 
-	tcp := net.Dialer{LocalAddr: d.source, Control: tuneSocket, KeepAliveConfig: keepAlive}
-	raw, err := tcp.DialContext(ctx, "tcp", d.addr)
+	raw, err := d.network.Dial(ctx, d.addr)
 	if err != nil {
 		return failed(errors.Unwrap(err))
 	}
 	r.accepted.Store(true)
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	counted := countedConn{socket.New(raw.(*net.TCPConn)), &d.traffic}
-	if protocol != grpcProtocol {
-		counted.PreferSteadyDelay()
+	counted := countedConn{raw, &d.traffic}
+	if tcp, ok := raw.(*socket.Conn); ok && protocol != grpcProtocol {
+		tcp.PreferSteadyDelay()
 	}
 	greeted := &greetedConn{countedConn: counted, first: func() error {
 		if err := spoken.hear(counted); err != nil {

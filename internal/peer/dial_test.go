@@ -30,7 +30,7 @@ func TestABusyPeerIsNotFloodedWithHandshakes(t *testing.T) {
 		}
 		attempts <- n
 	}()
-	d := &dialer{addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
+	d := &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
 	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err == nil {
 		t.Error("a silent peer was connected to")
 	}
@@ -58,7 +58,7 @@ func serve(t *testing.T, handle func(conn net.Conn, secure *tls.Config)) *dialer
 			go handle(conn, creds.ServerTLS(pki.Node))
 		}
 	}()
-	return &dialer{addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
+	return &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
 }
 
 func TestAPeerThatIsSlowerThanTheTimeoutIsReached(t *testing.T) {

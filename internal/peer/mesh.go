@@ -49,7 +49,7 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Listen is the host and port that peers connect to.
 	Listen string
-	// SourceIP, if set, is the address that connections come from.
+	// SourceIP, if set, is the address that TCP connections come from.
 	SourceIP string
 	// DownAfter is how long a peer may leave heartbeats unanswered. All of it is
 	// added to a failover; too little takes a lost packet or a busy peer for a
@@ -57,6 +57,14 @@ type Config struct {
 	DownAfter time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Network defaults to TCP.
+	Network Network
+}
+
+// Network makes the connections between nodes.
+type Network interface {
+	Listen(addr string) (net.Listener, error)
+	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // Mesh is one node's connections to all others. It is safe for concurrent use.
@@ -64,7 +72,7 @@ type Mesh struct {
 	self        id.Node
 	boot        uint64
 	credentials *pki.Credentials
-	source      net.Addr
+	network     Network
 	downAfter   time.Duration
 	log         *slog.Logger
 	server      *server
@@ -93,6 +101,7 @@ func New(cfg Config) (*Mesh, error) {
 		boot:        rand.Uint64() | 1,
 		credentials: cfg.Credentials,
 		started:     time.Now(),
+		network:     cmp.Or[Network](cfg.Network, tcpNetwork{}),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		changed:     make(chan struct{}),
@@ -102,9 +111,9 @@ func New(cfg Config) (*Mesh, error) {
 		if ip == nil {
 			return nil, fmt.Errorf("peer: source %q is not an IP address", cfg.SourceIP)
 		}
-		m.source = &net.TCPAddr{IP: ip}
+		m.network = tcpNetwork{source: &net.TCPAddr{IP: ip}}
 	}
-	listener, err := listen(cfg.Listen)
+	listener, err := m.network.Listen(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}

@@ -45,14 +45,13 @@ func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	ctx, stop := context.WithCancel(m.ctx)
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
 	r.interest.hurry = make(chan struct{}, 1)
-	r.dialer.addr = addr
+	r.dialer.addr, r.dialer.network = addr, m.network
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
 	return ctx, r
 }
 
 func (m *Mesh) startRemote(node id.Node, addr string) *remote {
 	ctx, r := m.newRemote(node, addr)
-	r.dialer.source = m.source
 	m.running.Go(func() { r.run(ctx) })
 	return r
 }

@@ -28,7 +28,19 @@ const (
 // as soon as one probe is out. So they begin early enough for several to be lost.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: stalledAfter / 2, Interval: time.Second}
 
-func listen(addr string) (net.Listener, error) {
+// tcpNetwork is the real [Network]. source may be nil.
+type tcpNetwork struct{ source net.Addr }
+
+func (n tcpNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: n.source, Control: tuneSocket, KeepAliveConfig: keepAlive}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return socket.New(conn.(*net.TCPConn)), nil
+}
+
+func (tcpNetwork) Listen(addr string) (net.Listener, error) {
 	cfg := net.ListenConfig{Control: tuneSocket, KeepAliveConfig: keepAlive}
 	cfg.SetMultipathTCP(false) // its sockets lack some of the options below
 	tcp, err := cfg.Listen(context.Background(), "tcp", addr)
@@ -64,8 +76,14 @@ type traffic struct {
 }
 
 type countedConn struct {
-	*socket.Conn
+	net.Conn
 	traffic *traffic
+}
+
+// HasRoom is [socket.Conn.HasRoom]. Other connections cannot tell.
+func (c countedConn) HasRoom() bool {
+	tcp, ok := c.Conn.(*socket.Conn)
+	return ok && tcp.HasRoom()
 }
 
 func (c countedConn) Read(p []byte) (int, error) {

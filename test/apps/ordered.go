@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -68,7 +69,25 @@ func (s orderedStore) add(ticket, _ int64, record []byte) error {
 }
 
 // plainFiles is a medium of pread and pwrite, with no syncs.
-type plainFiles struct{ last, heads, records *os.File }
+type plainFiles struct{ last, heads, records File }
+
+// File is all that the simplest app needs of one.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// OnFiles returns that app, for a test that has no filesystem to give it.
+func OnFiles(open func(name string) (File, error)) (http.Handler, error) {
+	last, errLast := open("last")
+	heads, errHeads := open("heads")
+	records, errRecords := open("records")
+	if err := errors.Join(errLast, errHeads, errRecords); err != nil {
+		return nil, err
+	}
+	m := &market{store: orderedStore{plainFiles{last, heads, records}}}
+	return newHandler(m, nil, ""), m.audit(auditedAtStart)
+}
 
 func openPlainFiles(dir string) (plainFiles, error) {
 	last, errLast := openOrCreate(dir, "last")
@@ -81,7 +100,7 @@ func openOrCreate(dir, name string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o644)
 }
 
-func (p plainFiles) counterFile(n int64) *os.File {
+func (p plainFiles) counterFile(n int64) File {
 	if n == lastCounter {
 		return p.last
 	}
@@ -105,7 +124,7 @@ func (p plainFiles) setRecord(ticket int64, record []byte) error {
 	return err
 }
 
-func readPadded(f *os.File, offset int64, size int) ([]byte, error) {
+func readPadded(f File, offset int64, size int) ([]byte, error) {
 	data := make([]byte, size)
 	if _, err := f.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -113,7 +132,7 @@ func readPadded(f *os.File, offset int64, size int) ([]byte, error) {
 	return data, nil
 }
 
-func readCounter(f *os.File, n int64) (int64, error) {
+func readCounter(f File, n int64) (int64, error) {
 	data, err := readPadded(f, n*8, 8)
 	if err != nil {
 		return 0, err
@@ -121,7 +140,7 @@ func readCounter(f *os.File, n int64) (int64, error) {
 	return int64(binary.BigEndian.Uint64(data)), nil
 }
 
-func writeCounter(f *os.File, n, value int64) error {
+func writeCounter(f File, n, value int64) error {
 	_, err := f.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(value)), n*8)
 	return err
 }

@@ -16,8 +16,10 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"syscall"
 	"time"
 )
@@ -63,6 +65,9 @@ type Config struct {
 	// bounds sockets and memory. Requests that arrive beyond it are recorded as
 	// never sent, and their wait is infinite.
 	MaxInFlight int
+
+	// Dial (TCP) connects to a gateway. With another network, arrivals are timed by Go's own timers, which synctest can fake.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // A Mix gives the probability of each thing that clients do.

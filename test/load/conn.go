@@ -25,15 +25,30 @@ const (
 // resend some requests unrecorded, and would pass each through two more goroutines,
 // whose waking would count as the service's wait.
 type pool struct {
-	url string
+	url  string
+	dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used last
 }
 
+// stream is a connection that can tell whether anything has arrived on it.
+type stream interface {
+	net.Conn
+	Silent() bool
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	tcp, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return socket.New(tcp.(*net.TCPConn)), nil
+}
+
 type conn struct {
 	net.Conn
-	socket    *socket.Conn
+	socket    stream
 	answers   *bufio.Reader
 	request   []byte
 	idleSince time.Time
@@ -114,12 +129,13 @@ func (p *pool) get(ctx context.Context, host string, deadline time.Time) (*conn,
 	if port == "" {
 		port = address.Scheme
 	}
-	dialer := net.Dialer{Timeout: dialTimeout, Deadline: deadline, KeepAlive: -1}
-	tcp, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address.Hostname(), port))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	dialled, err := p.dial(ctx, net.JoinHostPort(address.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: socket.New(tcp.(*net.TCPConn))}
+	c := &conn{socket: dialled.(stream)}
 	if c.Conn = c.socket; address.Scheme == "https" {
 		c.Conn = tls.Client(c.socket, &tls.Config{ServerName: host})
 	}

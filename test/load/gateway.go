@@ -28,7 +28,7 @@ type gateway struct {
 }
 
 func newGateway(ctx context.Context, index int, g Gateway) *gateway {
-	gw := &gateway{Gateway: g, index: uint16(index), healthy: true, pool: pool{url: g.URL}}
+	gw := &gateway{Gateway: g, index: uint16(index), healthy: true, pool: pool{url: g.URL, dial: dialTCP}}
 	gw.reachable, gw.lose = context.WithCancel(ctx)
 	return gw
 }

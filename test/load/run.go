@@ -83,6 +83,9 @@ func (r *Run) addGateway(g *gateway) {
 	if i < 0 {
 		i, r.sites = len(r.sites), append(r.sites, &site{name: g.Site})
 	}
+	if r.config.Dial != nil {
+		g.pool.dial = r.config.Dial
+	}
 	r.sites[i].gateways, r.gateways = append(r.sites[i].gateways, g), append(r.gateways, g)
 	if !r.config.Bare {
 		r.probes.Go(func() { g.watch(r.ctx, r.config.Host) })

@@ -148,6 +148,10 @@ func (r *pacer) run(p plan) {
 }
 
 func (r *pacer) await(due time.Duration) {
+	if r.config.Dial != nil {
+		pause(r.ctx, due-r.Elapsed())
+		return
+	}
 	r.alarm.Until(func() bool {
 		early := r.Elapsed() < due
 		if early {

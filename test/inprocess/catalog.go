@@ -1,0 +1,120 @@
+package inprocess
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+// registry is a catalog of one service, and of nodes that never change.
+type registry struct {
+	nodes   []catalog.Node
+	changed notify.Signal
+
+	mu     sync.Mutex
+	record catalog.Service
+}
+
+// mirror is one process's view of the registry. It is never out of date, but a process that is cut off cannot write.
+type mirror struct {
+	*registry
+	connected func() bool
+}
+
+func (r *registry) Service(name string) (catalog.Service, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.record, name == r.record.ID.Name
+}
+
+func (r *registry) ChangedSince(seen uint64) (names []string, now uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.record.Revision > seen {
+		names = []string{r.record.ID.Name}
+	}
+	return names, r.record.Revision
+}
+
+func (r *registry) update(change func(*catalog.Service) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if change(&r.record) {
+		r.record.Revision++
+		r.record.Router, _ = r.record.Spec.Router() // the spec has been parsed
+		r.changed.Broadcast()
+	}
+}
+
+func (m mirror) write(change func(*catalog.Service) bool) error {
+	if !m.connected() {
+		return catalog.ErrUnavailable
+	}
+	m.update(change)
+	return nil
+}
+
+func (m mirror) Fetch(_ context.Context, name string) (catalog.Service, error) {
+	if !m.connected() {
+		return catalog.Service{}, catalog.ErrUnavailable
+	}
+	record, _ := m.Service(name)
+	return record, nil
+}
+
+func (m mirror) PublishMembers(_ context.Context, _ id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error {
+	return m.write(func(s *catalog.Service) bool {
+		current := voting.Index >= s.Voting.Index
+		if current {
+			s.Primary, s.Members, s.Voting = primary, members, voting
+		}
+		return current
+	})
+}
+
+func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
+	return m.write(func(s *catalog.Service) bool {
+		current := p.Release >= s.Release
+		if current {
+			s.Publication = p
+		}
+		return current
+	})
+}
+
+func (m mirror) Connected() bool                                  { return m.connected() }
+func (r *registry) Nodes() []catalog.Node                         { return r.nodes }
+func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
+func (*registry) NodesChanged() <-chan struct{}                   { return nil }
+func (*registry) Revoked(id.Node) bool                            { return false }
+func (*registry) Draining() bool                                  { return false }
+func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
+func (*registry) Release(context.Context, placement.Permit) error { return nil }
+
+func (*registry) Reincarnate(context.Context, id.Service, id.Node) (catalog.Service, error) {
+	return catalog.Service{}, errors.ErrUnsupported
+}
+
+// Lookup implements [gateway.Directory].
+func (r *registry) Lookup(host string) (gateway.Service, error) {
+	s, ok := r.Service(host)
+	if !ok {
+		return gateway.Service{}, gateway.ErrUnknownService
+	}
+	return gateway.Service{ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey, Members: s.Members, Primary: s.Primary}, nil
+}
+
+// Sites implements [gateway.Directory].
+func (r *registry) Sites() map[id.Node]id.Site {
+	sites := map[id.Node]id.Site{}
+	for _, n := range r.nodes {
+		sites[n.Name] = n.Site
+	}
+	return sites
+}

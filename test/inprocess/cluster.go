@@ -1,0 +1,224 @@
+// Package inprocess runs a cluster inside one [testing/synctest] bubble, where a minute takes a second or two.
+//
+// The hosts, the gateways and the mesh between them are the real ones, with all their
+// goroutines. The network is in memory, the disks are [crashdisk]s, and a booking app that
+// writes straight to the volume stands in for mounts and containers. There are no readers.
+//
+// It lies between test/sim, which replays exactly but has no goroutines, and test/e2e, which
+// has everything but runs in real time. A seed fixes the faults and the load, but not the scheduler.
+package inprocess
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const (
+	serviceName = "market"
+	// patience bounds how long a cluster without faults may take to come right.
+	patience = 3 * time.Minute
+)
+
+type cluster struct {
+	t         *testing.T
+	began     time.Time
+	net       *network
+	registry  *registry
+	authority *pki.Authority
+	machines  []*machine
+	// processes ends once all that were ever started have.
+	processes sync.WaitGroup
+
+	mu      sync.Mutex
+	history []string
+	counts  map[string]int
+}
+
+// machine is a node's disk, and the process that is running on it, if any.
+type machine struct {
+	catalog.Node
+	disk *crashdisk.Disk
+
+	host     *replica.Host
+	operator *operator.Client
+	platform *platform
+	// stop ends the process cleanly and kill at once. stopped is closed when it has ended.
+	stop, kill context.CancelFunc
+	stopped    chan struct{}
+}
+
+func newCluster(t *testing.T, seed uint64, sites int) *cluster {
+	c := &cluster{t: t, began: time.Now(), registry: &registry{}, authority: testkit.Must(pki.NewAuthority()), counts: map[string]int{}}
+	c.net = &network{listeners: map[string]*listener{}, cut: map[[2]string]bool{}, delay: func(from, to string) time.Duration {
+		if from == to || from == "" || to == "" {
+			return 100 * time.Microsecond
+		}
+		return time.Duration(2+(from[0]+to[0])%5*4) * time.Millisecond
+	}}
+	for i := range sites {
+		name := string(rune('a' + i))
+		node := catalog.Node{Name: id.Node(name), Site: id.Site(name), Addr: name + ":7000", Gateway: name + ":80"}
+		c.registry.nodes = append(c.registry.nodes, node)
+		c.machines = append(c.machines, &machine{Node: node, disk: crashdisk.New(seed + uint64(i))})
+	}
+	for _, m := range c.machines {
+		c.boot(m)
+	}
+	time.Sleep(time.Second) // for the mesh to connect
+	t.Cleanup(func() {
+		for _, m := range c.machines {
+			m.stop()
+		}
+		c.processes.Wait()
+		time.Sleep(time.Minute) // for timers that outlive their owners
+		if t.Failed() {
+			t.Log("\n" + strings.Join(c.history, "\n"))
+		}
+	})
+	return c
+}
+
+func (c *cluster) note(where id.Node, kind, message string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counts[kind]++
+	c.history = append(c.history, fmt.Sprintf("%8.3f %s %s: %s", time.Since(c.began).Seconds(), where, kind, message))
+}
+
+// eventLog gives a process's events to the cluster, for as long as it is alive.
+type eventLog struct {
+	cluster *cluster
+	port    port
+}
+
+func (l eventLog) Record(_, kind, message string) {
+	if l.port.alive.Err() == nil {
+		l.cluster.note(id.Node(l.port.machine), kind, message)
+	}
+}
+
+// boot starts a process, which is wired as package node would.
+func (c *cluster) boot(m *machine) {
+	alive, kill := context.WithCancel(context.Background())
+	running, stop := context.WithCancel(alive)
+	port, stopped := port{c.net, string(m.Name), alive}, make(chan struct{})
+	clock := func() time.Duration { return time.Hour + time.Since(c.began) }
+	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port}))
+	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
+	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) }}
+	platform := &platform{}
+	host := testkit.Must(replica.NewHost(replica.Config{
+		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),
+		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock,
+	}))
+	exchange.Register(mesh, spool, host)
+	front := gateway.New(gateway.Config{
+		Self: m.Name, Directory: c.registry, Peers: mesh, Local: host, Spool: spool, Clock: clock,
+		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
+			return exchange.Forward(ctx, mesh, spool, to, request)
+		},
+	}).Server()
+	addresses := map[id.Node]string{}
+	for _, n := range c.registry.nodes {
+		addresses[n.Name] = n.Addr
+	}
+	mesh.SetPeers(addresses)
+	listener := testkit.Must(port.Listen(m.Gateway))
+	c.processes.Go(func() { _ = front.Serve(listener) })
+	c.processes.Go(func() {
+		defer close(stopped)
+		defer kill()
+		_ = host.Run(running) // its disk may have failed
+		_, _ = front.Close(), mesh.Close()
+	})
+	m.host, m.platform, m.stop, m.kill, m.stopped = host, platform, stop, kill, stopped
+	m.operator = &operator.Client{Self: m.Name, Peers: mesh, Catalog: mirror}
+}
+
+// powerOff ends a process at once, and loses all that it had not synced. Its goroutines
+// cannot be killed, so they are left to wind down on a disk and a port that lead nowhere.
+func (c *cluster) powerOff(m *machine) {
+	synctest.Wait()
+	m.disk.Crash()
+	m.disk = m.disk.Clone()
+	m.kill()
+}
+
+// sever cuts or mends the link from one machine to another.
+func (c *cluster) sever(from, to *machine, cut bool) {
+	c.net.update(func() { c.net.cut[[2]string{string(from.Name), string(to.Name)}] = cut && from != to })
+}
+
+func (c *cluster) isolate(m *machine, cut bool) {
+	for _, other := range c.machines {
+		c.sever(m, other, cut)
+		c.sever(other, m, cut)
+	}
+}
+
+func (c *cluster) isolated(m *machine) bool {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	for _, other := range c.registry.nodes {
+		if other.Name != m.Name && !c.net.cut[[2]string{string(m.Name), string(other.Name)}] {
+			return false
+		}
+	}
+	return true
+}
+
+// create deploys the service for the first time.
+func (c *cluster) create(s spec.Spec) {
+	founder, code := c.machines[0], release.Code{Spec: s, ImageDigest: "sha256:0"}
+	c.registry.update(func(record *catalog.Service) bool {
+		*record = catalog.Service{
+			ID: id.Service{Name: serviceName, Incarnation: 1}, State: catalog.Creating, TokenKey: make([]byte, 32), Founder: founder.Name,
+			Publication: catalog.Publication{Release: 1, Spec: s, ImageDigest: code.ImageDigest},
+		}
+		return true
+	})
+	record, _ := c.registry.Service(serviceName)
+	testkit.Check(c.t, founder.host.Create(c.t.Context(), record, replica.Founding{First: release.Request{ID: "first", Code: &code}}, func(operator.Progress) {}))
+	c.registry.update(func(record *catalog.Service) bool { record.State = catalog.Ready; return true })
+}
+
+// await returns the service's status once it is as wanted.
+func (c *cluster) await(what string, wanted func(status.Service) bool) status.Service {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(250 * time.Millisecond) {
+		s, err := c.machines[0].operator.Status(c.t.Context(), serviceName)
+		if err == nil && wanted(s) {
+			return s
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("waited in vain for %s: %+v (%v)", what, s, err)
+		}
+	}
+}
+
+// awaitRedundant returns the primary's machine once the service could lose a member again.
+func (c *cluster) awaitRedundant() *machine {
+	c.t.Helper()
+	s := c.await("full redundancy", func(s status.Service) bool { return s.Redundant && s.Problem == "" })
+	return c.machines[s.Primary.Node[0]-'a']
+}

@@ -1,0 +1,230 @@
+package inprocess
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/test/apps"
+)
+
+// brokenEnv makes a release's app damage its state and exit, instead of starting.
+const brokenEnv = "BROKEN"
+
+var errKilled = errors.New("the app was killed")
+
+// platform runs the booking app as goroutines that write straight to a volume. It
+// implements [sandbox.Platform], and [sandbox.Images] for images that are all empty.
+type platform struct {
+	mu          sync.Mutex
+	mountsFail  bool
+	lastPrimary *process
+}
+
+func (*platform) Get(digest string) (*image.Image, error) {
+	return &image.Image{Digest: digest, Root: "/nonexistent"}, nil
+}
+func (*platform) Put(string, io.Reader) error   { return errors.ErrUnsupported }
+func (*platform) Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+func (*platform) Doubt(string) bool             { return false }
+
+func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.mountsFail {
+		return nil, syscall.ENODEV
+	}
+	return &mount{view: view, activity: make(chan struct{}, 1)}, nil
+}
+
+func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Standby, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
+	started := &process{mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != ""}
+	started.alive, started.kill = context.WithCancelCause(context.Background())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if launcher.Primary {
+		p.lastPrimary = started
+	}
+	return started, nil
+}
+
+func (p *platform) failMounts(fail bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mountsFail = fail
+}
+
+func (p *platform) killApp() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lastPrimary != nil {
+		_ = p.lastPrimary.Close()
+	}
+}
+
+// mount has no cache, so the view is always as kill -9 would leave it.
+type mount struct {
+	view     *volume.View
+	activity chan struct{}
+
+	mu    sync.Mutex
+	stats capture.Stats
+	err   error // the first, which fails the mount for good
+}
+
+func (m *mount) Cut(_ context.Context, _ capture.Freezer, seal func() error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.err != nil {
+		return m.err
+	}
+	return seal()
+}
+
+func (m *mount) Stats() capture.Stats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stats
+}
+
+func (m *mount) Activity() <-chan struct{} { return m.activity }
+func (*mount) Trickle()                    {}
+func (*mount) Hold() func()                { return func() {} }
+func (*mount) HeldFor() time.Duration      { return 0 }
+func (*mount) Locks() []byte               { return nil }
+func (*mount) LocksDue() bool              { return false }
+func (*mount) Dir() string                 { return "" }
+func (*mount) Close() error                { return nil }
+
+// process is one run of the app.
+type process struct {
+	mount   *mount
+	broken  bool
+	alive   context.Context
+	kill    context.CancelCauseFunc
+	handler http.Handler
+}
+
+// call is a system call on the mount, which a dead process cannot make. A fault of the volume kills it.
+func (p *process) call(changes bool, do func(*volume.View) (int, error)) (int, error) {
+	m := p.mount
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p.alive.Err() != nil {
+		return 0, errKilled
+	}
+	n, err := do(m.view)
+	if err != nil && !errors.Is(err, io.EOF) {
+		m.err = err
+		p.kill(err)
+	}
+	if changes || m.err != nil {
+		m.stats.Changes++
+		select {
+		case m.activity <- struct{}{}:
+		default:
+		}
+	}
+	return n, err
+}
+
+type file struct {
+	*process
+	inode volume.Inode
+}
+
+func (p *process) open(name string) (apps.File, error) {
+	var attr volume.Attr
+	_, err := p.call(false, func(v *volume.View) (_ int, err error) {
+		p.mount.stats.Files++
+		p.mount.stats.Lookups++
+		if attr, err = v.Lookup(volume.RootInode, name); errors.Is(err, syscall.ENOENT) {
+			attr, err = v.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 0)
+		}
+		return 0, err
+	})
+	return file{p, attr.Inode}, err
+}
+
+func (f file) ReadAt(p []byte, offset int64) (int, error) {
+	return f.call(false, func(v *volume.View) (int, error) { return v.ReadAt(f.inode, p, offset) })
+}
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	return f.call(true, func(v *volume.View) (int, error) { return v.WriteAt(f.inode, p, offset, 0) })
+}
+
+// work lets time pass, and reports whether the process is still alive.
+func (p *process) work(most time.Duration) bool {
+	return notify.Sleep(p.alive, rand.N(most)) && p.alive.Err() == nil
+}
+
+func (p *process) WaitHealthy(ctx context.Context) (err error) {
+	defer context.AfterFunc(ctx, func() { _ = p.Close() })()
+	if p.broken {
+		if last, err := p.open("last"); err == nil {
+			_, _ = last.WriteAt([]byte("garbage!"), 0)
+		}
+		p.work(300 * time.Millisecond)
+		_ = p.Close()
+	}
+	if !p.work(50 * time.Millisecond) {
+		return p.Err()
+	}
+	p.handler, err = apps.OnFiles(p.open)
+	return err
+}
+
+// Do takes a while before and after its effect, now and then for long enough to be running during a cut.
+func (p *process) Do(req *exchange.Request) (*exchange.Answer, error) {
+	if p.alive.Err() != nil {
+		return nil, app.ErrNotSent
+	}
+	takes := 2 * time.Millisecond
+	if rand.N(30) == 0 {
+		takes = 150 * time.Millisecond
+	}
+	r, w := httptest.NewRequest(req.Method, req.URI, req.Body.NewReader()), httptest.NewRecorder()
+	if r.Header = req.Header; p.work(takes) {
+		p.handler.ServeHTTP(w, r)
+	}
+	if !p.work(takes) {
+		return nil, errKilled
+	}
+	return &exchange.Answer{Status: w.Code, Header: w.Header(), Body: exchange.NewBody(w.Body.Bytes())}, nil
+}
+
+func (p *process) Close() error {
+	p.mount.mu.Lock()
+	defer p.mount.mu.Unlock()
+	p.kill(errKilled)
+	return nil
+}
+
+func (p *process) Done() <-chan struct{} { return p.alive.Done() }
+func (p *process) Err() error            { return context.Cause(p.alive) }
+func (*process) Responsive() bool        { return true }
+func (*process) Freeze() error           { return nil }
+func (*process) Thaw() error             { return nil }
+
+func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
