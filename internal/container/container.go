@@ -40,6 +40,7 @@ type Container struct {
 	abort   *os.File        // see openAbort; nil unless the state is on FUSE
 	freezer freezer
 	tidying sync.WaitGroup
+	run     func() error // executes the command
 
 	done chan struct{}
 	err  error // set before done closes
@@ -70,7 +71,8 @@ func (e *ExitError) Error() string {
 	return text
 }
 
-func (c *Container) start(config Config) error {
+// create sets the container up, and leaves its first process waiting for [Container.Run].
+func (c *Container) create(config Config) error {
 	var err error
 	if c.abort, err = openAbort(config.StateSource); err != nil {
 		return err
@@ -107,10 +109,23 @@ func (c *Container) start(config Config) error {
 		return err
 	}
 	go c.wait(process, output, config.Output)
-	if err := c.execute(inner, process, config); err != nil {
-		return errors.Join(err, c.Kill())
-	}
+	c.run = func() error { return c.execute(inner, process, config) }
 	return nil
+}
+
+// Run executes the command of a container from [Runtime.Create]. It may be called once.
+// If it fails, the container can only be closed.
+func (c *Container) Run() error {
+	if err := c.runtime.beginStart(); err != nil {
+		return err
+	}
+	defer c.runtime.starting.Done()
+	if err := c.Err(); err != nil {
+		return err
+	}
+	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
+	defer watchdog.Stop()
+	return c.run()
 }
 
 // assemble puts the container's files together.
@@ -145,6 +160,7 @@ func (c *Container) execute(inner *libcontainer.Container, process *libcontainer
 			return fmt.Errorf("open the outbound network: %w", err)
 		}
 	}
+	_ = process.Signal(unix.SIGCONT) // in case it was stopped while it waited; Exec reports a dead one
 	if err := inner.Exec(); err != nil {
 		return err
 	}

@@ -245,6 +245,24 @@ func startCounter(t *testing.T) (c *Container, count func() int64) {
 	return c, count
 }
 
+func TestACreatedContainerRunsNothingUntilItIsRun(t *testing.T) {
+	config := probe("count", "/data/count")
+	config.StateSource, config.StateTarget = t.TempDir(), "/data"
+	rt := newRuntime(t, t.TempDir())
+	counts := func() bool { _, err := os.Stat(filepath.Join(config.StateSource, "count")); return err == nil }
+	killed, err := rt.Create(config)
+	check(t, err)
+	stopped, err := rt.Create(config)
+	check(t, err)
+	check(t, killed.Kill())
+	if killed.Run() == nil || counts() {
+		t.Fatal("the command has run")
+	}
+	pids, err := stopped.Pids()
+	check(t, errors.Join(err, syscall.Kill(pids[0], syscall.SIGSTOP), stopped.Run()))
+	eventually(t, "the app counts", counts)
+}
+
 func TestFreezeStopsEverythingAndKillStillWorks(t *testing.T) {
 	c, count := startCounter(t)
 	for range 50 {

@@ -149,6 +149,19 @@ func (rt *Runtime) bundle(name string) bundle {
 // Start runs a container and returns once its command has been executed. The
 // caller must [Container.Close] it, even if it exits by itself.
 func (rt *Runtime) Start(config Config) (*Container, error) {
+	c, err := rt.Create(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Run(); err != nil {
+		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.Close()))
+	}
+	return c, nil
+}
+
+// Create does nearly all the work of [Runtime.Start], and leaves the rest to [Container.Run].
+// Until then nothing of the image runs. The caller must [Container.Close] it in any case.
+func (rt *Runtime) Create(config Config) (*Container, error) {
 	if err := config.check(); err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
 	}
@@ -157,19 +170,29 @@ func (rt *Runtime) Start(config Config) (*Container, error) {
 		return nil, err
 	}
 	defer rt.starting.Done()
-	if err := c.start(config); err != nil {
+	if err := c.create(config); err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.release()))
 	}
 	return c, nil
 }
 
-func (rt *Runtime) admit() (*Container, error) {
+// beginStart makes Close wait until the caller has called starting.Done.
+func (rt *Runtime) beginStart() error {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	if rt.closed {
-		return nil, ErrClosed
+		return ErrClosed
 	}
 	rt.starting.Add(1)
+	return nil
+}
+
+func (rt *Runtime) admit() (*Container, error) {
+	if err := rt.beginStart(); err != nil {
+		return nil, err
+	}
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
 	rt.started++
 	name := strconv.FormatUint(rt.started, 10)
 	c := &Container{

@@ -2,22 +2,27 @@ package e2e_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 func TestEveryNewPrimaryOfABusyServiceStartsWarm(t *testing.T) {
 	t.Parallel()
-	for name, spec := range map[string]rig.Spec{"sqlite": rig.Quaystall(), "mmap": rig.Hostile("mmap")} {
+	for name, spec := range map[string]rig.Spec{
+		"sqlite": rig.Quaystall().With(rig.Spec{"readers": "live"}), "mmap": rig.Hostile("mmap").With(rig.Spec{"readers": "none"}),
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			spec := spec.With(rig.Spec{"readers": "live", "placement": "manual"})
+			spec := spec.With(rig.Spec{"placement": "manual"})
 			c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
 			service := c.Deploy(spec, "--primary", "london")
 			backup, witness := nodeWithRole(service, status.RoleBackup), nodeWithRole(service, status.RoleWitness)
@@ -40,14 +45,22 @@ func TestEveryNewPrimaryOfABusyServiceStartsWarm(t *testing.T) {
 
 			clients := service.Load(load.Config{Rate: 300})
 			c.Eventually("the backup stands by", func() error {
-				if !standsBy(backup) {
-					return errors.New("it has cached nothing")
+				if !standsBy(backup) || len(containerPids(c, backup)) == 0 {
+					return errors.New("it has cached nothing, or has no container")
 				}
 				return nil
 			})
 			clients.Writes(100)
+			// Without readers, the backup's only process is the one that waits to become the app.
+			waiting, alone := containerPids(c, backup), spec["readers"] == "none"
+			if !alone {
+				faults.SignalApps(c, backup, syscall.SIGKILL) // the mount is still of use
+			}
 			c.Must(c.Kill(t.Context(), "london-1"))
 			clients.Writes(300)
+			if running := containerPids(c, backup); alone && !slices.Equal(running, waiting) {
+				t.Errorf("the app runs as %v, and not in the container that was waiting, %v", running, waiting)
+			}
 			c.Must(c.Start(t.Context(), "london-1"))
 			service.AwaitRedundant()
 			expectWarmStarts(backup, 1)
@@ -64,4 +77,10 @@ func TestEveryNewPrimaryOfABusyServiceStartsWarm(t *testing.T) {
 			service.Verify()
 		})
 	}
+}
+
+func containerPids(c *rig.Cluster, node string) []int {
+	machines, err := c.Status(c.T.Context())
+	c.Must(err)
+	return machines.Node(node).ContainerPids
 }

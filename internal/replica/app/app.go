@@ -63,12 +63,17 @@ type App struct {
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
-func (l Launcher) Start(stateDir string) (*App, error) {
+func (l Launcher) Start(stateDir string) (*App, error) { return l.launch(l.Runtime.Start, stateDir) }
+
+// Create is like Start, but the app's command is not executed until [container.Container.Run] is called.
+func (l Launcher) Create(stateDir string) (*App, error) { return l.launch(l.Runtime.Create, stateDir) }
+
+func (l Launcher) launch(makeContainer func(container.Config) (*container.Container, error), stateDir string) (*App, error) {
 	env, output := map[string]string{}, newLineWriter(l.Output, l.Secrets)
 	maps.Copy(env, l.Spec.Env)
 	maps.Copy(env, l.Secrets)
 	limits := l.Spec.Resources
-	c, err := l.Runtime.Start(container.Config{
+	c, err := makeContainer(container.Config{
 		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: env,
 		StateSource: stateDir, StateTarget: l.Spec.State, Scratch: l.Spec.Scratch,
 		Resources: container.Resources{

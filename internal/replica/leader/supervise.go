@@ -75,12 +75,16 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 	l.watcher.Store(watcher)
 	return func() (primary.App, error) {
 		defer l.cfg.TakeTurn(l.ctx)()
+		began := time.Now()
 		started, err := l.cfg.Sandbox.Platform.Start(launcher, mount)
 		if err != nil {
 			return nil, err
 		}
 		launcher.Untried = false
+		executed := time.Now()
 		return watcher.Watch(started, func() error {
+			l.cfg.Sandbox.Record("app-ready", fmt.Sprintf("the app was ready %d ms after its container, which took %d ms",
+				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
 			err := succession.Judge(launcher.Spec, mount.Stats())
 			if err == nil {
 				l.cfg.Memory.opensStateAtStart.Store(mount.Stats().Files > 0)

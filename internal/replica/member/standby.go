@@ -33,7 +33,7 @@ func (m *Member) StandBy(ctx context.Context, request standby.Request) error {
 	m.Use(1) // a service that is only read sends its copies nothing else to keep them awake
 	return m.WithStore(func(s *store.Store) error {
 		s.Standby.Reads.Add(reads...)
-		return s.StandBy(ctx, s.Releases().Current.Spec)
+		return s.StandBy(ctx)
 	})
 }
 

@@ -162,7 +162,7 @@ func (r *Rollout) warmUp(pending release.Release) {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, standby.Patience)
 	defer cancel()
-	if err := r.cfg.Store.StandBy(ctx, pending.Spec); err != nil {
+	if err := r.cfg.Store.StandByFor(ctx, pending.Spec); err != nil {
 		r.cfg.Sandbox.Logger.Info("the new release may start with a cold cache", "error", err)
 	}
 }

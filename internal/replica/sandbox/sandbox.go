@@ -24,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -74,6 +75,9 @@ func (Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*ca
 
 // Start implements [Platform].
 func (Linux) Start(launcher app.Launcher, state Mount) (statecheck.App, error) {
+	if promoted, ok := state.(*standby.Promoted); ok {
+		return promoted.Start(launcher)
+	}
 	return launcher.Start(state.Dir())
 }
 

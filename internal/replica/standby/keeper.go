@@ -3,7 +3,8 @@
 // A miss in a mount's cache costs the app a round trip to the node. A cold database misses
 // several times in each write, which halves its rate just when it has a backlog to clear.
 // So the leader of a busy service asks its likely [Successors] to stand by. Each has a
-// [Keeper], which keeps a [capture.Standby] filled until the request lapses or is needed.
+// [Keeper], which keeps a [capture.Standby] filled, and a container waiting on it, until
+// the request lapses or they are needed.
 //
 // No promise rests on this package. Whatever fails here, the next primary only starts cold.
 //
@@ -23,6 +24,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/blockset"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -87,6 +89,7 @@ type Keeper struct {
 // mount is a standby with the Keeper's notes on it. The Keeper's lock guards it.
 type mount struct {
 	*capture.Standby
+	waiting waitingApp
 	locks   bool
 	expires time.Time
 	filled  bool
@@ -98,8 +101,8 @@ func NewKeeper(cfg Config) *Keeper { return &Keeper{cfg: cfg} }
 
 // Prepare starts or renews standing by for a primary whose mount has the given options.
 // It returns once the mount holds what the app has lately written and read, and goes on filling
-// it if ctx ends first.
-func (k *Keeper) Prepare(ctx context.Context, options capture.Options) error {
+// it if ctx ends first. With a launcher, it also creates that primary's container.
+func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher *app.Launcher) error {
 	m, err := k.renew(options)
 	if err != nil {
 		return err
@@ -110,6 +113,9 @@ func (k *Keeper) Prepare(ctx context.Context, options capture.Options) error {
 		return cmp.Or(m.CatchUp(), m.Want(wanted, limitBytes)) // some of the blocks may be new
 	}); err != nil {
 		return err
+	}
+	if launcher != nil {
+		k.createContainer(m, *launcher)
 	}
 	filled := false
 	waitErr := k.progress.Until(ctx, func() bool {
@@ -214,7 +220,7 @@ func (k *Keeper) detach() *mount {
 // drop closes the mount, if there is one. The caller holds mu.
 func (k *Keeper) drop() {
 	if m := k.detach(); m != nil {
-		if err := m.Close(); err != nil {
+		if err := errors.Join(m.waiting.close(), m.Close()); err != nil {
 			k.cfg.Logger.Warn("closing the standby mount", "error", err)
 		}
 	}
@@ -223,20 +229,21 @@ func (k *Keeper) drop() {
 // Promote returns the standby as the mount of the volume's head, which it opens. It returns
 // nil if there is none that was prepared with the same [capture.Options.Locks], and the caller
 // must then make a cold one. Either way the Keeper no longer stands by.
-func (k *Keeper) Promote(options capture.Options) (*capture.Mount, *volume.View) {
+func (k *Keeper) Promote(options capture.Options) (*Promoted, *volume.View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.current == nil || k.current.locks != options.Locks {
 		k.drop()
 		return nil, nil
 	}
-	promoted, head, err := k.detach().Promote()
+	m := k.detach()
+	promoted, head, err := m.Promote()
 	if err != nil {
-		k.cfg.Logger.Warn("the primary starts with a cold mount", "error", err)
+		k.cfg.Logger.Warn("the primary starts with a cold mount", "error", errors.Join(err, m.waiting.close()))
 		return nil, nil
 	}
 	k.slot = 1 - k.slot
-	return promoted, head
+	return &Promoted{Mount: promoted, waiting: m.waiting}, head
 }
 
 // CachedBytes returns how much the standby has in the page cache. It never waits.

@@ -64,7 +64,7 @@ func (c *fullCopy) write(first, count int64) {
 
 func (c *fullCopy) prepareAndExpect(blocks int64) {
 	c.t.Helper()
-	testkit.Check(c.t, c.Prepare(c.t.Context(), capture.Options{}))
+	testkit.Check(c.t, c.Prepare(c.t.Context(), capture.Options{}, nil))
 	if got := c.CachedBytes() / volume.BlockSize; got != blocks {
 		c.t.Errorf("%d blocks are cached, want %d", got, blocks)
 	}

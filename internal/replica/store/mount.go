@@ -19,10 +19,19 @@ const (
 	importWarmShare = 3
 )
 
-// StandBy keeps a mount ready for a primary with the given spec, and returns once it is warm.
-// See [standby.Keeper.Prepare].
-func (s *Store) StandBy(ctx context.Context, declared spec.Spec) error {
-	return s.Standby.Prepare(ctx, s.mountOptions(declared))
+// StandBy keeps a mount and a container ready for the current release's next primary, and
+// returns once they are. See [standby.Keeper.Prepare].
+func (s *Store) StandBy(ctx context.Context) error {
+	launcher, err := s.cfg.Sandbox.Launcher(ctx, s.Releases().Current, sandbox.Primary)
+	if err != nil {
+		return err
+	}
+	return s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher)
+}
+
+// StandByFor is like StandBy, for the trial start of a release with the given spec. That makes its own container.
+func (s *Store) StandByFor(ctx context.Context, declared spec.Spec) error {
+	return s.Standby.Prepare(ctx, s.mountOptions(declared), nil)
 }
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {

@@ -50,6 +50,7 @@ type fileSystem struct {
 
 	flusherThread atomic.Uint32
 	standingBy    atomic.Bool // see Standby
+	refusals      atomic.Uint64
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	advancing     atomic.Bool  // so an open may have to wait

@@ -62,6 +62,12 @@ func NewStandby(dir string, v *volume.Volume, opts Options) (*Standby, error) {
 // Dir returns where the standby is mounted. It can be bound into a container, but not yet used.
 func (s *Standby) Dir() string { return s.mount.dir }
 
+// HeldFor is [Mount.HeldFor] of the mount that the standby may become.
+func (s *Standby) HeldFor() time.Duration { return s.mount.HeldFor() }
+
+// Refusals counts the attempts to use the standby before it was promoted. It may be called at any time.
+func (s *Standby) Refusals() uint64 { return s.mount.fs.refusals.Load() }
+
 // CachedBytes returns how much it has put in the page cache.
 func (s *Standby) CachedBytes() int64 { return int64(s.cached.Len()) * volume.BlockSize }
 
@@ -369,5 +375,9 @@ func (m *Mount) releasePins(pinned []volume.Inode) {
 // refusesAccess reports whether a request must be refused because the mount is a standby.
 // The kernel remembers no such refusal.
 func (fs *fileSystem) refusesAccess(in *fuse.InHeader) bool {
-	return fs.standingBy.Load() && !fs.fromFlusher(in)
+	refused := fs.standingBy.Load() && !fs.fromFlusher(in)
+	if refused {
+		fs.refusals.Add(1)
+	}
+	return refused
 }
