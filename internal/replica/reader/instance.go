@@ -91,7 +91,7 @@ func (r *Reader) start(now time.Time) {
 
 // runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
 func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock, disposable *tamper.Disposable) (err error) {
-	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Logger: r.cfg.Logger}); err != nil {
+	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Reads: r.cfg.Reads, Logger: r.cfg.Logger}); err != nil {
 		return err
 	}
 	defer func() {

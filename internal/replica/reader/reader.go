@@ -44,6 +44,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/blockset"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -60,6 +61,8 @@ type Config struct {
 	// Dir is for the Reader's mounts alone.
 	Dir    string
 	Logger *slog.Logger
+	// Reads, if set, is told what the containers read, which a primary here would be likely to read too.
+	Reads *blockset.Recent
 	// OnEvent tells the tenant why a reader was restarted or demoted, or failed.
 	// Repeats are thinned out.
 	OnEvent func(kind, message string)

@@ -70,7 +70,7 @@ type Config struct {
 
 // Keeper looks after the standby mount of one copy. It is safe for concurrent use.
 type Keeper struct {
-	// Reads holds the blocks that the app has lately been seen to read, here or at the primary.
+	// Reads holds the blocks that the app has lately been seen to read, by this copy's readers or at the primary.
 	Reads blockset.Recent
 
 	cfg         Config

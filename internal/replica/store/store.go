@@ -104,7 +104,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	s := &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
 		Encoder: patch.NewEncoder(v, patch.Options{Logger: box.Logger}),
-		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Logger: box.Logger, OnEvent: box.Record}),
+		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record}),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	// Any full copy may be the next primary, which must not start with a cold index.
