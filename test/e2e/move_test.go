@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -189,5 +190,32 @@ func TestThePrimarysNodeIsStoppedAndThenDrained(t *testing.T) {
 	c.Must(c.Stop(t.Context(), "paris-1"))
 	clients.Writes(50)
 	checkUndisturbed(c, clients)
+	service.Verify()
+}
+
+func TestACopyLeavesASourceThatBecomesThePrimary(t *testing.T) {
+	t.Parallel()
+	topology := twoContinents()
+	topology.LinkMbit = 10 // so that a failover takes a small part of the copy's time
+	c := rig.Up(t, topology)
+	service := c.Deploy(rig.Quaystall(), "--import", faults.ColdState(t, ballastBytes/2), "--primary", "paris")
+	service.AwaitRedundant()
+	before := c.Sample().Link("london", "tokyo").Bytes
+	inBackground(c, "copy", "add", service.Name, "--site", "tokyo")
+	c.Eventually("the copy has begun", func() error {
+		if got := c.Sample().Link("london", "tokyo").Bytes - before; got < 1<<20 {
+			return fmt.Errorf("london has sent %d bytes", got)
+		}
+		return nil
+	})
+	elected := watchLog(c, "london-1", "event=elected")
+	c.Must(c.Pause(t.Context(), "paris-1"))
+	elected()
+	c.Must(c.Resume(t.Context(), "paris-1"))
+
+	service.Await("a copy at tokyo", func(s status.Service) bool { return memberAt(s, "tokyo-1").Role == status.RoleBackup })
+	if copied := lastEvent(service, "copied"); !strings.Contains(copied, "from paris-1") {
+		t.Errorf("the copy ended with %q", copied)
+	}
 	service.Verify()
 }

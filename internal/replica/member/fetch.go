@@ -25,7 +25,10 @@ const MethodCopy = "replica.copy"
 // copyStallTimeout gives up on a source that is up but sends nothing.
 const copyStallTimeout = 30 * time.Second
 
-var errCopyStalled = errors.New("the source has stopped sending")
+var (
+	errCopyStalled = errors.New("the source has stopped sending")
+	errSourceLeads = errors.New("the source has become the primary, so another takes over")
+)
 
 // fetch builds a new copy from one of the nodes. It reuses whichever blocks it can verify, of the old volume or of a retained one.
 func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err error) {
@@ -36,9 +39,10 @@ func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err er
 		_, _ = r.Sandbox.Image(ctx, record.ImageDigest, from...) // opening the copy tries again, and reports a failure
 	}
 	err = errors.New("no member with a full copy is reachable")
-	for _, source := range backupsFirst(from, r.driver.Status().Leader) {
+	sources := backupsFirst(from, r.driver.Status().Leader)
+	for i, source := range sources {
 		var v *volume.Volume
-		if v, err = r.fetchFrom(ctx, source); err == nil {
+		if v, err = r.fetchFrom(ctx, source, sources[i+1:]); err == nil {
 			return r.openStore(ctx, r, v)
 		}
 		if ctx.Err() != nil || isFull(err) {
@@ -57,11 +61,18 @@ func backupsFirst(sources []id.Node, primary id.Node) []id.Node {
 	return sources
 }
 
+// shouldLeave reports whether a copy had better go on from one of the others, because its
+// source has become the primary. Going on begins with reading all that has arrived so far,
+// which is not worth it for the last quarter.
+func (r *run) shouldLeave(source id.Node, others []id.Node, p transfer.Progress) bool {
+	return p.DoneBytes < p.TotalBytes*3/4 && r.driver.Status().Leader == source && slices.ContainsFunc(others, r.node.Peers.Alive)
+}
+
 func isFull(err error) bool {
 	return errors.Is(err, diskspace.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
 }
 
-func (r *run) fetchFrom(ctx context.Context, source id.Node) (*volume.Volume, error) {
+func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node) (*volume.Volume, error) {
 	n, dir := r.node, r.files.VolumeDir()
 	if err := n.retained.Take(r.ID, dir, r.files.Distrust); err != nil {
 		return nil, fmt.Errorf("reuse a dropped copy: %w", err)
@@ -81,7 +92,12 @@ func (r *run) fetchFrom(ctx context.Context, source id.Node) (*volume.Volume, er
 			stream, err := n.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
 			return watchedStream{stream, stalled}, err
 		},
-		func(p transfer.Progress) { last = p; r.copying.Store(&p) })
+		func(p transfer.Progress) {
+			last = p
+			if r.copying.Store(&p); r.shouldLeave(source, others, p) {
+				cancel(errSourceLeads)
+			}
+		})
 	if isFull(err) {
 		n.SweepRetained(math.MaxInt64)
 		// A volume that the transfer has not begun on may be the last one left.
