@@ -527,3 +527,11 @@ Regression tests: `TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoO
 ## group: former members formed a second group
 
 See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotReviveTheGroup`, `TestAFormerLoneMemberDoesNotReviveTheGroup`.
+
+## group: a holder's old disk made a used proof of a clean stop good again
+
+- **What.** Two disks were copied while b was stopped. Later the holder a went back to its copy and recovered, which changes no voter and
+  needs no hello from b. It was then sound, and held b's proof as unused. So b's old disk alone could resume under its old ID, and
+  the two elected a leader without a committed entry. A report now uses up its sender's proof, as a hello does.
+- **Found by** reading. The simulation seldom restores two disks that were copied during the same stop.
+- **Test:** the script `proof_on_restored_disk`.

@@ -3,9 +3,13 @@ package group
 // A member that stops cleanly may come back under its old ID, if it can show that its
 // disk is as it left it. The disk alone cannot show that, because an old copy of it would
 // say the same. So the member writes a claim to its own disk, and leaves a matching proof
-// with f other voters, called the holders. A proof is good for one run: the first hello
-// from the member's node uses it up. For an old disk to pass, the disks of all the holders
-// would have to be old too, which makes more than f.
+// with f other voters, called the holders. A proof is good for one run: the first later
+// run that a holder hears from uses it up. For an old disk to pass, the disks of all the
+// holders would have to be old too, which makes more than f.
+//
+// A holder that goes back to an old disk has the unused proof again. It must lose it before
+// that disk counts as sound. A new ID changes the voters, which drops all proofs. A recovery
+// needs a report from every voter's present run, and each report uses up its node's proof.
 
 import (
 	"slices"
@@ -116,19 +120,26 @@ func (g *Group) onStopAck(r *stopAck) {
 	}
 }
 
-// redeemProof gives the sender's proof to the first run that says hello, whether
-// or not it makes a claim, and reports whether that is this run and its claim.
-func (g *Group) redeemProof(h *hello) bool {
+// useUpProof gives the proof of the sender's node to the sender's run, unless that run left
+// it or another has had it. It returns the proof, or nil if there is none.
+func (g *Group) useUpProof(run Boot) *proof {
 	i := slices.IndexFunc(g.proofs, func(p proof) bool { return p.node == g.sender.node })
 	if i < 0 {
-		return false
+		return nil
 	}
 	p := &g.proofs[i]
-	if p.usedBy == 0 {
-		p.usedBy = h.boot
+	if p.usedBy == 0 && p.boot != run {
+		p.usedBy = run
 		g.save()
 	}
-	return p.boot == h.claim && p.usedBy == h.boot
+	return p
+}
+
+// redeemProof reports whether the sender's run has the proof for its claim. A hello
+// uses up the proof even if it makes no claim.
+func (g *Group) redeemProof(h *hello) bool {
+	p := g.useUpProof(h.boot)
+	return p != nil && p.boot == h.claim && p.usedBy == h.boot
 }
 
 func (g *Group) votersSettled() bool {
