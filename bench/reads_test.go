@@ -45,6 +45,20 @@ func BenchmarkReads(b *testing.B) {
 	}
 }
 
+// BenchmarkBusyContinent sends nine tenths of the load from the primary's continent, as at the
+// main job's peak, and measures how many linearizable reads are answered away from the primary.
+func BenchmarkBusyContinent(b *testing.B) {
+	config := load.Config{Demand: func(site string, _ time.Duration) float64 {
+		if slices.Contains(Continents[0][:], site) {
+			return *readsRate * 0.9 / 2
+		}
+		return *readsRate * 0.1 / 4
+	}}
+	table := NewTable(b)
+	run := runSpread(b, table, config, "live", "linearizable")
+	run.reportReads(table, false, 0)
+}
+
 // BenchmarkHighRate holds a service at 20,000 requests/s on the reference network to the p99 target.
 func BenchmarkHighRate(b *testing.B) {
 	config, bareMillis := load.Config{Rate: *highRate, Mix: load.DefaultMix}, 0.0
@@ -169,6 +183,8 @@ func (s spread) reportReads(table *Table, targets bool, wantP99Millis float64) {
 		atMost("  the same, without teleports", "%.1f ms", reads.those(request.possibleRead).worstP99Millis(), wantP99Millis)
 	}
 	group("reads", reads)
+	away := reads.those(func(w request) bool { return w.ServedBy != w.Primary })
+	table.Notef("  answered away from the primary", "%.1f%%", 100*float64(len(away))/float64(len(reads)))
 	atMost("  median excess", "%.2f ms", quantileMillis(reads.excesses(), 0.5), wantMedianMillis)
 	group("straight after a write", reads.those(func(w request) bool { return w.afterWrite }))
 	table.Notef("while readers start, without teleports", "%s", percentiles(s.warming.those(request.possibleRead).excesses()))
