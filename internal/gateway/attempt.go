@@ -144,6 +144,10 @@ type attempt struct {
 func (d *delivery) prepare(t target) *attempt {
 	d.attempts++
 	d.last, d.lastStart = t, time.Now()
+	return d.newAttempt(t)
+}
+
+func (d *delivery) newAttempt(t target) *attempt {
 	a := &attempt{cfg: d.cfg, target: t, req: *d.req}
 	a.req.Nearby, a.req.MaxWait, a.req.Unreachable = t.nearby, t.maxWait, t.unreachable
 	a.timeout = max(d.timeLeft(), d.svc.Spec.Limits.RequestTimeout+attemptGrace)

@@ -73,6 +73,9 @@ func (d *delivery) run(ctx context.Context) (*exchange.Answer, *problem) {
 	if d.req.Write {
 		ctx = context.WithoutCancel(ctx)
 	}
+	if t, answer := d.readIndexed(ctx); answer != nil {
+		return d.accept(t, answer)
+	}
 	ctx, abandonPending := context.WithCancel(ctx)
 	defer abandonPending()
 	for {
@@ -91,6 +94,9 @@ func (d *delivery) run(ctx context.Context) (*exchange.Answer, *problem) {
 
 func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *problem) {
 	d.shown = a.Version
+	if !t.nearby {
+		d.route.noteQueueing(a.Timing.Queue)
+	}
 	d.route.answered(t, d.req.Need, a.PrimaryNode, a.Version)
 	if a.Status >= http.StatusOK && a.Status <= 999 {
 		return a, nil
@@ -172,6 +178,9 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	case t.nearby || d.unknown || isAboutRoute(refused.Code):
 		return nil
 	default:
+		if refused.Code == exchange.Overloaded {
+			d.route.noteQueueing(holdFor)
+		}
 		// Trying again here would only add to the load.
 		return refusal(refused.Code, refused.Reason)
 	}

@@ -19,6 +19,7 @@
 //
 // Each request runs on the HTTP server's goroutine. Only while it looks for a
 // primary does it start others, one for each attempt, and cancels them as it ends.
+// A duplicate of a read that tries out a copy has one of its own, and so has a question to the primary.
 package gateway
 
 import (
@@ -36,6 +37,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -93,8 +95,10 @@ type Config struct {
 	// Forward makes an attempt at another node, and must return promptly if that
 	// node goes down. See [exchange.Forward].
 	Forward func(context.Context, id.Node, *exchange.Request) (*exchange.Answer, error)
-	Spool   *exchange.Spool
-	Proxies Proxies
+	// ReadIndex asks a node for a service's [readindex.Index].
+	ReadIndex func(context.Context, id.Node, id.Service) (readindex.Index, error)
+	Spool     *exchange.Spool
+	Proxies   Proxies
 
 	// Deadline is for how long a request is tried again. If it is shorter than a
 	// failover and the app's start, clients see errors; the longer it is, the
@@ -218,7 +222,7 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
-		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers), load: load{service: svc.Name, node: g.requests}}
+		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{service: svc.Name, node: g.requests}}
 		g.tenants[svc.Name] = t
 	}
 	return t

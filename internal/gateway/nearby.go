@@ -48,17 +48,17 @@ func (d *detour) succeeded(need consistency.Need) {
 }
 
 // pickNearby returns the nearest member that is expected to answer a read sooner
-// than the primary would. The caller holds r.mu.
+// than the primary would, with its queue. The caller holds r.mu.
 func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	// With no primary to turn to, any member is worth a try, and often.
 	viaPrimary, avoidAtMost := time.Duration(1<<62), minAvoid
 	if primaryWorks {
-		viaPrimary, avoidAtMost = r.peers.RTT(r.primary), maxAvoid
+		viaPrimary, avoidAtMost = r.peers.RTT(r.primary)+r.queueing.current(), maxAvoid
 	}
 	var best id.Node
 	bestRTT := viaPrimary - minSaving
 	for node, m := range r.members {
-		if m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
+		if primaryWorks && node == r.primary || m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
 			continue
 		}
 		if rtt := r.peers.RTT(node); rtt < bestRTT && c.allows(node) && r.peers.Alive(node) {

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/readindex"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 // primary, only this node's link has failed, and requests go through that member.
 type route struct {
 	peers Peers
+	index *readindex.Batcher
 	// line admits one waiting request at a time to watch for news, so that a
 	// long line costs no more wake-ups than a short one.
 	line chan struct{}
@@ -47,6 +49,7 @@ type route struct {
 	namedMembers   []id.Node // by the latest refusal that named any
 	members        map[id.Node]*member
 	version        id.Version // the latest known to be committed
+	queueing       queueing   // at the primary
 }
 
 // member is what the gateway remembers of its dealings with one node.
@@ -54,6 +57,7 @@ type member struct {
 	probed  time.Time
 	refused time.Time // zero once it has answered as the primary
 	detour  detour
+	indexed reliability
 }
 
 // target is where an attempt goes, and what it tells the member there.
@@ -66,9 +70,10 @@ type target struct {
 	unreachable id.Node
 }
 
-func newRoute(peers Peers) *route {
+func newRoute(peers Peers, index *readindex.Batcher) *route {
 	return &route{
 		peers:   peers,
+		index:   index,
 		line:    make(chan struct{}, 1),
 		news:    make(chan struct{}, 1),
 		members: map[id.Node]*member{},
@@ -93,7 +98,7 @@ func (r *route) follow(svc Service) {
 
 func (r *route) setPrimary(node id.Node) {
 	if node != r.primary {
-		r.primary, r.relay = node, ""
+		r.primary, r.relay, r.queueing = node, "", queueing{}
 	}
 	if node != "" && r.members[node] == nil {
 		r.listMembers()

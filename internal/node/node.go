@@ -39,6 +39,7 @@ import (
 	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
@@ -228,6 +229,9 @@ func (n *node) openFrontDoors() {
 		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
+		},
+		ReadIndex: func(ctx context.Context, to id.Node, service id.Service) (readindex.Index, error) {
+			return peer.CallJSON[readindex.Index](ctx, n.peers, to, readindex.Method, service)
 		},
 		MaxNodeRequests: n.front.maxRequests(),
 		Deadline:        n.RequestDeadline, Logger: n.Logger,

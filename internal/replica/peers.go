@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/leader"
@@ -41,6 +42,7 @@ func (h *Host) handlePeers() {
 	handle(h, operator.MethodSurvey, h.surveyRemains)
 	handle(h, operator.MethodRecover, h.refound)
 	handle(h, operator.MethodCommitted, h.committedVersion)
+	handle(h, readindex.Method, h.readIndex)
 	handle(h, operator.MethodPin, h.pinCopies)
 	handle(h, operator.MethodRetire, h.retire)
 	handle(h, operator.MethodPlan, h.requestPlan)
@@ -145,6 +147,10 @@ func (h *Host) digest(ctx context.Context, r operator.PinRequest) (reply operato
 
 func (h *Host) committedVersion(ctx context.Context, service id.Service) (id.Version, error) {
 	return asLeader(h, service, func(l *member.Lead) (id.Version, error) { return l.CommittedVersion(ctx) })
+}
+
+func (h *Host) readIndex(ctx context.Context, service id.Service) (readindex.Index, error) {
+	return asLeader(h, service, func(l *member.Lead) (readindex.Index, error) { return l.ReadIndex(ctx) })
 }
 
 func (h *Host) retire(ctx context.Context, service id.Service) (nothing, error) {

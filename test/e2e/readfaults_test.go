@@ -61,7 +61,7 @@ func TestEveryLevelKeepsItsPromiseUnderFaults(t *testing.T) {
 			for level, run := range runs {
 				t.Logf("checking %s", level)
 				run.Check(check.Options{})
-				if level != consistency.Linearizable && readsAtCopies(c, run) == 0 {
+				if (level != consistency.Linearizable || name == "live") && readsAtCopies(c, run) == 0 {
 					t.Errorf("no %s read was answered away from the primary, so the level is untested", level)
 				}
 			}

@@ -123,6 +123,8 @@ type Driver struct {
 	lease     atomic.Pointer[group.Lease]
 	wantLease atomic.Bool
 	wantTick  atomic.Bool
+	// commit and applied are the group's progress, published before any message that tells of it.
+	commit, applied atomic.Uint64
 
 	inputs, syncs, tasks *notify.Worker
 
@@ -213,6 +215,9 @@ func (d *Driver) flush() {
 	}
 	// A lease must be gone before the message that ends it leaves.
 	d.publish(g.Lease(), g.Summary())
+	commit, applied := g.Progress()
+	d.commit.Store(uint64(commit))
+	d.applied.Store(uint64(applied))
 	d.send(g.Outbox())
 	if _, due := g.Unsynced(); due {
 		d.syncs.Raise()

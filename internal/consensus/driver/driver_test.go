@@ -341,3 +341,22 @@ func TestAServiceIsFoundedOnce(t *testing.T) {
 		t.Errorf("a second founding: %v", err)
 	}
 }
+
+func TestALeaderCanWaitForWhatAFollowerHasAppliedFirst(t *testing.T) {
+	c := formed(t, 3, 1)
+	leader, follower, proceed := c.nodes[0], c.nodes[1], make(chan struct{})
+	leader.machine.mu.Lock()
+	leader.machine.onApply = func(Entry) error { <-proceed; return nil }
+	leader.machine.mu.Unlock()
+	must(t, leader.driver.Propose(leader.machine.term(), []byte{1}))
+	c.await("the follower to apply the entry", func() bool { return follower.machine.get().entries == 21 })
+
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := leader.driver.AwaitApplied(impatient); !errors.Is(err, context.Canceled) {
+		t.Errorf("while the leader is behind its follower: got %v", err)
+	}
+	close(proceed)
+	must(t, leader.driver.AwaitApplied(t.Context()))
+	c.expectEntries(21)
+}

@@ -87,6 +87,16 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 	}
 }
 
+// AwaitApplied returns once the Machine has applied all that this member knew to be committed
+// when the call began. On a leader, that is all that any member can have applied by then.
+func (d *Driver) AwaitApplied(ctx context.Context) error {
+	commit := d.commit.Load()
+	if d.applied.Load() >= commit {
+		return nil
+	}
+	return d.await(ctx, func(time.Duration) (bool, error) { return d.applied.Load() >= commit, nil })
+}
+
 func (d *Driver) renewLease() {
 	if !d.wantLease.Swap(true) {
 		d.inputs.Raise()

@@ -107,6 +107,9 @@ func (g *Group) missingVoters() string {
 	return strings.Join(nodes, ", ")
 }
 
+// Progress returns how far the log is known to be committed, and how far this node has applied it.
+func (g *Group) Progress() (commit, applied id.Index) { return g.commit, g.copy.applied.Index }
+
 // Status describes the group as this node sees it.
 func (g *Group) Status() Status {
 	s := Status{

@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -34,6 +35,7 @@ var ErrNotPrimary = errors.New("this node is not the primary")
 type Group interface {
 	Propose(term id.Term, data []byte) error
 	Confirm(ctx context.Context, term id.Term) error
+	AwaitApplied(ctx context.Context) error
 	Handover(ctx context.Context, to id.Node, swap driver.Swap) error
 	Status() driver.Status
 }
@@ -229,5 +231,28 @@ func (l *Leader) Retire(ctx context.Context) error {
 
 // CommittedVersion returns a version that holds every write that was acknowledged before the call.
 func (l *Leader) CommittedVersion(ctx context.Context) (id.Version, error) {
-	return l.cfg.Store.Version(), l.Confirm(ctx)
+	version, err := l.LatestVersion(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return version, l.Confirm(ctx)
+}
+
+// LatestVersion is [Leader.CommittedVersion] for a caller that will call Confirm itself. A backup
+// may apply an entry before the leader does, and show it to a linearizable read. So this waits for
+// what is committed to be applied, or a later read could show less.
+func (l *Leader) LatestVersion(ctx context.Context) (id.Version, error) {
+	err := l.cfg.Group.AwaitApplied(ctx)
+	return l.cfg.Store.Version(), err
+}
+
+// ReadIndex tells a gateway at which version a copy may answer a linearizable read.
+func (l *Leader) ReadIndex(ctx context.Context) (index readindex.Index, err error) {
+	for _, m := range l.cfg.Group.Status().Members {
+		if m.Kind == driver.Full {
+			index.Copies = append(index.Copies, m.Node)
+		}
+	}
+	index.Version, err = l.CommittedVersion(ctx)
+	return index, err
 }

@@ -142,7 +142,11 @@ func (v *view) readBesidePrimary(ctx context.Context, p *primary.Primary, req *e
 
 // readLeased shows all that is committed, and checks the lease after the read that it covers (I9).
 func (v *view) readLeased(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	answer, err := v.store.Reader.Serve(ctx, req, max(req.Need.MinVersion, v.store.Version()))
+	latest, err := v.lead.LatestVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := v.store.Reader.Serve(ctx, req, max(req.Need.MinVersion, latest))
 	if err != nil {
 		return nil, err
 	}
