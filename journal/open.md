@@ -40,6 +40,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Cost of a request
 
+- **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
+  They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
+
 - **A small file costs some 90 µs to read, even when warm,** which is about ten times as much as on a plain directory, against a target of three. All of it is
   the one round trip for the open ([why it is still made](capture.md#round-trips-for-a-small-file)). To try: leave opens to the kernel, and learn of
   dirty files from the `writeback` tracepoints.
