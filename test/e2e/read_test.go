@@ -173,13 +173,20 @@ func TestACutOffSiteServesWhatEachLevelAllows(t *testing.T) {
 			awaitLocalRead(at(s, consistency.Session), cut, old, known)
 			<-boundPassed
 			refused := map[string]func() rig.Answer{
-				"a write":           sendAhead(s, cut, bookStall, old),
 				"linearizable":      sendAhead(at(s, consistency.Linearizable), cut, readStall, old),
 				"bounded-staleness": sendAhead(at(s, consistency.BoundedStaleness), cut, readStall, old),
 			}
 			for _, level := range tokenLevels {
 				refused[string(level)] = sendAhead(at(s, level), cut, readStall, fresh)
 			}
+			// A write that is sent to a node which still seems to be up may rightly end as outcome-unknown.
+			c.Eventually(cut+" to have lost all its peers", func() error {
+				if up := c.Metrics(cut).Sum("driftwell_peer_up"); up > 0 {
+					return fmt.Errorf("%v seem to be up", up)
+				}
+				return nil
+			})
+			refused["a write"] = sendAhead(s, cut, bookStall, old)
 			// Those that wait keep none of these from an answer.
 			local := map[consistency.Level]string{consistency.Eventual: fresh}
 			for _, level := range tokenLevels {
