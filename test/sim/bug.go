@@ -10,7 +10,6 @@ type Bug int
 const (
 	NoBug            Bug = iota
 	CommitsEarly         // I4: a checkpoint takes in cuts that are only sealed
-	SkipsBarrier         // I6: a restarted primary does not wait out its proposals
 	SkipsSyncs           // I7: entries are acknowledged before they are durable
 	SkipsCheckpoints     // I7: checkpoints are reported and not made
 	DriftsTooFar         // I9: clocks run at half speed, or at double

@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -70,9 +69,8 @@ func (c *chain) apply(e group.Entry) error {
 	return nil
 }
 
-func (c *chain) lead(id.Term) error {
+func (c *chain) lead() {
 	c.head = c.sum
-	return nil
 }
 
 // work does what clients would ask of a leader. A refusal is no failure.
@@ -87,8 +85,6 @@ func (c *chain) work(propose func([]byte) error) error {
 	}
 	return nil
 }
-
-func (c *chain) follow() error { return nil }
 
 func (c *chain) checkpoint() ([]byte, error) {
 	var w wire.Writer

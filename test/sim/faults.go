@@ -29,7 +29,7 @@ func (w *world) scheduleFaults() {
 		w.every(3*time.Second, func() { w.returnFormerMembers(nil) })
 	}
 	if w.service != nil {
-		for _, fault := range []func(*node){w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary} {
+		for _, fault := range []func(*node){w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary, w.failMember, w.shutDown, w.deploy} {
 			if !w.oneIn(3) {
 				faults = append(faults, fault)
 			}
@@ -98,8 +98,30 @@ func (w *world) kill(n *node) {
 
 // failPrimary is what a broken mount does.
 func (w *world) failPrimary(n *node) {
-	if n.group != nil && !n.paused && n.machine.(*replica).primary != nil {
-		n.machine.(*replica).restartPrimary()
+	if n.group != nil && !n.paused && n.member.primary != nil {
+		n.member.failPrimary()
+	}
+}
+
+// failMember ends a member's run, as any error that is not damage does.
+func (w *world) failMember(n *node) {
+	if n.group != nil && !n.paused && !n.failing && n.whenLeft == nil {
+		w.note("member failed", "%s", n.name)
+		n.member.fail(errFailed)
+	}
+}
+
+// shutDown stops a node the way that a signal does, with a handover and a checkpoint.
+func (w *world) shutDown(n *node) {
+	if n.group != nil && !n.paused && n.whenLeft == nil {
+		n.member.life.Stop(true)
+		n.member.step()
+	}
+}
+
+func (w *world) deploy(n *node) {
+	if n.group != nil && !n.paused && n.member.leader != nil {
+		n.member.deploy()
 	}
 }
 

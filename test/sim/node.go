@@ -40,7 +40,7 @@ func (m medium) clone() medium {
 
 func walOptions(salt uint32) wal.Options { return wal.Options{SegmentBytes: 64 << 10, Salt: salt | 1} }
 
-// node does for its Group what a driver and a replica do in production.
+// node does for its Group what a driver does in production.
 type node struct {
 	w     *world
 	index int
@@ -58,10 +58,11 @@ type node struct {
 	up, paused bool
 	backlog    []func() // what arrived during a pause
 
-	wal       *wal.WAL
-	machine   machine
-	foresight foresight
-	mark      []byte // of the machine's checkpoint; nil if it has no state
+	wal         *wal.WAL
+	machine     machine
+	member      *member // nil in a run of the group only
+	speculation speculation
+	mark        []byte // of the machine's checkpoint; nil if it has no state
 
 	run           int // counts Groups
 	group         *group.Group
@@ -101,8 +102,7 @@ func (n *node) check(err error) bool {
 		}
 		n.w.after(n.w.upTo(2*time.Second), n.boot)
 	case n.distrusts(err):
-		n.w.network.send(n, n.group.Absences())
-		n.restart()
+		n.member.fail(err)
 	default:
 		n.w.failf("%s: %w", n.name, err)
 	}
@@ -146,8 +146,15 @@ func (n *node) openMachine() bool {
 	if rng := rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)); n.w.GroupOnly {
 		n.machine, n.mark, err = openChain(n.disk, rng)
 	} else {
-		n.machine, n.mark, err = openReplica(n, rng)
+		n.member = &member{replica: &replica{n: n, w: n.w, rng: rng}}
+		n.machine = n.member.replica
+		n.mark, err = n.member.open()
 	}
+	return n.opened(err)
+}
+
+// opened checks the state that has just been read from the disk.
+func (n *node) opened(err error) bool {
 	if err == nil && n.mark != nil {
 		n.w.checker.checkDurable(n, markIndex(n.mark))
 	}
@@ -172,6 +179,7 @@ func (n *node) powerOff() {
 // kill loses the process. What it had not synced can be read, and may yet be lost.
 func (n *node) kill() {
 	n.up, n.paused, n.failing, n.backlog, n.wal, n.machine = false, false, false, nil, nil, nil
+	n.member = nil
 	n.drop()
 	n.disk.SetFault(nil)
 	n.w.network.changed(n)
@@ -179,7 +187,7 @@ func (n *node) kill() {
 
 func (n *node) drop() {
 	n.run++
-	n.foresight = foresight{}
+	n.speculation = speculation{}
 	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
 }
 
@@ -211,6 +219,9 @@ func (n *node) attach(g *group.Group, err error) {
 	if n.check(err) {
 		n.w.checker.starting(n)
 		n.group, n.timerAt, n.applied = g, group.Never, markIndex(n.mark)
+		if n.member != nil && !n.member.started {
+			n.member.begin()
+		}
 		n.step(func(*group.Group) {})
 	}
 }
@@ -237,7 +248,7 @@ func (n *node) later(delay time.Duration, do func()) {
 }
 
 func (n *node) receive(from *node, data []byte) {
-	if n.group == nil && group.Opens(data) {
+	if n.group == nil && group.Opens(data) && (n.member == nil || !n.member.started) {
 		n.start()
 	}
 	n.step(func(g *group.Group) {
@@ -256,7 +267,9 @@ func (n *node) step(input func(*group.Group)) {
 	if input(g); n.group != g || !n.check(g.Err()) {
 		return
 	}
-	n.w.checker.observe(n)
+	if n.w.checker.observe(n); n.member != nil {
+		n.member.observe(g.Summary())
+	}
 	n.w.network.send(n, g.Outbox())
 	if left := n.whenLeft; left != nil && g.Left() {
 		left()
@@ -273,7 +286,7 @@ func (n *node) step(input func(*group.Group)) {
 	}
 	n.scheduleSync()
 	n.scheduleTask()
-	n.scheduleForesight()
+	n.scheduleSpeculation()
 	if n.group == g && g.NextInquiry() {
 		n.inquire()
 	}
@@ -309,9 +322,13 @@ func (n *node) scheduleSync() {
 	})
 }
 
-// tidy does a replica's chores: checkpoints, and erasing what is not wanted.
+// tidy takes a checkpoint. Without a member to see to it, it also erases what is not wanted.
 func (n *node) tidy() {
 	if n.group == nil || n.paused || n.busy || !n.check(n.wal.Reclaim()) {
+		return
+	}
+	if n.member != nil {
+		n.member.tidy()
 		return
 	}
 	s := n.group.Summary()

@@ -36,8 +36,8 @@ func (w *world) operate() {
 			w.hints = append(w.hints, m.Node)
 		}
 	}
-	if w.steward != nil {
-		w.steward.step(leader)
+	if w.reconciler != nil {
+		w.reconciler.step(leader)
 		return
 	}
 	if w.Migrates && w.storm {
@@ -134,7 +134,7 @@ func (w *world) staffed() bool {
 // converged reports whether all members agree, and all other nodes know that
 // they are not members.
 func (w *world) converged() bool {
-	if !w.staffed() || !w.steward.atRest() {
+	if !w.staffed() || !w.reconciler.atRest() {
 		return false
 	}
 	want := w.leader().group.Status()

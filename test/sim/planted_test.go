@@ -23,9 +23,27 @@ type mutation struct {
 	suspicious bool
 }
 
-const pipelineDir = "internal/replica/primary/pipeline/"
+const (
+	pipelineDir  = "internal/replica/primary/pipeline/"
+	lifecycleDir = "internal/replica/lifecycle/"
+)
 
 var mutations = map[string]mutation{
+	"a primary follows a failed one without a barrier": {
+		file: lifecycleDir + "leader.go", old: "noPrimary, l.endedBy != Sleep,", new: "noPrimary, false,", want: "diverged",
+	},
+	"a primary starts once its barrier is proposed": {
+		file: lifecycleDir + "leader.go", old: "l.primary, l.failure = fencing, nil", new: "l.needBarrier, l.failure = false, nil", want: "diverged",
+	},
+	"a deposed leader is still running when its successor's entries are applied": {
+		file: lifecycleDir + "member.go", old: "HasLeader() bool { return m.leaderTerm != 0 }", new: "HasLeader() bool { return false }", want: "no such version",
+	},
+	"an entry does not wait for a suspended copy": {
+		file: lifecycleDir + "sleep.go", old: "m.copy != suspended && ", want: "while its copy is closed",
+	},
+	"a member that is stopped gives up its files": {
+		file: lifecycleDir + "member.go", old: "m.final, m.removed = true, false", new: "m.final, m.removed = true, true", want: "I7",
+	},
 	"answers leave when their cut is sealed": {
 		file: pipelineDir + "window.go", old: " && p.pending[0].version <= p.committed", want: "I2: the answer",
 	},

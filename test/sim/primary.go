@@ -11,10 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const (
-	primaryRestartDelay = 200 * time.Millisecond
-	confirmPoll         = 30 * time.Millisecond
-)
+const confirmPoll = 30 * time.Millisecond
 
 // primary does what the real commit pipeline says, as package replica/primary does
 // in production, but with events in place of goroutines. It makes no decision of its own.
@@ -27,6 +24,7 @@ type primary struct {
 	ledger   *ledger.Ledger
 	pipeline *pipeline.Pipeline
 	started  time.Duration
+	term     id.Term
 
 	steps   []func() error // that the pipeline has told, and that are not yet done
 	alarmAt time.Duration
@@ -50,7 +48,7 @@ func newPrimary(r *replica) (*primary, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &primary{r: r, n: r.n, w: r.w, head: head, started: r.n.now(), alarmAt: pipeline.Never}
+	p := &primary{r: r, n: r.n, w: r.w, term: r.n.member.term, head: head, started: r.n.now(), alarmAt: pipeline.Never}
 	// A short deadline makes for a low limit, so that requests queue.
 	p.pipeline = pipeline.New(pipeline.Config{Committed: head.Version(), RequestTimeout: pick(r.w, time.Second, time.Minute), HasReaders: r.w.oneIn(2)})
 	options := r.w.service.ledgerOptions
@@ -223,8 +221,8 @@ func (p *primary) ship() error {
 		p.later(p.w.upTo(100*time.Millisecond), p.ship)
 		p.w.tempt(p.n)
 	}
-	if p.n.propose(p.r.term, data) != nil && p.n.group != nil && p.r.primary == p {
-		p.r.restartPrimary()
+	if p.n.propose(p.term, data) != nil && p.n.group != nil && p.r.primary == p {
+		p.n.member.failPrimary()
 	}
 	return nil
 }
@@ -238,7 +236,7 @@ func (p *primary) commit(version id.Version) {
 // confirm releases a read that no entry vouches for, once a lease does.
 func (p *primary) confirm(a *attempt, began, delay time.Duration) {
 	p.later(delay, func() error {
-		if p.n.group.Lease().Confirms(p.r.term, began, p.n.now()) {
+		if p.n.group.Lease().Confirms(p.term, began, p.n.now()) {
 			p.w.Counts["leased read"]++
 			p.w.service.answered(a)
 		} else if !a.settled {

@@ -8,14 +8,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -23,8 +23,7 @@ import (
 
 const volumeDir = "volume"
 
-// replica is the machine that production runs: a real volume that follows the
-// log, and a primary on it while the node leads.
+// replica is a member's copy: a real volume that follows the log, and a primary on it while the member leads.
 type replica struct {
 	n   *node
 	w   *world
@@ -35,21 +34,20 @@ type replica struct {
 	encoder  *patch.Encoder
 	copying  *copying
 
-	term    id.Term // in which it leads, or zero
+	// plan is the committed one, which is known even while the volume is closed.
+	plan    []byte
 	primary *primary
-	// fenced is set from the failure of a primary until its barrier is applied.
-	fenced bool
 }
 
-func openReplica(n *node, rng *rand.Rand) (machine, []byte, error) {
-	r := &replica{n: n, w: n.w, rng: rng}
-	if n.disk.distrusted {
-		return r, nil, nil
+// open loads the volume if there is a sound one, and returns the log's mark for it.
+func (r *replica) open() ([]byte, error) {
+	if r.n.disk.distrusted {
+		return nil, nil
 	}
-	v, err := volume.Open(n.disk, volumeDir, r.w.service.volumeOptions)
+	v, err := volume.Open(r.n.disk, volumeDir, r.w.service.volumeOptions)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return r, nil, nil
+		return nil, nil
 	case err == nil:
 		err = r.adopt(v)
 	}
@@ -57,19 +55,21 @@ func openReplica(n *node, rng *rand.Rand) (machine, []byte, error) {
 	if errors.Is(err, follow.ErrDiverged) {
 		err = errors.Join(err, volume.ErrDamaged)
 	}
-	if n.distrusts(err) {
-		return &replica{n: n, w: n.w, rng: rng}, nil, nil
+	if r.n.distrusts(err) {
+		return nil, nil
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return r, r.follower.Mark(), nil
+	return r.follower.Mark(), nil
 }
 
-func (r *replica) adopt(v *volume.Volume) (err error) {
-	if r.follower, err = follow.New(v); err != nil {
+func (r *replica) adopt(v *volume.Volume) error {
+	follower, err := follow.New(v)
+	if err != nil {
 		return err
 	}
-	r.volume, r.encoder = v, patch.NewEncoder(v, r.w.service.patchOptions)
+	r.volume, r.follower, r.plan = v, follower, follower.Plan()
+	r.encoder = patch.NewEncoder(v, r.w.service.patchOptions)
 	r.follower.Warm(r.encoder)
 	return nil
 }
@@ -119,81 +119,40 @@ func (r *replica) apply(committed group.Entry) error {
 	if err := r.w.service.witness(r.volume); err != nil {
 		return err
 	}
-	switch {
-	case e.Kind == entry.Part && r.primary != nil:
-		r.primary.commit(r.follower.Version())
-	case e.Kind == entry.Barrier && committed.Data != nil && r.fenced:
-		r.fenced = false
-		return r.startPrimary()
+	r.plan = r.follower.Plan()
+	switch m := r.n.member; {
+	case e.Kind == entry.Part:
+		if m.life.Use(1); r.primary != nil {
+			r.primary.commit(r.follower.Version())
+		}
+	case e.Kind == entry.Barrier && committed.Data != nil && m.leader != nil:
+		m.leader.BarrierApplied()
 	}
 	return nil
 }
 
-func (r *replica) lead(term id.Term) error {
-	r.term = term
-	return r.startPrimary()
-}
-
-func (r *replica) follow() error {
-	r.term, r.fenced = 0, false
-	return r.stopPrimary()
-}
-
 func (r *replica) startPrimary() (err error) {
-	r.follower.Lead()
-	if r.rng.IntN(4) == 0 {
-		if err := r.encoder.BuildIndex(context.Background()); err != nil {
-			return err
-		}
+	if r.follower.Lead(); r.rng.IntN(4) == 0 {
+		err = r.encoder.BuildIndex(context.Background())
 	}
-	r.primary, err = newPrimary(r)
-	return err
-}
-
-// stopPrimary goes back to the committed version. The parts of a cut that are
-// committed were never decoded here, so they are applied again.
-func (r *replica) stopPrimary() error {
-	if r.primary == nil {
-		return nil
+	var p *primary
+	if err == nil {
+		p, err = newPrimary(r)
 	}
-	r.primary = nil
-	if interrupted := r.follower.Reset(); !interrupted {
-		return nil
-	}
-	r.w.note("replayed parts", "%s", r.n.name)
-	err := driver.Replay(r.n.log(), r.follower.Mark(), r.n.applied, func(e group.Entry) error {
-		_, err := r.follower.Apply(e.Term, e.Data, e.Mark)
-		return err
-	})
-	if errors.Is(err, driver.ErrGap) && !r.n.group.Summary().HasCopy {
-		return nil
+	if r.n.check(err) {
+		r.primary = p
 	}
 	return err
 }
 
-// restartPrimary replaces a primary that has failed, within its term.
-func (r *replica) restartPrimary() {
-	r.w.note("primary failed", "%s", r.n.name)
-	if !r.n.check(r.stopPrimary()) {
-		return
+func (r *replica) stopPrimary() {
+	if r.primary = nil; r.n.member == nil {
+		return // its process has ended
 	}
-	if r.w.Bug == SkipsBarrier {
-		r.n.check(r.startPrimary())
-		return
+	if r.follower.MidCut() {
+		r.w.note("replayed parts", "%s", r.n.name)
 	}
-	r.proposeBarrier(r.term)
-}
-
-func (r *replica) proposeBarrier(term id.Term) {
-	r.n.later(r.w.upTo(primaryRestartDelay), func() {
-		if r.term != term {
-			return
-		}
-		r.fenced = true
-		if r.n.propose(term, entry.Entry{Kind: entry.Barrier}.Encode()) != nil {
-			r.proposeBarrier(term)
-		}
-	})
+	r.n.check(r.follower.RollBack(r.n.log(), r.n.applied, func() bool { return r.n.member.summary.HasCopy }))
 }
 
 func (r *replica) checkpoint() ([]byte, error) {
@@ -259,7 +218,15 @@ type copying struct {
 }
 
 func (r *replica) copyFrom(source machine) (mark []byte, err error) {
-	from := source.(*replica).volume
+	sender := source.(*replica).n.member
+	sender.life.Hold(lifecycle.Operation)
+	sender.later(time.Second, func() { sender.life.Release(lifecycle.Operation) })
+	from := sender.volume
+	if sender.step(); !sender.life.Settled() {
+		return nil, nil // it is opening its copy
+	} else if from == nil {
+		return nil, errSourceFailed
+	}
 	if r.copying == nil || r.copying.source != from {
 		if err := r.close(); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -112,11 +113,7 @@ func (s *service) send(r *request) {
 		return
 	}
 	n, a := pick(s.w, believers...), &attempt{request: r, floor: s.shown}
-	n.later(s.w.upTo(5*time.Millisecond), func() {
-		if p := n.machine.(*replica).primary; p != nil && s.w.now < r.expires {
-			n.check(p.serve(a))
-		}
-	})
+	n.later(s.w.upTo(5*time.Millisecond), func() { n.member.serve(a) })
 }
 
 func (s *service) settle(r *request) {
@@ -217,7 +214,12 @@ func (s *service) audit() {
 		if m.Kind != group.Full {
 			continue
 		}
-		view := s.w.byName[m.Node].machine.(*replica).volume.View()
+		holder := s.w.byName[m.Node].member
+		holder.life.Hold(lifecycle.Inspection)
+		if holder.step(); !s.w.runUntil("open its copies", holder.life.Settled) {
+			return
+		}
+		view := holder.volume.View()
 		digest, err := view.Digest(context.Background())
 		view.Close()
 		if want == [32]byte{} {

@@ -1,10 +1,10 @@
 // Package sim runs one service on simulated nodes, with a simulated network,
 // clocks and disks. A run is a function of its seed alone.
 //
-// The group, the log, the volume, the codec, the follower, the ledger, the commit
-// pipeline and the mover are the real ones. What joins them in production is made of
-// goroutines, so here a model takes its place: node for the driver, replica and primary
-// for their namesakes, and app for a container.
+// The group, the log, the volume, the codec, the follower, the ledger, a member's
+// lifecycle, the commit pipeline, the survey of a group and the mover are the real ones.
+// In production goroutines carry out what those decide. Here events do: node for the
+// driver, and member, primary and reconciler for their namesakes. app stands for a container.
 //
 // A run founds a group, then lets faults, clients and an operator loose on it. It
 // checks I2 to I11 after every step. At the end it heals everything, and demands
@@ -37,8 +37,6 @@ type machine interface {
 	erase() error
 
 	apply(group.Entry) error
-	lead(id.Term) error
-	follow() error
 
 	// checkpoint makes the state durable, and returns its mark.
 	checkpoint() (mark []byte, err error)
@@ -52,8 +50,8 @@ type Config struct {
 	// GroupOnly replicates a hash in place of a service. Entries then cost so
 	// little that the group gets ten times as many.
 	GroupOnly bool
-	// Foresees has a service's backups decode entries ahead of their commit.
-	Foresees bool
+	// Speculates has a service's backups decode entries ahead of their commit.
+	Speculates bool
 	// Migrates has the group keep moving across twice as many nodes as it needs, and
 	// those that it has left come back on any disk that they ever had.
 	Migrates bool
@@ -82,19 +80,19 @@ const (
 type world struct {
 	Config
 	Result
-	rng     *rand.Rand
-	f       int
-	retain  int64
-	nodes   []*node
-	byName  map[id.Node]*node
-	network network
-	checker checker
-	service *service // nil in a run of the group only
-	steward *steward // nil if changes are asked for at random
-	faults  []func(*node)
-	history []map[*node]medium // all the disks at earlier moments, if the group migrates
-	hints   []id.Node          // what the catalog would say of the members
-	catalog catalog
+	rng        *rand.Rand
+	f          int
+	retain     int64
+	nodes      []*node
+	byName     map[id.Node]*node
+	network    network
+	checker    checker
+	service    *service    // nil in a run of the group only
+	reconciler *reconciler // nil if changes are asked for at random
+	faults     []func(*node)
+	history    []map[*node]medium // all the disks at earlier moments, if the group migrates
+	hints      []id.Node          // what the catalog would say of the members
+	catalog    catalog
 
 	now     time.Duration
 	agenda  agenda
@@ -147,7 +145,7 @@ func newWorld(config Config, rng *rand.Rand, f int) *world {
 	w.network = newNetwork(w)
 	if !config.GroupOnly {
 		if w.service = newService(w); w.oneIn(2) && !config.Migrates {
-			w.steward = &steward{w: w, maxCopies: f + 1 + rng.IntN(3)}
+			w.reconciler = &reconciler{w: w, maxCopies: f + 1 + rng.IntN(3)}
 		}
 	}
 	return w
@@ -252,12 +250,13 @@ func (w *world) runFor(d time.Duration) {
 	}
 }
 
-func (w *world) runUntil(goal string, reached func() bool) {
+func (w *world) runUntil(goal string, reached func() bool) bool {
 	for deadline := w.now + patience; w.err == nil && !reached(); w.runFor(20 * time.Millisecond) {
 		if w.now > deadline {
 			w.failf("the group did not %s", goal)
 		}
 	}
+	return w.err == nil
 }
 
 type appointment struct {

@@ -95,12 +95,13 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full", "cancelled",
 		"quiet cut", "unquiet cut", "cut of many parts", "unfinished cut", "replayed parts", "primary failed",
 		"truncated", "copied", "drill", "damage found", "no room", "old disk", "empty disk", "disk error",
-		"replaced", "recovered", "resumed", "handover", "removed", "plan")
+		"replaced", "recovered", "resumed", "handover", "removed", "plan",
+		"asleep", "suspended", "deploy", "member failed", "shut down", "exited")
 }
 
 func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{Foresees: true}, "foreseen", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
+	explore(t, Config{Speculates: true}, "decoded ahead", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
 }
 
 func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
@@ -130,7 +131,6 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		want string
 	}{
 		"CommitsEarly":     {CommitsEarly, "I4"},
-		"SkipsBarrier":     {SkipsBarrier, "diverged"},
 		"SkipsSyncs":       {SkipsSyncs, "I7: entry"},
 		"SkipsCheckpoints": {SkipsCheckpoints, "cannot be rebuilt"},
 		"DriftsTooFar":     {DriftsTooFar, "I9"},

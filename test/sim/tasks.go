@@ -24,15 +24,28 @@ func (n *node) scheduleTask() {
 		n.w.checker.leads(n, task.Term)
 	}
 	if task.Kind == group.Fetch {
-		if n.mark = nil; n.check(n.machine.close()) {
-			n.fetchLater(task.Sources, 2*time.Second)
-		}
+		n.mark = nil
+		n.whenReady(task, func() {
+			if n.mark = nil; n.check(n.machine.close()) {
+				n.fetchLater(task.Sources, 2*time.Second)
+			}
+		})
 		return
 	}
 	n.later(n.diskDelay()/4, func() {
-		n.busy = false
-		n.step(func(g *group.Group) { n.perform(g, task) })
+		n.whenReady(task, func() {
+			n.busy = false
+			n.step(func(g *group.Group) { n.perform(g, task) })
+		})
 	})
+}
+
+func (n *node) whenReady(task group.Task, then func()) {
+	if n.member == nil {
+		then()
+	} else {
+		n.member.prepare(task, then)
+	}
 }
 
 func (n *node) perform(g *group.Group, task group.Task) {
@@ -41,10 +54,11 @@ func (n *node) perform(g *group.Group, task group.Task) {
 		n.apply(g, task)
 	case group.Lead:
 		n.leading = task.Term
-		n.check(n.machine.lead(task.Term))
+		if c, ok := n.machine.(*chain); ok {
+			c.lead()
+		}
 	case group.Follow:
 		n.leading = 0
-		n.check(n.machine.follow())
 	}
 }
 
@@ -54,6 +68,13 @@ func (n *node) apply(g *group.Group, task group.Task) {
 		return
 	}
 	for _, e := range entries {
+		if n.member != nil && n.member.volume == nil {
+			// The task may be from before the member became a witness.
+			if g.Summary().HasCopy {
+				n.w.failf("%s is given entry %d while its copy is closed", n.name, e.Index)
+			}
+			break
+		}
 		if !n.check(n.machine.apply(e)) {
 			return
 		}
@@ -91,7 +112,9 @@ func (n *node) fetch(g *group.Group, sources []id.Node) {
 		}
 	}
 	if n.mark != nil || n.check(n.machine.close()) {
-		n.busy = false
+		if n.busy = false; n.member != nil {
+			n.member.fetched()
+		}
 		g.Fetched(n.now(), n.mark)
 	}
 }

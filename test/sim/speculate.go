@@ -7,17 +7,17 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// foresight is how far a run of a Group has got with decoding entries ahead of their commit.
-type foresight struct {
+// speculation is how far a run of a Group has got with decoding entries ahead of their commit.
+type speculation struct {
 	scheduled bool
 	through   id.Index
 }
 
-// scheduleForesight does as a driver does. Time passes between reading the entries
+// scheduleSpeculation does as a driver does. Time passes between reading the entries
 // and showing them, in which the log may replace them or the role may change.
-func (n *node) scheduleForesight() {
-	f := &n.foresight
-	if !n.w.Foresees || f.scheduled || n.group == nil { // a task may have ended it
+func (n *node) scheduleSpeculation() {
+	f := &n.speculation
+	if !n.w.Speculates || f.scheduled || n.group == nil { // a task may have ended it
 		return
 	}
 	from, through := n.group.Uncommitted(f.through)
@@ -31,8 +31,8 @@ func (n *node) scheduleForesight() {
 	f.scheduled = true
 	n.later(n.w.upTo(2*time.Millisecond), func() {
 		f.scheduled = false
-		follower := n.machine.(*replica).follower
-		if follower == nil {
+		follower := n.member.follower
+		if follower == nil || !n.member.life.Settled() {
 			return
 		}
 		for _, e := range entries {
@@ -41,7 +41,7 @@ func (n *node) scheduleForesight() {
 				return
 			}
 			f.through = e.Index
-			n.w.Counts["foreseen"]++
+			n.w.Counts["decoded ahead"]++
 		}
 	})
 }
