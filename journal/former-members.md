@@ -42,6 +42,9 @@ up to 2 s more if a node is down, and 2 s more if the catalog is.
   gateways and `status` found nobody. A node that has left now names the voters that it last heard of.
 - *"A node's list of the cluster says who must answer."* The list on an old disk may predate the present members. Nodes that are connected
   to the asker, or that any answer names, now count too.
+- *"The leader knows which voters the catalog lists."* It knows its mirror. With f = 0, a service moved from a to b, and back while the catalog was down.
+  The mirror at a still listed a, so b was removed, though the catalog listed only b. An old disk of b's would have passed for the group. A new
+  leader without the catalog now asks its members for the latest record (`TestALeaderWithAnOldMirrorKeepsTheVotersThatTheCatalogLists`).
 
 ## Evidence
 

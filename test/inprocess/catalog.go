@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -21,10 +22,19 @@ type registry struct {
 	record catalog.Service
 }
 
-// mirror is one process's view of the registry. It is never out of date, but a process that is cut off cannot write.
+// mirror is one process's view of the registry. A process that is cut off cannot write. It is
+// out of date only while a test keeps it at an old record.
 type mirror struct {
 	*registry
 	connected func() bool
+	oldRecord *atomic.Pointer[catalog.Service]
+}
+
+func (m mirror) Service(name string) (catalog.Service, bool) {
+	if old := m.oldRecord.Load(); old != nil {
+		return *old, name == old.ID.Name
+	}
+	return m.registry.Service(name)
 }
 
 func (r *registry) Service(name string) (catalog.Service, bool) {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,8 @@ type cluster struct {
 type machine struct {
 	catalog.Node
 	disk *crashdisk.Disk
+	// oldRecord, if set, is all that it knows of the service, and it cannot reach the catalog.
+	oldRecord atomic.Pointer[catalog.Service]
 
 	host     *replica.Host
 	operator *operator.Client
@@ -125,7 +128,7 @@ func (c *cluster) boot(m *machine) {
 	clock := func() time.Duration { return time.Hour + time.Since(c.began) }
 	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port}))
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
-	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) }}
+	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord}
 	platform := &platform{}
 	host := testkit.Must(replica.NewHost(replica.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),

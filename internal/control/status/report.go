@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -64,6 +65,8 @@ type Report struct {
 	CopiedBytes, TotalBytes     int64
 	// LastVoters are whom to ask instead, if the node has left the group.
 	LastVoters []id.Node
+	// Recorded is what the node's mirror of the catalog says of the voters.
+	Recorded catalog.Voting
 	// Indexing is set while a copy is on its way, or its delta index is being built.
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -18,6 +19,9 @@ const hintDelayPerNode = 50 * time.Millisecond
 
 // keepPublishing keeps the catalog up to date. Only the removal of a voter may wait for it.
 func (r *Reconciler) keepPublishing() {
+	if !r.cfg.Catalog.Connected() {
+		r.askMembersForRecord()
+	}
 	for r.ctx.Err() == nil {
 		changed := r.cfg.Changed.Wait()
 		err := errors.Join(r.publishHints(), r.cfg.PublishRelease(r.ctx))
@@ -41,11 +45,28 @@ func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bo
 	return members, voting, record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
 }
 
+// askMembersForRecord finds what earlier leaders published, which a mirror that
+// is cut off from the catalog may have missed.
+func (r *Reconciler) askMembersForRecord() {
+	for _, node := range r.cfg.Group.Status().Nodes() {
+		if report, err := status.Ask(r.ctx, r.cfg.Peers, node, r.cfg.Service); err == nil {
+			r.noteRecord(report.Recorded)
+		}
+	}
+}
+
+func (r *Reconciler) noteRecord(voting catalog.Voting) {
+	if voting.Index > r.recorded.Index {
+		r.recorded = voting
+	}
+}
+
 // passOnRecord tells the group which voters the catalog lists.
 func (r *Reconciler) passOnRecord() {
 	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); record.ID == r.cfg.Service {
-		r.cfg.Group.Recorded(record.Voting.Voters)
+		r.noteRecord(record.Voting)
 	}
+	r.cfg.Group.Recorded(r.recorded.Voters)
 }
 
 func (r *Reconciler) publishHints() error {

@@ -125,6 +125,8 @@ type Reconciler struct {
 	permits permits
 	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
 	settled, published atomic.Bool
+	// recorded is the latest that the catalog is known to say. It belongs to the goroutine that publishes.
+	recorded catalog.Voting
 
 	// The rest belongs to the goroutine that takes the steps.
 	surveyor Surveyor
@@ -147,6 +149,7 @@ func New(ctx context.Context, cfg Config) *Reconciler {
 
 // Run returns when the Reconciler has ended.
 func (r *Reconciler) Run() {
+	r.cfg.Group.Recorded(nil) // what it was told in an earlier term may be out of date
 	var goroutines sync.WaitGroup
 	goroutines.Go(r.keepPlanning)
 	goroutines.Go(r.keepPublishing)
