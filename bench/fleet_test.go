@@ -30,7 +30,7 @@ var (
 const (
 	// tenantSleep is far below the default, so that the benchmark need not wait for that.
 	tenantSleep = 15 * time.Second
-	// settleTime lets sleeping members shelve their copies, and quiet nodes give back memory.
+	// settleTime lets sleeping members suspend their copies, and quiet nodes give back memory.
 	settleTime = 30 * time.Second
 	idleWindow = 20 * time.Second
 	wakeTrials = 100

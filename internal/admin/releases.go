@@ -17,7 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// maxRequestIDBytes bounds what a caller can put in a service's book.
+// maxRequestIDBytes bounds what a caller can put in a service's release history.
 const maxRequestIDBytes = 64
 
 // Rollout is what every request for a release has.
@@ -59,9 +59,9 @@ type Release struct {
 }
 
 func (s *Server) releases(ctx context.Context, name string) ([]Release, error) {
-	book, err := s.Host.Releases(ctx, name)
-	shown := make([]Release, len(book))
-	for i, r := range book {
+	history, err := s.Host.Releases(ctx, name)
+	shown := make([]Release, len(history))
+	for i, r := range history {
 		shown[i] = Release{
 			Number: r.Number, State: r.State, Time: r.Time, Reason: r.Reason, Image: r.ImageDigest, Spec: r.Source,
 			Secrets: orEmpty(r.SecretNames()), Failure: r.Failure, Output: r.Output,
@@ -106,11 +106,11 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
-	book, err := s.Host.Releases(r.Context(), service.ID.Name)
+	history, err := s.Host.Releases(r.Context(), service.ID.Name)
 	if err != nil {
 		return Deployed{}, err
 	}
-	target, err := book.RollbackTarget(request.To)
+	target, err := history.RollbackTarget(request.To)
 	if err != nil {
 		return Deployed{}, err
 	}

@@ -35,18 +35,18 @@ type file string
 
 func (f file) Save(_ context.Context, write func(io.Writer) error) error {
 	dir := filepath.Dir(string(f))
-	draft, err := os.CreateTemp(dir, "."+filepath.Base(string(f))+"-")
+	temporary, err := os.CreateTemp(dir, "."+filepath.Base(string(f))+"-")
 	if err != nil {
 		return err
 	}
-	if err = write(draft); err == nil {
-		err = draft.Sync()
+	if err = write(temporary); err == nil {
+		err = temporary.Sync()
 	}
-	if err = errors.Join(err, draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), string(f))
+	if err = errors.Join(err, temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), string(f))
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(draft.Name()))
+		return errors.Join(err, os.Remove(temporary.Name()))
 	}
 	return disk.OS{}.SyncDir(dir)
 }

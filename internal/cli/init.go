@@ -20,8 +20,8 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// draftText leaves every request a write, which is safe whatever the app does.
-const draftText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
+// starterText leaves every request a write, which is safe whatever the app does.
+const starterText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
 name: %s
 image: %s
 port: %d
@@ -45,15 +45,15 @@ var (
 	plainText = regexp.MustCompile(`^\.{0,2}[/a-zA-Z]([\w./:@-]*\w)?$`)
 )
 
-// draft is the little that a spec must say. What is left zero is taken from the image.
-type draft struct {
+// starter is the little that a spec must say. What is left zero is taken from the image.
+type starter struct {
 	name, image, state string
 	port               int
 	command            []string
 }
 
 func newInitCommand() *cobra.Command {
-	var d draft
+	var d starter
 	cmd := &cobra.Command{
 		Use:   "init IMAGE [-- COMMAND...]",
 		Short: "Write a spec for an image",
@@ -103,7 +103,7 @@ func newInitCommand() *cobra.Command {
 }
 
 // complete guesses nothing: a wrong directory would look fine until its data was lost.
-func (d *draft) complete(declared image.Declared) error {
+func (d *starter) complete(declared image.Declared) error {
 	var noCommand error
 	if len(d.command)+len(declared.Command) == 0 {
 		noCommand = errors.New("the image has no command: give one after --")
@@ -128,12 +128,12 @@ func theOnly[T comparable](into *T, declared []T, what, advice string) error {
 	return nil
 }
 
-func (d draft) text(declared image.Declared) string {
+func (d starter) text(declared image.Declared) string {
 	command := "# command: " + yamlList(declared.Command) + " # the image's own"
 	if len(d.command) > 0 {
 		command = "command: " + yamlList(d.command)
 	}
-	return fmt.Sprintf(draftText, yamlText(d.name), yamlText(d.image), d.port, yamlText(d.state), command)
+	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), d.port, yamlText(d.state), command)
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.

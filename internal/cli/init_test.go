@@ -71,7 +71,7 @@ func FuzzDraft(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		d := draft{name: "shop", image: "shop", port: 80, state: "/data"}
+		d := starter{name: "shop", image: "shop", port: 80, state: "/data"}
 		want, _ := spec.Parse("", []byte(d.text(image.Declared{})))
 		if got, err := spec.Parse("", []byte(d.text(image.Declared{Command: []string{text}}))); err != nil || !got.Equal(want) {
 			t.Errorf("an image whose command is %q gives %+v, %v", text, got, err)

@@ -79,7 +79,7 @@ func TestOnlyAFloodBesideBusyNeighboursIsSlowed(t *testing.T) {
 		{entryBytes: 32 << 10, ownEvery: 1, neighbourEvery: 10, slowed: true},
 	} {
 		var node Activity
-		own, neighbour := Pace{Node: &node}, Pace{Node: &node}
+		own, neighbour := FloodLimit{Node: &node}, FloodLimit{Node: &node}
 		start := time.Now()
 		next, lateBytes, waited := start, 0.0, time.Duration(0)
 		for i := range int(length / step) {
@@ -97,7 +97,7 @@ func TestOnlyAFloodBesideBusyNeighboursIsSlowed(t *testing.T) {
 				}
 			}
 		}
-		share := lateBytes / (length / 2).Seconds() / pacedBytesPerSecond
+		share := lateBytes / (length / 2).Seconds() / floodBytesPerSecond
 		if (waited > 0) != c.slowed || c.slowed && (share < 0.95 || share > 1.05) {
 			t.Errorf("%+v waited %v, and got %.2f of the pace", c, waited, share)
 		}

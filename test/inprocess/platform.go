@@ -108,7 +108,7 @@ func (m *mount) Stats() capture.Stats {
 }
 
 func (m *mount) Activity() <-chan struct{} { return m.activity }
-func (*mount) Trickle()                    {}
+func (*mount) WriteBackEarly()             {}
 func (*mount) Hold() func()                { return func() {} }
 func (*mount) HeldFor() time.Duration      { return 0 }
 func (*mount) Locks() []byte               { return nil }

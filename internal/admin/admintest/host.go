@@ -80,7 +80,7 @@ func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ fu
 	return deployed, err
 }
 
-// Releases returns the book.
+// Releases returns the history.
 func (h *Host) Releases(context.Context, string) (release.History, error) {
 	return h.State().History, nil
 }

@@ -41,8 +41,8 @@ func TestWhatIsDecodedAheadShowsOnlyOnceItCommits(t *testing.T) {
 }
 
 func TestANewTermReplacesWhatWasDecodedAhead(t *testing.T) {
-	old, heir := newLeader(t), newLeader(t)
-	lost, kept := append(old.cut("lost", 3), old.cut("lost too", 1)...), heir.cut("kept", 2)
+	old, successor := newLeader(t), newLeader(t)
+	lost, kept := append(old.cut("lost", 3), old.cut("lost too", 1)...), successor.cut("kept", 2)
 	for committed := range 3 {
 		backup := newMember(t)
 		backup.apply(1, append([][]byte{nil}, lost[:committed]...)...)

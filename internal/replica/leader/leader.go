@@ -48,7 +48,7 @@ type Config struct {
 	Store   *store.Store
 	Sandbox *sandbox.Sandbox
 	Space   *diskspace.Budget
-	Pace    *fair.Pace
+	Flood   *fair.FloodLimit
 	Clock   func() time.Duration
 	RTT     func(id.Node) time.Duration
 
@@ -210,7 +210,7 @@ func (l *Leader) appliedAll() bool {
 // Propose appends an entry without waiting for it to commit. A service that floods
 // the log waits here for its neighbours' sake, as it would for a narrow link.
 func (l *Leader) Propose(data []byte) error {
-	if delay := l.cfg.Pace.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
+	if delay := l.cfg.Flood.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
 		return ErrNotPrimary
 	}
 	return l.cfg.Group.Propose(l.cfg.Term, data)

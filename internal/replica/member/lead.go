@@ -38,7 +38,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l := &Lead{Store: s, cancel: cancel}
 	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
 	l.Leader = leader.New(ctx, leader.Config{
-		Self: n.Self, Term: term, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Pace: &m.pace, Clock: n.Clock, RTT: n.Peers.RTT,
+		Self: n.Self, Term: term, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Flood: &m.flood, Clock: n.Clock, RTT: n.Peers.RTT,
 		Changed: &m.changed, Awake: m.awake, KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
 		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
 		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },

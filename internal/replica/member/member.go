@@ -52,7 +52,7 @@ type Member struct {
 	node   *Node
 	files  *store.Files
 	logger *slog.Logger
-	pace   fair.Pace
+	flood  fair.FloodLimit
 	demand reconcile.Demand
 	// outputSeries tells this member's output from that of an earlier one on the node.
 	outputSeries string
@@ -115,7 +115,7 @@ type standing struct {
 func New(node *Node, record catalog.Service) *Member {
 	m := &Member{
 		ID: record.ID, node: node, files: node.Files(record.ID), logger: node.Logger.With("service", record.ID.String()),
-		pace: fair.Pace{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
+		flood: fair.FloodLimit{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
 		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
 	}
 	m.Sandbox = &sandbox.Sandbox{

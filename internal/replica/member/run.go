@@ -163,7 +163,7 @@ func (m *Member) Receive(from id.Node, msg []byte) (running bool) {
 	}
 	appends := driver.Appends(msg)
 	if appends && len(msg) <= smallCommitBytes {
-		m.pace.Work()
+		m.flood.Work()
 	}
 	if !appends || v.run.space.ForEntry(len(msg)) == nil {
 		v.run.driver.Receive(from, msg)

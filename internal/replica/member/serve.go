@@ -25,7 +25,7 @@ var errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this membe
 // Serve answers as the primary or from a reader, or else names the primary. While there is
 // none it holds the request, so that the gateway learns of the next the moment this member does.
 func (m *Member) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	m.pace.Work()
+	m.flood.Work()
 	if v := m.view.Load(); !v.awake {
 		m.heed(v)
 	}

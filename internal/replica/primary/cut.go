@@ -29,7 +29,7 @@ type sealedCut struct {
 
 // cutLoop does the pipeline's tasks until one fails or the Primary ends.
 func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
-	err := p.serveProbation()
+	err := p.awaitTrial()
 	for finished := 0; err == nil && p.ctx.Err() == nil; {
 		var task pipeline.Task
 		p.update(func(now time.Duration) { task = p.pipeline.NextTask(now) })
@@ -38,7 +38,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 		case pipeline.Wait:
 			p.waitForTask()
 		case pipeline.Flush:
-			p.cfg.Mount.Trickle()
+			p.cfg.Mount.WriteBackEarly()
 		case pipeline.WriteLedger:
 			err = task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
 		case pipeline.Seal:

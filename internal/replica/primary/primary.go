@@ -44,7 +44,7 @@ type Group interface {
 // Mount is the app's state directory. See [capture.Mount].
 type Mount interface {
 	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
-	Trickle()
+	WriteBackEarly()
 	Hold() (release func())
 	Activity() <-chan struct{}
 	Locks() []byte
@@ -86,7 +86,7 @@ type Config struct {
 	Unquiet bool
 	// Launch starts the app on Mount.
 	Launch func() (App, error)
-	// Proven, if set, puts the app on probation: nothing is cut until it is healthy
+	// Proven, if set, makes this a trial start: nothing is cut until it is healthy
 	// and Proven has returned. If it fails first, the Primary ends with an [UnprovenError].
 	Proven func() error
 	// RoomForWrite returns why the member cannot take a write, and
@@ -124,7 +124,7 @@ type Primary struct {
 // Start takes up the role. The group must have applied every entry of earlier
 // terms (I6), and must report each of this Primary's own to [Primary.Committed].
 func Start(cfg Config) (*Primary, error) {
-	book, err := ledger.Open(cfg.Head, ledger.Options{
+	keys, err := ledger.Open(cfg.Head, ledger.Options{
 		KeepKeys:    cfg.Spec.Idempotency.Keys,
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
 		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
@@ -134,7 +134,7 @@ func Start(cfg Config) (*Primary, error) {
 		return nil, err
 	}
 	p := &Primary{
-		cfg: cfg, ledger: book, started: time.Now(),
+		cfg: cfg, ledger: keys, started: time.Now(),
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
 		}),

@@ -95,7 +95,7 @@ func (r *rig) failOver() {
 	}
 }
 
-func (r *rig) Trickle()               {}
+func (r *rig) WriteBackEarly()        {}
 func (r *rig) Hold() (release func()) { return func() {} }
 
 func (r *rig) holdCommits() {

@@ -124,13 +124,13 @@ func (m *Mount) flush() error {
 	return m.fs.err() // the first failure, which knows more than the flusher does
 }
 
-// Trickle says that the app is writing and that a cut will follow soon. Until then
+// WriteBackEarly says that the app is writing and that a cut will follow soon. Until then
 // its pages come to the view as it goes, so that the cut has few left to wait for.
-func (m *Mount) Trickle() {
+func (m *Mount) WriteBackEarly() {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
 	if len(m.tracked) > 0 {
-		_ = m.link.Trickle() // the next pass meets whatever is wrong
+		_ = m.link.WriteBackEarly() // the next pass meets whatever is wrong
 	}
 }
 

@@ -37,7 +37,7 @@ func runRelay() error {
 	if err := unix.Ftruncate(fds["mapped"], 8); err != nil {
 		return err
 	}
-	if slices.Contains(os.Args, "trickle") { // only large files do
+	if slices.Contains(os.Args, "early") { // only large files do
 		if err := errors.Join(unix.Ftruncate(fds["written"], 1<<20), unix.Ftruncate(fds["mapped"], 1<<20)); err != nil {
 			return err
 		}
@@ -93,13 +93,13 @@ func startRelay(t *testing.T, args ...string) (*primary, *app) {
 
 func TestCutsAreAtomic(t *testing.T) {
 	t.Parallel()
-	for _, pace := range []string{"rest", "run", "trickle"} {
+	for _, pace := range []string{"rest", "run", "early"} {
 		t.Run(pace, func(t *testing.T) {
 			p, relay := startRelay(t, pace)
 			// Count only cuts that found something new, or a slow relay would pass.
 			for fresh, last := 0, uint64(0); fresh < 500; {
-				if pace == "trickle" {
-					p.Trickle()
+				if pace == "early" {
+					p.WriteBackEarly()
 					eventually(t, "a mapped page has come before the cut", func() bool {
 						laps, _ := relayLaps(p.head)
 						return laps[1] > last

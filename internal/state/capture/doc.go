@@ -41,7 +41,7 @@
 // is usually two passes and a few round trips for each file that is not.
 // An app that never pauses keeps every pass from being empty, so after a few
 // the cut freezes it. The proof does not rest on the freezer, only progress does.
-// Nor does it rest on [Mount.Trickle], which only sends pages on their way early.
+// Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
 // # Failure
 //

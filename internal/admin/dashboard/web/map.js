@@ -64,11 +64,11 @@ function links({ overview, status, moves }) {
   const from = status?.primary.site;
   const copies = overview.copies.map(({ from, to }) => ({ kind: "copying", from, to }));
   const members = (status?.members ?? []).filter((m) => m.up && !(m.role === "copying" && copies.some((copy) => copy.to === m.site)));
-  const heir = status?.members.find((m) => m.node === status.plan?.primary);
+  const transferee = status?.members.find((m) => m.node === status.plan?.primary);
   return [
     ...members.map((m) => ({ kind: m.role === "copying" ? "copying" : "log", from, to: m.site })),
     ...copies,
-    ...[...moves, ...(heir ? [{ from, to: heir.site }] : [])].map((move) => ({ ...move, kind: "move" })),
+    ...[...moves, ...(transferee ? [{ from, to: transferee.site }] : [])].map((move) => ({ ...move, kind: "move" })),
   ];
 }
 

@@ -131,9 +131,9 @@ func (l *Link) Prefetch(f File, spans []Span) error {
 	return err
 }
 
-// Trickle has the flusher start the writeback of whatever is dirty, every now and
+// WriteBackEarly has the flusher start the writeback of whatever is dirty, every now and
 // then, until the next call or for a short while. It does not wait.
-func (l *Link) Trickle() error { return l.conn.writeRequest(request{op: opTrickle}) }
+func (l *Link) WriteBackEarly() error { return l.conn.writeRequest(request{op: opWriteBackEarly}) }
 
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
 func (l *Link) Close() error { return l.conn.file.Close() }

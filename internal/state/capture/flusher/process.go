@@ -68,8 +68,8 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 	defer m.close()
 	for answer := (reply{thread: uint32(unix.Gettid())}); conn.writeReply(answer, err) == nil; {
 		r, readErr := conn.readRequest()
-		for ; readErr == nil && r.op == opTrickle; r, readErr = conn.readRequest() {
-			m.trickle(conn)
+		for ; readErr == nil && r.op == opWriteBackEarly; r, readErr = conn.readRequest() {
+			m.writeBackEarly(conn)
 		}
 		if readErr != nil {
 			return

@@ -24,7 +24,7 @@ const (
 	opLend
 	opStat
 	opPrefetch
-	opTrickle
+	opWriteBackEarly
 	opList
 	opPin
 	opUnpin

@@ -9,8 +9,8 @@ import (
 // A byte that a service adds to the log is encoded, sent and synced by its nodes,
 // outside any limit on its container, and each neighbour's commit waits behind it.
 const (
-	// pacedBytesPerSecond is several times what a database at full speed ships.
-	pacedBytesPerSecond = 8 << 20
+	// floodBytesPerSecond is several times what a database at full speed ships.
+	floodBytesPerSecond = 8 << 20
 	// burstBytes lets an upload of the usual largest size through at full speed.
 	burstBytes = 64 << 20
 	// Neighbours are busy from this much work a second, all together.
@@ -22,9 +22,9 @@ const (
 // value is ready, and safe for concurrent use.
 type Activity struct{ work atomic.Int64 }
 
-// Pace slows a service that floods the log, but only while its neighbours are
+// FloodLimit slows a service that floods the log, but only while its neighbours are
 // busy. It is safe for concurrent use.
-type Pace struct {
+type FloodLimit struct {
 	// Node must be set before use.
 	Node *Activity
 	own  atomic.Int64
@@ -38,16 +38,16 @@ type Pace struct {
 }
 
 // Work counts one request or small commit of this service.
-func (p *Pace) Work() {
+func (p *FloodLimit) Work() {
 	p.own.Add(1)
 	p.Node.work.Add(1)
 }
 
 // Delay counts bytes for the log, and returns how long they should wait.
-func (p *Pace) Delay(now time.Time, bytes int) time.Duration {
+func (p *FloodLimit) Delay(now time.Time, bytes int) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.spentBytes = max(0, p.spentBytes-now.Sub(p.spentAt).Seconds()*pacedBytesPerSecond) + float64(bytes)
+	p.spentBytes = max(0, p.spentBytes-now.Sub(p.spentAt).Seconds()*floodBytesPerSecond) + float64(bytes)
 	p.spentAt = now
 	if since := now.Sub(p.lookedAt); since >= lookInterval {
 		others := p.Node.work.Load() - p.own.Load()
@@ -57,5 +57,5 @@ func (p *Pace) Delay(now time.Time, bytes int) time.Duration {
 	if !p.busy {
 		p.spentBytes = min(p.spentBytes, burstBytes)
 	}
-	return time.Duration(max(0, p.spentBytes-burstBytes) / pacedBytesPerSecond * float64(time.Second))
+	return time.Duration(max(0, p.spentBytes-burstBytes) / floodBytesPerSecond * float64(time.Second))
 }

@@ -7,14 +7,14 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// UnprovenError ends a Primary on probation whose app did not become healthy.
+// UnprovenError ends a trial start whose app did not become healthy.
 // Nothing that the app wrote is in any cut.
 type UnprovenError struct{ Err error }
 
 func (e *UnprovenError) Error() string { return e.Err.Error() }
 
-// serveProbation holds back the first cut until the app's first run is healthy.
-func (p *Primary) serveProbation() error {
+// awaitTrial holds back the first cut until the app's first run is healthy.
+func (p *Primary) awaitTrial() error {
 	if p.cfg.Proven == nil {
 		return nil
 	}

@@ -9,32 +9,32 @@ import (
 const (
 	// Each round sends the pages that every write touches again, so rounds are
 	// far apart unless the last one found much to do, as its length shows.
-	trickleGap, busyTrickleGap = 1200 * time.Microsecond, 200 * time.Microsecond
-	busyRound                  = 100 * time.Microsecond
-	maxTrickles                = 64
+	earlyGap, busyEarlyGap = 1200 * time.Microsecond, 200 * time.Microsecond
+	busyRound              = 100 * time.Microsecond
+	maxEarlyRounds         = 64
 	// A small file cannot hold a pass up. It is often one that is mapped and always
 	// changing, and a store to a mapped page waits while the page is on its way.
-	minTrickledBytes = 1 << 20
+	minEarlyBytes = 1 << 20
 )
 
-// trickle starts the writeback of large files again and again, until c has a request.
-func (m *mount) trickle(c conn) {
-	if c.readable(trickleGap) {
+// writeBackEarly starts the writeback of large files again and again, until c has a request.
+func (m *mount) writeBackEarly(c conn) {
+	if c.readable(earlyGap) {
 		return
 	}
 	var large []*file
 	for _, f := range m.files.opened {
-		if f.writable && sizeOf(f.fd) >= minTrickledBytes {
+		if f.writable && sizeOf(f.fd) >= minEarlyBytes {
 			large = append(large, f)
 		}
 	}
-	for round := 0; round < maxTrickles && len(large) > 0; round++ {
-		began, gap := time.Now(), trickleGap
+	for round := 0; round < maxEarlyRounds && len(large) > 0; round++ {
+		began, gap := time.Now(), earlyGap
 		for _, f := range large {
 			f.startWriteback()
 		}
 		if time.Since(began) > busyRound {
-			gap = busyTrickleGap
+			gap = busyEarlyGap
 		}
 		if c.readable(gap) {
 			return
