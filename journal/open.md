@@ -4,6 +4,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Promises and availability
 
+- **A snapshot reader can show a background job's first run,** if that writes by system calls during start-up and the job then rests for over 12 s
+  ([tampering.md](tampering.md#start-up)). Next: a spec key that forbids all recovery, which `check` would recommend for apps that need none.
+
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that

@@ -45,8 +45,13 @@ data, so the tenant names it (`disposable`). An app that opens SQLite in WAL mod
 
 A snapshot reader must be allowed to recover. A job that runs every 2 ms has written by the time that the app is healthy, and
 accepting all of the start-up accepted that too. So stores through mmap are never accepted, and a start-up that wrote by system
-calls is followed by a watch of the same length. What remains is a job that writes once at the start and then rests. That is
-recovery that shows, which `driftwell check` looks for.
+calls is followed by a watch of the same length.
+
+That was not enough. We had thought of tickers, which wait before their first run. An independent attack used the commoner
+`for { work(); sleep() }`, and every one of 4,370 answers showed the reader's own first run, even after 56 readers had been caught at their second.
+Now the first reader that wrote while starting is observed for 12 s, and files that any reader has changed after its start-up lose the allowance for
+that release. The price is that an app which writes one file both at start-up and later, as PostgreSQL does, gets no use from readers. What remains is a job that
+writes at the start and then rests for over 12 s. It cannot be told from recovery that shows, and only comparing answers, as `driftwell check` does, finds it.
 
 ## Can the tests fail?
 

@@ -201,7 +201,7 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
 	next.watch = tamper.NewWatch(tamper.Config{
-		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Disposable: new(tamper.Disposable),
+		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Findings: new(tamper.Findings),
 	})
 	defer next.watch.Close()
 	if err := s.restart(ctx, next, when); err != nil {

@@ -22,6 +22,9 @@ import (
 // primary's. GET /tick answers with the latest, as "NUMBER TAG", and GET /tick?n=NUMBER with an earlier one.
 const EnvTicker = "TICKER"
 
+// EnvTickAtStart, if set, makes the first tick come at once, and not after a period.
+const EnvTickAtStart = "TICK_AT_START"
+
 // TickerMeans are the ways in which ticks can be saved.
 var TickerMeans = []string{
 	"mapped",      // by stores to a mapping, whose file is closed
@@ -49,6 +52,11 @@ func startTicker(dir string) (*ticker, error) {
 	t, errOpen := openTicker(dir, means)
 	if err := cmp.Or(errPeriod, errOpen); err != nil {
 		return nil, err
+	}
+	if os.Getenv(EnvTickAtStart) != "" {
+		if err := t.tick(); err != nil {
+			return nil, err
+		}
 	}
 	go func() {
 		for range time.Tick(period) {

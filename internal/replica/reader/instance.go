@@ -81,16 +81,16 @@ func (r *Reader) start(now time.Time) {
 	r.alive++
 	r.stats.Starts++
 	dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
-	held, disposable := r.newest.held, r.disposable
+	held, findings := r.newest.held, r.findings
 	r.goroutines.Go(func() {
-		err := r.runMount(in, dir, view, held, disposable)
+		err := r.runMount(in, dir, view, held, findings)
 		view.Close()
 		r.ended(in, err)
 	})
 }
 
 // runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
-func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock, disposable *tamper.Disposable) (err error) {
+func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock, findings *tamper.Findings) (err error) {
 	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Reads: r.cfg.Reads, Logger: r.cfg.Logger}); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []lo
 		}
 	}()
 	in.watch = tamper.NewWatch(tamper.Config{
-		Mount: in.mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Disposable: disposable,
+		Mount: in.mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Findings: findings,
 	})
 	defer in.watch.Close()
 	if err := in.mount.HoldLocks(held); err != nil {
@@ -120,11 +120,11 @@ func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error)
 		}
 	}()
 	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
-	err = awaitReady(in)
+	took, err := awaitReady(in)
 	if stopReleasing(); err != nil {
 		return err
 	}
-	r.install(in)
+	r.install(in, took)
 	select {
 	case <-in.ctx.Done():
 	case <-in.app.Done():
@@ -164,30 +164,31 @@ func (r *Reader) releaseLocksWithPrimary(mount *capture.Mount, held []locks.Lock
 // errLocksShutOut stands for a live reader that would not start beside the primary's locks.
 var errLocksShutOut = errors.New("it did not start while the primary's locks were held")
 
-func awaitReady(in *instance) error {
-	began := time.Now()
-	err := in.app.WaitHealthy(in.ctx)
+// awaitReady returns when the app may answer, and how long it took to become healthy.
+func awaitReady(in *instance) (took time.Duration, err error) {
+	err = in.app.WaitHealthy(in.ctx)
+	took = time.Since(in.born)
 	switch {
 	case err == nil:
-		return in.watch.Started(in.ctx, time.Since(began))
+		return took, in.watch.Started(in.ctx, took)
 	case !in.live:
-		return err
+		return took, err
 	}
 	if changes, _ := in.mount.Tamperings(); len(changes) > 0 { // which says more than the failure does
-		return tamper.Error{Tampering: changes[0]}
+		return took, tamper.Error{Tampering: changes[0]}
 	}
-	return fmt.Errorf("%w: %w", errLocksShutOut, err)
+	return took, fmt.Errorf("%w: %w", errLocksShutOut, err)
 }
 
 // install sends new reads to a container that has become ready.
-func (r *Reader) install(in *instance) {
+func (r *Reader) install(in *instance, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if in.retired { // by a switch of release
 		return
 	}
 	now := time.Now()
-	r.schedule.started(now, now.Sub(in.born))
+	r.schedule.started(now, took)
 	if old := r.current; old != nil {
 		r.schedule.replaced(now, old.used)
 		r.retire(old)

@@ -105,12 +105,12 @@ type Reader struct {
 	goroutines sync.WaitGroup
 	wake       chan struct{}
 
-	mu         sync.Mutex
-	committed  id.Version
-	newest     *point        // nil if there is none
-	unshown    locks.History // the write locks taken since newest
-	lockout    lockout
-	disposable *tamper.Disposable
+	mu        sync.Mutex
+	committed id.Version
+	newest    *point        // nil if there is none
+	unshown   locks.History // the write locks taken since newest
+	lockout   lockout
+	findings  *tamper.Findings
 
 	current, starting *instance // either may be nil
 	alive             int       // those two, and the ones that are finishing their reads
@@ -128,7 +128,7 @@ func New(cfg Config) *Reader {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), disposable: new(tamper.Disposable), reported: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: new(tamper.Findings), reported: make(map[string]time.Time)}
 	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.supervise)

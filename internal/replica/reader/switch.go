@@ -18,5 +18,5 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.cfg.Launcher, r.waiters, r.schedule, r.disposable = launcher, nil, newSchedule(), new(tamper.Disposable)
+	r.cfg.Launcher, r.waiters, r.schedule, r.findings = launcher, nil, newSchedule(), new(tamper.Findings)
 }

@@ -218,7 +218,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	return fs.change(func(now int64) error {
 		update := fs.attrUpdate(in, now)
 		if fs.opts.Follow {
-			fs.noteUpdate(inode, update)
+			fs.noteUpdate(inode, &update)
 		}
 		attr, err := fs.view.SetAttr(inode, update)
 		out.Attr = fuseAttr(attr)

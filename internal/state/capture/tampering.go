@@ -134,10 +134,14 @@ func (fs *fileSystem) noteStore(inode volume.Inode) {
 	}
 }
 
-// noteUpdate records a change of attributes. Setting one to what it is already is none.
-func (fs *fileSystem) noteUpdate(inode volume.Inode, u volume.Update) {
+// noteUpdate records a change of attributes. Setting one to what it is already is none. A truncation
+// to the same size, as when a lock file is opened, is made none by leaving the file's times alone.
+func (fs *fileSystem) noteUpdate(inode volume.Inode, u *volume.Update) {
 	before, err := fs.view.GetAttr(inode)
 	sets := func(field volume.Field) bool { return err == nil && u.Fields&field != 0 }
+	if sets(volume.SetSize) && u.Size == before.Size {
+		u.Fields &^= volume.SetMtime | volume.SetCtime
+	}
 	switch {
 	case sets(volume.SetSize) && u.Size != before.Size:
 		fs.noteTampering("truncated", inode, func(t *Tampering) {
@@ -147,7 +151,7 @@ func (fs *fileSystem) noteUpdate(inode volume.Inode, u volume.Update) {
 	case sets(volume.SetMode) && u.Mode != before.Mode&0o7777,
 		sets(volume.SetUID) && u.UID != before.UID,
 		sets(volume.SetGID) && u.GID != before.GID,
-		sets(volume.SetAtime|volume.SetMtime) && !sets(volume.SetSize):
+		sets(volume.SetAtime | volume.SetMtime):
 		fs.noteTampering("changed the mode, owner or times of", inode)
 	}
 }

@@ -111,3 +111,10 @@ func TestOnlyAFileThatIsUnreadIsDiscarded(t *testing.T) {
 		})
 	}
 }
+
+func TestTruncatingAnEmptyFileChangesNotEvenItsTime(t *testing.T) {
+	p, f := startPair(t, call{Op: "put", Path: "lock"})
+	f.must(call{Op: "open", Path: "lock", Flags: os.O_WRONLY | os.O_TRUNC})
+	f.wantTampering("[]")
+	sameTree(t, "the follower", f.must(call{Op: "tree"}).Tree, committedTree(t, p.volume))
+}

@@ -58,7 +58,7 @@ func (w *Watch) startTwice(dir string, view *volume.View, read *exchange.Request
 	second, _ := w.startAndKill(dir, view, read)
 	for _, c := range second {
 		if madeAnew[c.Path] && c.Discarded && !c.Created {
-			w.cfg.Disposable.paths.Store(c.Path, nil)
+			w.cfg.Findings.disposable.Store(c.Path, nil)
 		}
 	}
 }

@@ -20,17 +20,20 @@
 // such as one of two that are used in turn. A snapshot reader must also have discarded the
 // file itself. A live reader cannot, since it is never the file's first user.
 //
-// A snapshot reader may recover at start-up by system calls, because the tenant has said
-// that such recovery does not show. If it does, it is watched for as long again before its
-// first answer. A periodic job that ran during the start-up will have run again by then.
+// A snapshot reader may recover at start-up by system calls, because the tenant has said that
+// such recovery does not show. But a background job's first run looks the same, until it runs
+// again. So the first such reader of a release is left idle for twelve seconds before it may answer,
+// and each later one for as long as its start took. And once any reader has changed a file after
+// its start-up, no later one may change that file during its own.
 //
 // # The limits
 //
 // What an app keeps only in a disposable file is like what it keeps only in memory: that
 // readers agree with the primary about it is the tenant's word. So is a job that writes by
-// system calls once during a snapshot's start-up, and not again for a while. The experiment
-// is misled by an app that discards a file at two starts in a row and relies on it at a
-// later one, or that keeps state in the three bytes that a truncation may leave.
+// system calls during a snapshot's start-up and not again within twelve seconds, until a reader
+// has lived to see its second run. The experiment is misled by an app that discards a file at
+// two starts in a row and relies on it at a later one, or that keeps state in the three bytes
+// that a truncation may leave.
 //
 // A [Watch] has a goroutine while an experiment runs.
 package tamper
@@ -41,6 +44,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -59,14 +63,12 @@ func (e Error) Error() string { return "it " + e.String() }
 // but the container may yet prove sound.
 var ErrUndecided = errors.New("it is not yet known whether a file that the reader stored to is disposable")
 
-// Disposable holds the paths that experiments have found disposable, for one release.
-// The zero value is empty. It is safe for concurrent use.
-type Disposable struct{ paths sync.Map }
-
-func (d *Disposable) has(path string) bool {
-	_, found := d.paths.Load(path)
-	return found
-}
+const (
+	// observation is how long the first snapshot that changed files while starting is left idle.
+	// Reads go elsewhere meanwhile. It covers the commonest periods of background jobs.
+	observation     = 12 * time.Second
+	observationPoll = 100 * time.Millisecond
+)
 
 // Config says what to watch.
 type Config struct {
@@ -75,9 +77,9 @@ type Config struct {
 	View   *volume.View
 	Volume *volume.Volume
 	// Live is set for a live reader, and not for a snapshot.
-	Live       bool
-	Launcher   app.Launcher
-	Disposable *Disposable
+	Live     bool
+	Launcher app.Launcher
+	Findings *Findings
 }
 
 // Watch judges the changes on one mount. It is safe for concurrent use, but the mount must not advance during a call.
@@ -86,6 +88,7 @@ type Watch struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	started    atomic.Bool
 
 	mu sync.Mutex
 	// experiments has a channel for each path that has been put to the test, closed when the result is in.
@@ -99,12 +102,16 @@ func NewWatch(cfg Config) *Watch {
 	return w
 }
 
-// Close ends any experiment.
+// Close ends any experiment, and learns from what the app has changed since its last answer.
 func (w *Watch) Close() {
 	w.mu.Lock()
 	w.cancel()
 	w.mu.Unlock()
 	w.goroutines.Wait()
+	if w.started.Load() {
+		changes, _ := w.cfg.Mount.Tamperings() // a mount that has failed has nothing to tell
+		w.cfg.Findings.noteRecurring(changes)
+	}
 }
 
 // Started judges the start-up of an app that has just become healthy, and took so long over it.
@@ -113,15 +120,36 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 	if err != nil {
 		return err
 	}
+	w.started.Store(true)
+	var recovery []capture.Tampering
 	for _, c := range changes {
-		if c.Verb != "" && w.cfg.Live {
+		if c.Verb != "" && (w.cfg.Live || !c.Mapped && w.cfg.Findings.isRecurring(c)) {
 			return Error{c}
+		} else if !c.Mapped { // the others must prove disposable
+			recovery = append(recovery, c)
 		}
 	}
-	if slices.ContainsFunc(changes, func(c capture.Tampering) bool { return !c.Mapped }) {
-		notify.Sleep(ctx, took)
+	check := func() error { return w.Check(ctx, nil, w.cfg.Launcher.Spec.Limits.StartTimeout) }
+	if len(recovery) == 0 {
+		return check()
 	}
-	return w.Check(ctx, nil, w.cfg.Launcher.Spec.Limits.StartTimeout)
+	if !w.cfg.Findings.observed.Load() {
+		took = max(took, observation)
+	}
+	for end, over := time.Now().Add(took), false; err == nil && !over; err = check() {
+		if !notify.Sleep(ctx, min(observationPoll, time.Until(end))) {
+			return ctx.Err()
+		}
+		over = !time.Now().Before(end)
+	}
+	if err == nil {
+		w.cfg.Findings.observed.Store(true)
+		return nil
+	}
+	if _, changed := errors.AsType[Error](err); changed { // with no read to cause it, so the app has a job
+		w.cfg.Findings.noteRecurring(recovery)
+	}
+	return err
 }
 
 // Check returns nil if the answers that the app has finished so far may be used. Otherwise
@@ -132,6 +160,7 @@ func (w *Watch) Check(ctx context.Context, lastRead *exchange.Request, maxWait t
 	if err != nil || len(changes) == 0 {
 		return err
 	}
+	w.cfg.Findings.noteRecurring(changes)
 	for _, c := range changes {
 		if c.Verb != "" || !w.cfg.Live && !c.Created && !c.Discarded && !w.declared(c.Path) {
 			return Error{c}
@@ -155,7 +184,9 @@ func (w *Watch) Check(ctx context.Context, lastRead *exchange.Request, maxWait t
 	return nil
 }
 
-func (w *Watch) disposable(file string) bool { return w.cfg.Disposable.has(file) || w.declared(file) }
+func (w *Watch) disposable(file string) bool {
+	return w.cfg.Findings.isDisposable(file) || w.declared(file)
+}
 
 func (w *Watch) declared(file string) bool {
 	return slices.Contains(w.cfg.Launcher.Spec.Disposable, path.Base(file))
