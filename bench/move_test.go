@@ -286,9 +286,18 @@ func unansweredIn(record *load.Record) map[uint32]load.Attempt {
 	return last
 }
 
+// failedIn counts the attempts that did not get the app's answer, less those that
+// an impatient client abandoned for one that did.
 func failedIn(record *load.Record, s span) (failed int) {
+	answered := map[uint32]bool{}
 	for _, a := range record.Attempts {
-		if s.holds(a.Due) && a.Traits.Has(load.Timed) && !a.FromApp() {
+		if s.holds(a.Due) && a.Traits.Has(load.Timed) && a.FromApp() {
+			answered[a.Request] = true
+		}
+	}
+	for _, a := range record.Attempts {
+		retried := a.Traits.Has(load.Abandoned) && answered[a.Request]
+		if s.holds(a.Due) && a.Traits.Has(load.Timed) && !a.FromApp() && !retried {
 			failed++
 		}
 	}

@@ -77,6 +77,7 @@ func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 	o.Done = r.Elapsed()
 	if err != nil {
 		o.Fate, o.Detail = Lost, err.Error()
+		o.set(Abandoned, q.timeout > 0 && o.Done-o.Sent >= q.timeout)
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 			o.Fate = NotSent
 		}

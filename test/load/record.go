@@ -85,6 +85,8 @@ const (
 	IsProblem     // the body is RFC 9457 problem JSON
 	NamesKey      // the answer names the request's key, or gives it one
 	Fits          // the body is the app's answer to this very request
+
+	Abandoned // an impatient client stopped waiting for it
 )
 
 // Has reports whether t includes all of want.
