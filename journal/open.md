@@ -64,5 +64,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Code and tests
 
+- **Reshaping package `replica` made it longer,** 6,177 lines against 5,312 ([why](lifecycle.md#what-it-cost)). To try: one `Config` for a leader's three
+  parts, and moving the decisions of `rollout` and of the permits into pure code, where the simulation would reach them too.
+- Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
+- `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
+- A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
 - The examples DokuWiki, PocketBase and Webdis ask for `readers: snapshot`, and `driftwell check` has not been run on them since it began to judge that.
 - No cluster test covers the withdrawal of readers that a service had by the earlier default. It has a unit test, and was tried once by hand, node by node.

@@ -11,12 +11,12 @@ the rule that should bring it about.
 
 | Real | Modelled in `test/sim` | Absent |
 |---|---|---|
-| `group`, `wal`, `volume` and its `Restorer`, `patch`, `delta`, `entry`, `follow`, `ledger`, `mover` | the driver, the member's life, the primary's protocol, the rounds of a copy, the steward, the app, clients | FUSE and I1, containers, readers, gateways, the catalog, placement, `recover` |
+| `group`, `wal`, `volume` and its `Restorer`, `patch`, `delta`, `entry`, `follow`, `ledger`, `lifecycle`, `pipeline`, `reconcile.Surveyor`, `mover` | the driver, the goroutines that carry out what those decide, the rounds of a copy, the catalog, the app, clients | FUSE and I1, containers, readers, gateways, placement, `recover` |
 
 The modelled parts are goroutines and timers in production. Running them under `testing/synctest` would fix the clock but
 not the order of goroutines, so a seed would not replay. The price is that a bug in that glue is invisible here, unless the
 model copies it, as happened once. The real primary has a randomised test of its own under `synctest`
-(`TestPromisesHoldInRandomHistories`), which does not replay exactly.
+(`TestPromisesHoldInRandomHistories`), which does not replay exactly, and so do [whole hosts](lifecycle.md#testing-it).
 
 Each seed draws f (0 to 2), distances, clock rates, the volume's memory bound, the ledger's limits, a subset of the faults,
 and whether the real mover shapes the group or an operator asks for anything at all. The ledger ages 60 times as fast as

@@ -10,10 +10,10 @@
 //
 // A lock may be taken while one to its left is held, and never the other way round:
 //
-//	run.observing, Store.mu → Driver.mu → Member.mu, Leader.mu
+//	Host.mu, run.observing, Store.mu → Driver.mu → Member.mu, Leader.mu
 //
-// Member.mu and Leader.mu guard only the two state machines. Nothing blocks, does I/O or
-// calls another part while it holds either. Any other lock is private to its type.
+// Member.mu and Leader.mu guard only the two state machines. Nothing waits or does I/O
+// while it holds either. Any other lock is private to its type.
 package member
 
 import (

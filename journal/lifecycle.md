@@ -1,0 +1,60 @@
+# A member's life
+
+## The problem
+
+Package `replica` decides who may serve, and was one object under nine names. Its types pointed at each other, so that
+code reached its host through four parents. It had 14 mutexes in no written order, three `TryLock`s, and 127 lines of tests.
+Six entries in [bugs.md](bugs.md) are races between those types, and most were found by reading. The simulation could
+not run it, so it ran an imitation, and the real thing was tested only by clusters whose failures do not replay.
+
+## The design
+
+Two pure state machines make the decisions ([their states](../ARCHITECTURE.md#the-life-of-a-member)). Events only record facts,
+such as "the group says witness" or "somebody holds the copy". `Next` then derives the one action that those facts call for. So
+the order in which events arrive matters little, and there is no table of every event in every state.
+
+These alternatives were thought through, and not built:
+
+| | Why not |
+|---|---|
+| One worker that carries out every action in turn | It deadlocks. Stopping the driver waits for its call of `Follow`, which waits for the leader to stop, which is the next action. So a member has two lanes, one for its run and one for its copy, and each action gets a goroutine. |
+| One machine for the member and its primary | The primary's states matter only while leading, and would multiply the others. A second machine is made for each stretch of leading. |
+| Atomics on a request's path, as before | Closing an idle copy needed a careful order of stores and loads, and so did falling asleep. A request now takes the member's lock twice, for a few comparisons, and reads an immutable view. |
+| One goroutine for all of `reconcile` | The planner asks every node, and a permit may take 4 s. A repair must not wait for either, so those run beside the loop and hand it their results. |
+| An interface in place of `peer.Mesh` | A fake would have had to imitate liveness, which is where failovers begin. The real mesh runs over a network in memory instead. |
+
+Behaviour changed in three small ways. No primary starts while a handover is under way. One that fails while its member sleeps is not
+started again until the member wakes. An operator's command keeps a sleeping copy open until it ends, and not for a few seconds.
+
+## What it cost
+
+| At the commit "replica: give a member one owner" | Before | After |
+|---|---|---|
+| Lines | 5,312 | 6,177 |
+| Lines without comments, blanks and imports | 3,884 | 4,347 |
+| Packages | 2 | 8 |
+| Mutexes | 14 | 8, and three channels that serve as locks in `rollout` |
+
+The guess was that it would shrink, and that was wrong. A part that cannot reach its parent has to be given what it needs, and each
+`Config` is written twice: where it is declared and where it is filled in. A decision and the code that carries it out are two pieces where they were one.
+
+## Testing it
+
+**Scripts** in `lifecycle_test.go` take each machine through one story. They found the only bug of the rewrite: a command was read from its
+queue in the same statement that deleted it, so no handover ever got its turn.
+
+**The simulation** runs both machines, `follow.RollBack` and `reconcile.Surveyor`, with every action delayed at random. It ticks ten times as fast
+as production, and 300 seeds suspended a copy 3,193 times. Five bugs are planted in the lifecycle's own source by `go test -overlay`, and each is
+found within seconds. A leader that outlives its term was found by only 3 seeds of 300, until the simulation made containers slow to die.
+
+**`test/inprocess`** runs three or four real hosts, gateways and meshes under `testing/synctest`, with the real load generator and checker. A run meets nine faults, each
+during a move or a deploy, and takes about three seconds of CPU. It covers the goroutines that the simulation replaces. To see what it can find, bugs were planted in
+those by hand, for 12 seeds each:
+
+| Planted | Runs that failed |
+|---|---|
+| A copy is suspended without a checkpoint | 9 |
+| A stopped primary is not rolled back | 1 |
+| A leader does not check its lease | 0, probably because a cut-off leader soon has a write that cannot commit, behind which reads wait |
+
+Each seed needs a process of its own, because zstd keeps a channel in a global, and two bubbles may not share one.
