@@ -1,6 +1,10 @@
 package exchange
 
-import "github.com/driftwell/driftwell/internal/id"
+import (
+	"errors"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
 
 // Code names a kind of failure. Clients see it in the Driftwell-Error header,
 // so its spelling never changes.
@@ -38,7 +42,7 @@ const (
 // Refusals that the gateway passes on to the client, as it does any code that
 // is not listed above.
 const (
-	// Overloaded means that a queue or a buffer is at its bound.
+	// Overloaded means that requests come faster than they can be served, or that a buffer is full.
 	Overloaded Code = "overloaded"
 	// Full means that the ledger, the log or the disk has no room for a write.
 	Full Code = "full"
@@ -79,6 +83,12 @@ type Refused struct {
 }
 
 func (e *Refused) Error() string { return "refused (" + string(e.Code) + "): " + e.Reason }
+
+// IsOverloaded reports whether err is a refusal with the code [Overloaded].
+func IsOverloaded(err error) bool {
+	refused, ok := errors.AsType[*Refused](err)
+	return ok && refused.Code == Overloaded
+}
 
 // Unknown reports that this attempt may have taken effect, or may yet.
 type Unknown struct {

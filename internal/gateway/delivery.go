@@ -15,6 +15,10 @@ import (
 // maxReadFailures spares the app a read that may be what makes it fail.
 const maxReadFailures = 3
 
+// hangUpGrace is how long a write is still delivered after its client has hung up.
+// A client that sends one and never waits for answers loses it only if the service is behind.
+const hangUpGrace = 100 * time.Millisecond
+
 // reroute ends the delivery of a read that a later release's spec must route.
 var reroute = new(problem)
 
@@ -68,16 +72,22 @@ func (d *delivery) mintKey() {
 	d.req.Header.Set(headerKey, d.req.Key)
 }
 
-// run returns either an answer or a problem. ctx ends when the client leaves.
-func (d *delivery) run(ctx context.Context) (*exchange.Answer, *problem) {
+// run returns either an answer or a problem. client ends when the client leaves.
+func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
+	parent := client
 	if d.req.Write {
-		ctx = context.WithoutCancel(ctx)
+		parent = context.WithoutCancel(client)
 	}
-	if t, answer := d.readIndexed(ctx); answer != nil {
-		return d.accept(t, answer)
+	if o := d.readIndexed(client); o.answer != nil {
+		return d.accept(o.target, o.answer)
+	} else if exchange.IsOverloaded(o.err) {
+		return nil, d.judge(client, o.target, o.err)
 	}
-	ctx, abandonPending := context.WithCancel(ctx)
+	ctx, abandonPending := context.WithCancel(parent)
 	defer abandonPending()
+	if d.req.Write {
+		defer context.AfterFunc(client, func() { time.AfterFunc(hangUpGrace, abandonPending) })()
+	}
 	for {
 		o, ok := d.nextOutcome(ctx)
 		if !ok {
@@ -175,10 +185,12 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		return d.giveUp(ctx)
 	case refused.Code == exchange.Deleted:
 		return lookupProblem(d.req.Host, ErrUnknownService)
-	case t.nearby || d.unknown || isAboutRoute(refused.Code):
+	case ctx.Err() != nil:
+		return d.giveUp(ctx)
+	case t.nearby && refused.Code != exchange.Overloaded || d.unknown || isAboutRoute(refused.Code):
 		return nil
 	default:
-		if refused.Code == exchange.Overloaded {
+		if refused.Code == exchange.Overloaded && !t.nearby {
 			d.route.noteQueueing(holdFor)
 		}
 		// Trying again here would only add to the load.
@@ -191,7 +203,7 @@ func (d *delivery) giveUp(ctx context.Context) *problem {
 	case d.unknown:
 		return outcomeUnknown(d.req.Key, d.obstacle)
 	case ctx.Err() != nil:
-		return refusal(codeClientLeft, "The client closed its connection before the read was answered.")
+		return refusal(codeClientLeft, "The client closed its connection before the request was answered.")
 	default:
 		return refusal(codeUnavailable, fmt.Sprintf("The service could not answer in time (%s). Nothing was changed.", d.obstacle))
 	}

@@ -8,7 +8,8 @@
 //     to have run, and never will. The ledger does the rest of at most once.
 //   - A 503 means that no attempt had any effect. While the fate of one is
 //     unknown, the only answers left are the app's, the ledger's and 504.
-//   - A write goes on when its client hangs up.
+//   - A write that has reached the app goes on when its client hangs up. One that is
+//     still waiting for its turn is dropped.
 //   - Every answer for a known service carries a token that covers the one sent
 //     and all that the answer shows.
 //
@@ -136,6 +137,9 @@ type Observation struct {
 	Code     exchange.Code
 	Duration time.Duration
 	Attempts int
+	// Answered marks an outcome that the client waited for, and after which it will not try again.
+	// So it is set for just one of a client's tries at a request.
+	Answered bool
 }
 
 // Gateway is an [http.Handler] for all services.
@@ -155,6 +159,8 @@ type tenant struct {
 	route       *route
 	load        load
 	lessons     lessons
+	// Reads and writes are throttled apart, since a service may have room for one kind only.
+	reads, writes throttle
 }
 
 // New returns a gateway that is ready for requests.
@@ -249,6 +255,13 @@ func (v *visit) serve() *problem {
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
+	throttle := &v.tenant.reads
+	if route.Write {
+		throttle = &v.tenant.writes
+	}
+	if throttle.full() {
+		return refuseExcess(v.r.Context())
+	}
 	req, p := v.newRequest(route)
 	if p != nil {
 		return p
@@ -266,8 +279,10 @@ func (v *visit) serve() *problem {
 	defer req.Body.Close()
 
 	start := time.Now()
+	throttle.enter() // Only now, or clients that send their bodies slowly could fill the window.
 	answer, p := v.deliver(req)
-	if answer == nil {
+	throttle.leave(answer != nil, p != nil && p.Code == exchange.Overloaded)
+	if v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil; answer == nil {
 		return p
 	}
 	defer answer.Body.Close()

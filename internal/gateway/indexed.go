@@ -97,7 +97,7 @@ func (r *route) noteIndexed(via indexedRoute, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch m := r.members[via.copy.node]; {
-	case m == nil:
+	case m == nil, exchange.IsOverloaded(err) && via.trusted: // It answers all that it can.
 	case err == nil:
 		m.indexed.succeeded()
 	case errors.Is(err, errNoIndex):
@@ -112,33 +112,33 @@ var (
 	errNoCopy  = errors.New("the member has no full copy")
 )
 
-// readIndexed returns a copy's answer to a linearizable read, or nil if the read must go to
-// the primary. A copy that is on trial gets a duplicate in the background, which starts its
+// readIndexed tries a linearizable read at a copy. Unless that answers or is overloaded, the read
+// must go to the primary. A copy that is on trial gets a duplicate in the background, which starts its
 // reader and keeps no client waiting.
-func (d *delivery) readIndexed(ctx context.Context) (target, *exchange.Answer) {
+func (d *delivery) readIndexed(ctx context.Context) outcome {
 	if d.req.Write || !d.req.Need.Linearizable || d.svc.Spec.Readers != spec.ReadersLive {
-		return target{}, nil
+		return outcome{}
 	}
 	via, ok := d.route.pickIndexed()
 	if !ok {
-		return target{}, nil
+		return outcome{}
 	}
 	a, route := d.newAttempt(via.copy), d.route
 	if !via.trusted {
 		a.req.Header, a.req.Body = a.req.Header.Clone(), a.req.Body.Retain()
 		go func() {
 			defer a.req.Body.Close()
-			if answer := route.attemptIndexed(context.Background(), a, via); answer != nil {
-				answer.Body.Close()
+			if o := route.attemptIndexed(context.Background(), a, via); o.answer != nil {
+				o.answer.Body.Close()
 			}
 		}()
-		return target{}, nil
+		return outcome{}
 	}
 	d.attempts++
-	return via.copy, route.attemptIndexed(ctx, a, via)
+	return route.attemptIndexed(ctx, a, via)
 }
 
-func (r *route) attemptIndexed(ctx context.Context, a *attempt, via indexedRoute) *exchange.Answer {
+func (r *route) attemptIndexed(ctx context.Context, a *attempt, via indexedRoute) outcome {
 	var o outcome
 	switch index, err := r.index.Get(ctx, via.primary); {
 	case err != nil:
@@ -152,7 +152,7 @@ func (r *route) attemptIndexed(ctx context.Context, a *attempt, via indexedRoute
 	if ctx.Err() == nil {
 		r.noteIndexed(via, o.err)
 	}
-	return o.answer
+	return o
 }
 
 func (cfg *Config) newBatcher(service id.Service) *readindex.Batcher {

@@ -32,6 +32,9 @@ func (d *detour) appliesTo(need consistency.Need) bool {
 }
 
 func (d *detour) failed(refusal *exchange.Refused) {
+	if refusal.Code == exchange.Overloaded {
+		return // Sending all its reads elsewhere would only move the overload, and leave it idle.
+	}
 	d.behind, d.reached = refusal.Code == exchange.Behind, refusal.Version
 	d.tried = time.Now()
 	if d.behind || refusal.Code == exchange.Starting {

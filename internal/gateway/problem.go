@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 )
@@ -86,7 +88,9 @@ func (p *problem) write(w http.ResponseWriter) {
 	h.Set(headerError, string(p.Code))
 	h.Set("Content-Type", "application/problem+json")
 	h.Set("Cache-Control", "no-store")
-	if p.Status == http.StatusServiceUnavailable {
+	if p.Code == exchange.Overloaded {
+		h.Set("Retry-After", strconv.Itoa(1+rand.N(maxRetryAfterSeconds)))
+	} else if p.Status == http.StatusServiceUnavailable {
 		h.Set("Retry-After", "1")
 	}
 	if p.Key != "" {

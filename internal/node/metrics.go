@@ -35,6 +35,8 @@ var (
 	fallbacks     = describe("delta_fallbacks_total", "Deltas that did not decode, and were sent as plain bytes. Each is a bug.", "service")
 	ledgerBytes   = describe("ledger_bytes", "The size of request IDs and saved answers, at a primary.", "service")
 	cuts          = describe("cuts_total", "Cuts that this primary took.", "service")
+	overloaded    = describe("overloaded", "1 while this node's member refuses requests for want of capacity, by what it has run out of.", "service", "bottleneck")
+	queued        = describe("queued_requests", "Requests that wait for their turn in this primary's app.", "service")
 	unquietCuts   = describe("unquiet_cuts_total", "Cuts that were taken while a write was running.", "service")
 
 	readerStarts   = describe("reader_starts_total", "Containers that this node started to answer reads.", "service")
@@ -139,6 +141,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(indexReady, oneIf(member.IndexReady), service)
 		counter(fallbacks, float64(member.DeltaFallbacks), service)
 		gauge(ledgerBytes, float64(member.LedgerBytes), service)
+		gauge(queued, float64(member.Queued), service)
+		if member.Overload != "" {
+			gauge(overloaded, 1, service, string(member.Overload))
+		}
 		counter(cuts, float64(member.Cuts), service)
 		counter(unquietCuts, float64(member.UnquietCuts), service)
 		counter(writtenBytes, float64(member.BytesWritten), service)

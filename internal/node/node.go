@@ -238,7 +238,7 @@ func (n *node) openFrontDoors() {
 		Observe: func(o gateway.Observation) {
 			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
-			if o.Attempts > 0 {
+			if o.Answered {
 				n.demand.Count(o.Service, o.Write, o.AnyCopy)
 			}
 		},

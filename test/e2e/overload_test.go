@@ -4,12 +4,19 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/apps"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -60,4 +67,64 @@ func TestReadersAdvanceUnderOverlappingSlowWrites(t *testing.T) {
 			})
 		}
 	})
+}
+
+func moveAtTheFirstAttempt(s *rig.Service, site string) {
+	c := s.Cluster
+	c.T.Helper()
+	c.Run("move", s.Name, "--primary", site)
+	events := c.Events(s.Name)
+	if attempts := slices.DeleteFunc(events, func(e event.Event) bool { return e.Kind != "handover-started" }); len(attempts) != 1 {
+		c.T.Errorf("the move took these attempts: %+v", attempts)
+	}
+}
+
+func TestAMoveWaitsOutOverlappingSlowWrites(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	s := deployEverywhere(c, rig.Hostile("mmap").WithEnv(apps.EnvWorkTime, "1500ms"))
+	booked := bookSlowly(t, s, 10, "dawdle")
+	awaitMore := func() {
+		want := booked.Load() + 10
+		c.Eventually("more bookings", func() error {
+			if n := booked.Load(); n < want {
+				return fmt.Errorf("there are %d", n)
+			}
+			return nil
+		})
+	}
+	awaitMore()
+	moveAtTheFirstAttempt(s, "tokyo")
+	awaitMore()
+}
+
+func TestAnOverloadedServiceAnswersSaysSoMovesAndRecovers(t *testing.T) {
+	t.Parallel()
+	const workTime, capacity = 100 * time.Millisecond, 10 * apps.Workers
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	s := deployEverywhere(c, rig.Hostile("mmap").With(rig.Spec{"readers": "none"}).WithEnv(apps.EnvWorkTime, workTime.String()))
+	var rate atomic.Int64
+	rate.Store(2 * capacity)
+	clients := s.Load(load.Config{Impatient: true, Patience: 3 * time.Second, MaxInFlight: maxInFlight, Demand: func(string, time.Duration) float64 {
+		return float64(rate.Load()) / 3
+	}})
+	awaitOverloadAt := func(node id.Node) {
+		s.Await("an overload at "+string(node), func(reported status.Service) bool {
+			return reported.Member(node).Overload != "" && strings.Contains(strings.Join(reported.Warnings, " "), "Overloaded")
+		})
+		if c.Metrics(string(node)).Sum("driftwell_overloaded") != 1 || lastEvent(s, "overloaded") == "" {
+			t.Error("the overload is missing from the metrics or the events")
+		}
+		clients.Writes(100)
+	}
+	awaitOverloadAt("london-1")
+	moveAtTheFirstAttempt(s, "tokyo")
+	awaitOverloadAt("tokyo-1")
+
+	rate.Store(capacity / 2)
+	s.Await("the overload to end", func(reported status.Service) bool { return len(reported.Warnings) == 0 })
+	clients.Check(check.Options{})
+	if why := lastEvent(s, "app-failed"); why != "" {
+		t.Errorf("the app was restarted: %s", why)
+	}
 }

@@ -41,11 +41,15 @@ type MemberStats struct {
 	// Reader counts from when the copy was opened.
 	Reader ReaderStats `json:"reader,omitzero"`
 
+	// Overload is set while the member refuses requests for want of that.
+	Overload Bottleneck `json:"overload,omitempty"`
+
 	// The rest is known only to a primary, and counts from its start.
 	BytesWritten uint64             `json:"bytes_written"`
 	BytesShipped uint64             `json:"bytes_shipped"`
 	Cuts         uint64             `json:"cuts"`
 	UnquietCuts  uint64             `json:"unquiet_cuts"`
+	Queued       int                `json:"queued_requests"`
 	LedgerBytes  int64              `json:"ledger_bytes"`
 	Lag          map[id.Node]uint64 `json:"lag,omitempty"`
 	// Redundant is [Service.Redundant], as far as the primary can tell without asking.

@@ -84,6 +84,8 @@ type MemberStatus struct {
 	// Lag counts the committed entries that its log lacks.
 	Lag     uint64 `json:"lag"`
 	Problem string `json:"problem,omitempty"`
+	// Overload is set while it refuses requests for want of that.
+	Overload Bottleneck `json:"overload,omitempty"`
 	// CopiedBytes of TotalBytes have arrived, while it is copying.
 	CopiedBytes int64 `json:"copied_bytes,omitempty"`
 	TotalBytes  int64 `json:"total_bytes,omitempty"`
@@ -117,6 +119,9 @@ func (c *Reports) Status() Service {
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)
 		status.Members = append(status.Members, member)
+		if member.Overload != "" {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("Overloaded: %s is refusing requests, because %s.", m.Node, member.Overload.Advice()))
+		}
 		if member.Role == RolePrimary {
 			status.Primary = Place{m.Node, m.Site}
 		}
@@ -146,7 +151,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 	status := MemberStatus{
 		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
-		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals,
+		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

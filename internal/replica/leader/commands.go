@@ -15,14 +15,17 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/primary/admission"
 )
 
 // DrainTimeouts are how long successive attempts hold new writes for the sake of
-// running ones. The first is short, since one slow write soon ends.
-var DrainTimeouts = [...]time.Duration{200 * time.Millisecond, time.Second, longestDrain}
+// running ones. Either is longer for an app whose writes are known to be slower.
+var DrainTimeouts = [...]time.Duration{2 * time.Second, longestDrain}
 
 const (
 	longestDrain = 3 * time.Second
+	// slowDrain bounds the wait for slow writes. It must end before the writes that are held would be refused.
+	slowDrain = admission.MaxWait - 2*time.Second
 	// offerTimeout bounds the rest of a handover: one commit and one election.
 	offerTimeout = 3 * time.Second
 	// lastCutPoll is how often a primary that is falling asleep looks whether its last cut is applied.
@@ -47,7 +50,7 @@ func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() err
 
 // drain holds p's new writes and waits for its running ones. The caller must call resume.
 func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resume func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, min(2*p.SlowestWrite(), slowDrain)))
 	defer cancel()
 	if resume, err = p.Drain(ctx); err != nil {
 		err = fmt.Errorf("%w: %w", ErrUndrained, err)

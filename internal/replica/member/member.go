@@ -35,6 +35,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/store"
@@ -49,11 +50,12 @@ type Member struct {
 	ID      id.Service
 	Sandbox *sandbox.Sandbox
 
-	node   *Node
-	files  *store.Files
-	logger *slog.Logger
-	flood  fair.FloodLimit
-	demand reconcile.Demand
+	node     *Node
+	files    *store.Files
+	logger   *slog.Logger
+	flood    fair.FloodLimit
+	demand   reconcile.Demand
+	overload overload.Watch
 	// outputSeries tells this member's output from that of an earlier one on the node.
 	outputSeries string
 	// ctx ends when the member is told to stop, and done is closed once it has let go of everything.
@@ -118,6 +120,7 @@ func New(node *Node, record catalog.Service) *Member {
 		flood: fair.FloodLimit{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
 		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
 	}
+	m.overload.Usage, m.overload.Report = m.usage, m.Record
 	m.Sandbox = &sandbox.Sandbox{
 		Service: m.ID, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,

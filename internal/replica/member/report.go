@@ -13,7 +13,7 @@ import (
 
 // Report describes the member, without waking it or opening its copy.
 func (m *Member) Report() (r status.Report) {
-	r.Service = m.ID
+	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {
@@ -74,7 +74,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	stats := p.Stats()
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
-	r.Cuts, r.UnquietCuts, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Healthy
+	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy
 	if err := v.run.space.ForWrite(0); err != nil {
 		r.Problem = "writes are refused: " + err.Error()
 	} else if stats.AppError != nil {

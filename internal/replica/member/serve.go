@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 )
 
@@ -25,6 +26,23 @@ var errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this membe
 // Serve answers as the primary or from a reader, or else names the primary. While there is
 // none it holds the request, so that the gateway learns of the next the moment this member does.
 func (m *Member) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	answer, err := m.serve(ctx, req)
+	if exchange.IsOverloaded(err) && ctx.Err() == nil {
+		m.overload.Refused(m.ctx)
+	}
+	return answer, err
+}
+
+// usage returns the counters by which an overload is explained.
+func (m *Member) usage() overload.Usage {
+	u := overload.MachineUsage()
+	if p := m.view.Load().primary(); p != nil {
+		u.CommitWait = p.Stats().Stalled
+	}
+	return u
+}
+
+func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	m.flood.Work()
 	if v := m.view.Load(); !v.awake {
 		m.heed(v)
@@ -115,11 +133,11 @@ func (r *run) redirect(req *exchange.Request) *exchange.Refused {
 }
 
 // serveAsPrimary tries the reader first for a read, so that it does not wait for other
-// clients' writes to commit. The primary's own container takes whatever that refuses.
+// clients' writes to commit. The primary's own container takes what that refuses, unless it is overloaded.
 func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
 	if !req.Write {
-		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil {
-			return answer, nil
+		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil || exchange.IsOverloaded(err) {
+			return answer, err
 		}
 	}
 	return p.Serve(ctx, req)

@@ -164,6 +164,9 @@ func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 	return status.CommitTime, status.Committing
 }
 
+// SlowestWrite returns about how long the slowest of the app's recent writes took.
+func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite }
+
 // Drain holds new writes, and returns once those under way have finished and
 // their cut is proposed. No cut follows it, so the log can come to rest even if
 // the app does not. Whether or not Drain succeeds, the caller must call resume
@@ -201,6 +204,10 @@ type Stats struct {
 	LedgerBytes                int64
 	// Writes counts the write requests that have ended, and whose effects have been cut.
 	Writes uint64
+	// Queued counts the requests that wait for their turn. Stalled is the time for which
+	// no write was admitted, because too many were uncommitted.
+	Queued  int
+	Stalled time.Duration
 }
 
 // Stats returns the Primary's present figures.
@@ -210,6 +217,8 @@ func (p *Primary) Stats() Stats {
 		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
 		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(),
 	}
+	status := p.status()
+	s.Queued, s.Stalled = status.Waiting, status.StalledFor
 	s.Healthy, s.AppFailures, s.AppError = p.app.health()
 	return s
 }

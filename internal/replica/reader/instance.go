@@ -194,6 +194,7 @@ func (r *Reader) install(in *instance, took time.Duration) {
 		r.retire(old)
 	}
 	r.current, r.starting = in, nil
+	r.gate.update(r.gate.controller.ExpectBacklog)
 	r.admitWaiters(now)
 	r.wakeSupervisor()
 }

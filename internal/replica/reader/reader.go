@@ -104,6 +104,7 @@ type Reader struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wake       chan struct{}
+	gate       *gate
 
 	mu        sync.Mutex
 	committed id.Version
@@ -129,6 +130,7 @@ func New(cfg Config) *Reader {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: new(tamper.Findings), reported: make(map[string]time.Time)}
+	r.gate = newGate(spec.Default().Limits.RequestTimeout)
 	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.supervise)

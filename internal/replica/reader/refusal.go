@@ -59,6 +59,12 @@ func (r *Reader) refuseTurn(atLeast id.Version) error {
 	})
 }
 
+func (r *Reader) refuseOverloaded() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.refuse(RefusedBusy, &exchange.Refused{Code: exchange.Overloaded, Reason: "the reader at this site has more reads than it can serve"})
+}
+
 // refuseAnswer counts and explains a read whose turn gave no answer that may be used.
 func (r *Reader) refuseAnswer(cause error) error {
 	r.mu.Lock()

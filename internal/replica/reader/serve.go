@@ -53,17 +53,17 @@ func (d *demand) add(version id.Version) {
 // Serve answers a read from a version no older than atLeast, and sets the answer's Version
 // and its times in queue and app. It waits for a turn for at most req.MaxWait, or a little
 // longer at a live reader, and not at all if it expects that to be too little. Its error is
-// always an [*exchange.Refused], and a copy elsewhere may do better.
+// always an [*exchange.Refused], and a copy elsewhere may do better. But if there are more reads
+// than the container can answer, they queue as at a primary, and the excess is refused as
+// [exchange.Overloaded]. Those must not go elsewhere, or the overload would spread.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	arrived := time.Now()
-	rd, w := r.enqueue(arrived, req, atLeast)
-	if w != nil {
-		rd = r.await(ctx, w, req.MaxWait)
-	}
-	if rd == nil {
-		return nil, r.refuseTurn(atLeast)
+	rd, t, err := r.admit(ctx, req, atLeast)
+	if err != nil {
+		return nil, err
 	}
 	answer, err := rd.in.app.Do(req)
+	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
 	verdict := rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived))
 	if r.finish(rd, err, verdict); err != nil || verdict != nil {
@@ -75,6 +75,43 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	answer.Version = rd.version
 	answer.Timing = exchange.Timing{Queue: rd.began.Sub(arrived), App: time.Since(rd.began)}
 	return answer, nil
+}
+
+// admit returns a read's turn in a container and its place beyond the gate, or a refusal. It holds no
+// turn while it waits at the gate, which would keep the container from advancing. Unless others
+// are queueing, it holds no place while it waits for its version either.
+func (r *Reader) admit(ctx context.Context, req *exchange.Request, atLeast id.Version) (rd *read, t *ticket, err error) {
+	if !r.gate.hasQueue() {
+		if rd = r.turn(ctx, req, atLeast); rd == nil {
+			return nil, nil, r.refuseTurn(atLeast)
+		}
+	}
+	if t = r.gate.enqueue(); rd != nil && len(t.Request) == 0 {
+		r.giveBack(rd)
+		rd = nil
+	}
+	if !r.gate.await(ctx, t) {
+		if rd != nil {
+			r.giveBack(rd)
+		}
+		return nil, nil, r.refuseOverloaded()
+	}
+	if rd == nil {
+		if rd = r.turn(ctx, req, atLeast); rd == nil {
+			r.gate.leave(t, false)
+			return nil, nil, r.refuseTurn(atLeast)
+		}
+	}
+	return rd, t, nil
+}
+
+// turn returns a read's turn, or nil if it gets none in time.
+func (r *Reader) turn(ctx context.Context, req *exchange.Request, atLeast id.Version) *read {
+	rd, w := r.enqueue(time.Now(), req, atLeast)
+	if w != nil {
+		return r.await(ctx, w, req.MaxWait)
+	}
+	return rd
 }
 
 // enqueue gives a request its turn, or a place in the queue, or neither.
@@ -159,6 +196,7 @@ func (r *Reader) finish(rd *read, appErr, verdict error) {
 	defer r.mu.Unlock()
 	in, now := rd.in, time.Now()
 	delete(in.reads, rd)
+	defer r.afterTurn(now, in)
 	r.schedule.noteRead(now.Sub(rd.began))
 	switch {
 	case verdict != nil && !errors.Is(verdict, tamper.ErrUndecided):
@@ -169,6 +207,17 @@ func (r *Reader) finish(rd *read, appErr, verdict error) {
 		r.stats.Served++
 		in.answers++
 	}
+}
+
+// giveBack ends a turn that was not used.
+func (r *Reader) giveBack(rd *read) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(rd.in.reads, rd)
+	r.afterTurn(time.Now(), rd.in)
+}
+
+func (r *Reader) afterTurn(now time.Time, in *instance) {
 	if in == r.current {
 		r.admitWaiters(now)
 	}

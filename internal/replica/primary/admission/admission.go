@@ -8,7 +8,7 @@
 //
 // Is the queue a backlog or an overload? A backlog shrinks while the app works, and
 // its requests may wait for up to [MaxWait]. An overload does not, and then no request
-// waits for longer than [TargetWait], so that those which are served still have clients.
+// waits for longer than [OverloadWait], so that those which are served still have clients.
 // See trend.go.
 //
 // The package is pure: it reads no clock and starts no goroutine. Times are on any monotonic clock.
@@ -26,8 +26,11 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// MaxWait is how long a request may wait in a backlog. It must outlast a failover's.
 	MaxWait = 10 * time.Second
-	// TargetWait is how long it may wait in an overload. It must be well below any client's patience.
-	TargetWait = 100 * time.Millisecond
+	// In an overload, newcomers are refused while the oldest request has waited for more than targetWait,
+	// in a share that grows with its wait. None waits for longer than OverloadWait, which must be
+	// below most clients' patience.
+	targetWait   = 50 * time.Millisecond
+	OverloadWait = 250 * time.Millisecond
 	// MaxWaiting bounds the queue.
 	MaxWaiting = 32 << 10
 )
@@ -49,6 +52,8 @@ type Controller[T any] struct {
 	serial  uint64
 	limit   limit[T]
 	trend   trend
+	// refusalsDue adds up the share of each newcomer that is to be refused.
+	refusalsDue float64
 }
 
 // New returns a controller for an app that must answer each request within deadline.
@@ -56,16 +61,29 @@ func New[T any](deadline time.Duration) *Controller[T] {
 	return &Controller[T]{limit: newLimit[T](deadline)}
 }
 
-// Enqueue adds a request, and reports whether there was room.
+// Enqueue adds a request, and reports false if it is refused instead.
 func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
-	if len(c.waiting) >= MaxWaiting {
+	if len(c.waiting) >= MaxWaiting || c.refusesEarly(now) {
 		c.trend.refused++
 		return false
 	}
 	c.serial++
 	t.serial, c.newest = c.serial, t
 	heap.Push(&c.waiting, t)
+	return true
+}
+
+// refusesEarly spreads refusals evenly, which tells gateways to slow down before the queue is too long.
+func (c *Controller[T]) refusesEarly(now time.Duration) bool {
+	if !c.trend.overloaded || len(c.waiting) == 0 {
+		return false
+	}
+	c.refusalsDue += max(float64(now-c.waiting[0].Arrived-targetWait), 0) / float64(2*OverloadWait)
+	if c.refusalsDue < 1 {
+		return false
+	}
+	c.refusalsDue = min(c.refusalsDue-1, 1)
 	return true
 }
 
@@ -118,7 +136,7 @@ func (c *Controller[T]) NextAt(open bool) time.Duration {
 
 func (c *Controller[T]) refusalAt() time.Duration {
 	if c.trend.overloaded {
-		return c.waiting[0].Arrived + TargetWait
+		return c.waiting[0].Arrived + OverloadWait
 	}
 	return c.waiting[0].Arrived + MaxWait
 }

@@ -65,6 +65,9 @@ type cutter struct {
 	firstAnswer, idleUntil, finishedAt time.Duration
 	sampled                            bool
 
+	// slowest is the time in the app of a write that was answered at slowestAt.
+	slowest, slowestAt time.Duration
+
 	hasReaders bool
 	// overlapSince is when the present run of unquiet cuts began, or zero.
 	overlapSince, pausedUntil, nextPause time.Duration
@@ -191,10 +194,18 @@ func (p *Pipeline) beganWrite(now time.Duration) {
 func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 	record.Fingerprint = a.Fingerprint
 	p.results, a.recordedIn = append(p.results, Record{a.Key, record}), cmp.Or(a.recordedIn, p.next)
+	if took := now - a.ticket.AdmittedAt; record.State != ledger.Running && took >= p.slowestWrite(now) {
+		p.slowest, p.slowestAt = took, now
+	}
 	if p.finishedAt = now; !p.sampled {
 		p.firstAnswer += (min(now-p.idleUntil, 2*patience) - p.firstAnswer) / 4
 		p.sampled = true
 	}
+}
+
+// slowestWrite returns the longest time that a recent write has taken, which halves with every minute of its age.
+func (p *Pipeline) slowestWrite(now time.Duration) time.Duration {
+	return p.slowest >> ((now - p.slowestAt) / time.Minute)
 }
 
 func (p *Pipeline) takeResults(kind TaskKind) Task {
@@ -249,7 +260,7 @@ type Sealing struct {
 func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c := p.sealing
 	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes
-	p.phase, p.sealing = stalled, nil
+	p.phase, p.sealing, p.stalledAt = stalled, nil, now
 	p.pending, p.writtenBytes = append(p.pending, c), p.writtenBytes+c.writtenBytes
 	if s.Ships {
 		p.unshipped++

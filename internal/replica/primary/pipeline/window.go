@@ -35,6 +35,8 @@ type window struct {
 	// recentBytes is the size of the committed entries, each fading with its age at recentAt.
 	recentBytes float64
 	recentAt    time.Duration
+	// stalledAt is when the last cut was sealed, and stalledFor adds up the stalls that have ended.
+	stalledAt, stalledFor time.Duration
 }
 
 // Reserve reports whether an entry of that size may be proposed now, and if so counts it.
@@ -71,7 +73,7 @@ func (p *Pipeline) progress(now time.Duration) {
 		p.release(c)
 	}
 	if p.phase == stalled && p.withinBounds(now) {
-		p.phase, p.openedAt = open, now
+		p.phase, p.openedAt, p.stalledFor = open, now, p.stalledFor+now-p.stalledAt
 		p.Tick(now)
 	}
 }
@@ -89,17 +91,22 @@ type Status struct {
 	Committing bool
 	CommitTime time.Duration
 	// Stalled says that the gate is shut until the encoder or the quorum has caught up.
-	Stalled bool
+	// StalledFor is for how long it has been so, in all.
+	Stalled      bool
+	StalledFor   time.Duration
+	SlowestWrite time.Duration
 	// Waiting counts the queued requests.
-	Waiting    int
-	Overloaded bool
+	Waiting int
 }
 
 // Status returns the pipeline's present state.
 func (p *Pipeline) Status(now time.Duration) Status {
-	return Status{
-		Committed: p.committed, Committing: len(p.pending) > 0, CommitTime: p.commitTime,
-		Waiting: p.writes.Waiting() + p.reads.Waiting(), Stalled: p.phase == stalled,
-		Overloaded: p.writes.Overloaded(now) || p.reads.Overloaded(now),
+	s := Status{
+		Committed: p.committed, Committing: len(p.pending) > 0, CommitTime: p.commitTime, SlowestWrite: p.slowestWrite(now),
+		Stalled: p.phase == stalled, StalledFor: p.stalledFor, Waiting: p.writes.Waiting() + p.reads.Waiting(),
 	}
+	if s.Stalled {
+		s.StalledFor += now - p.stalledAt
+	}
+	return s
 }

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// crowd counts what became of the writes that were sent to a primary with room for 1,000 a second.
+type crowd struct {
+	*world
+	running, forwarded, answered, counted atomic.Int64
+	retryAfter                            sync.Map
+}
+
+func newCrowd(t *testing.T) *crowd {
+	const room, takes = 50, 50 * time.Millisecond
+	c := new(crowd)
+	c.world = newWorld(t, func(cfg *Config) {
+		cfg.Observe = func(o Observation) {
+			if o.Answered {
+				c.counted.Add(1)
+			}
+		}
+	})
+	c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		c.forwarded.Add(1)
+		if c.running.Add(1) > room {
+			c.running.Add(-1)
+			<-time.After(takes)
+			return nil, &exchange.Refused{Code: exchange.Overloaded}
+		}
+		defer c.running.Add(-1)
+		<-time.After(takes)
+		return primaryAt("a", 1)(ctx, req)
+	})
+	return c
+}
+
+func (c *crowd) offer(perSecond int, length time.Duration) (sent, forwarded, answered int64) {
+	var clients sync.WaitGroup
+	for began := time.Now(); time.Since(began) < length; <-time.After(time.Second / time.Duration(perSecond)) {
+		sent++
+		clients.Go(func() {
+			if resp := c.do(request(http.MethodPost, "/", "")); resp.StatusCode == http.StatusOK {
+				c.answered.Add(1)
+			} else {
+				c.retryAfter.Store(resp.Header.Get("Retry-After"), true)
+			}
+		})
+	}
+	clients.Wait()
+	return sent, c.forwarded.Swap(0), c.answered.Swap(0)
+}
+
+func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		sent, forwarded, answered := c.offer(3000, 3*time.Second)
+		if answered < 2900 || forwarded > answered*5/4 || c.counted.Load() != answered {
+			t.Errorf("of %d writes, %d were forwarded, %d answered and %d counted", sent, forwarded, answered, c.counted.Load())
+		}
+		for _, seconds := range []string{"1", "2", "3"} {
+			if _, ok := c.retryAfter.Load(seconds); !ok {
+				t.Errorf("no client was told to retry after %s s", seconds)
+			}
+		}
+		if sent, _, answered := c.offer(800, time.Second); answered != sent {
+			t.Errorf("afterwards %d of %d were answered", answered, sent)
+		}
+	})
+}
+
+func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := newWorld(t), time.Now()
+		client, hangUp := context.WithTimeout(t.Context(), time.Second)
+		defer hangUp()
+		w.set("a", func(ctx context.Context, _ *exchange.Request) (*exchange.Answer, error) {
+			<-ctx.Done()
+			return nil, &exchange.Refused{Code: exchange.Overloaded}
+		})
+		w.do(request(http.MethodPost, "/", "").WithContext(client))
+		if took := time.Since(began); took != time.Second+hangUpGrace || w.path() != "a" {
+			t.Errorf("the write was given up after %v", took)
+		}
+		if w.tenants["shop"].writes.window != 0 {
+			t.Error("a client that left was taken for an overload")
+		}
+	})
+}
+
+func TestAnOverloadedCopysReadsDoNotGoToThePrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.svc.Spec.Readers = spec.ReadersLive
+		w.rtt["a"], w.rtt["c"] = time.Second, 2*time.Second
+		w.set("a", primaryAt("a", 1))
+		w.set("b", inTurn(failing(&exchange.Refused{Code: exchange.Overloaded}), primaryAt("b", 1)))
+		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusServiceUnavailable, exchange.Overloaded)
+		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusOK, "")
+		if got := w.path(); got != "b b" {
+			t.Errorf("the reads went to %q", got)
+		}
+	})
+}

@@ -1,0 +1,31 @@
+package overload
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// MachineUsage reads the kernel's counters. Those that it lacks stay zero.
+func MachineUsage() (u Usage) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return u
+	}
+	var allowed unix.CPUSet
+	if stat, err := proc.Stat(); err == nil && unix.SchedGetaffinity(unix.Getpid(), &allowed) == nil {
+		for number, cpu := range stat.CPU {
+			if allowed.IsSet(int(number)) {
+				u.CPUBusy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal)
+				u.CPUIdle += seconds(cpu.Idle + cpu.Iowait)
+			}
+		}
+	}
+	if pressure, err := proc.PSIStatsForResource("io"); err == nil && pressure.Some != nil {
+		u.DiskWait = time.Duration(pressure.Some.Total) * time.Microsecond
+	}
+	return u
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
