@@ -4,7 +4,7 @@
 
 Package `replica` decides who may serve, and was one object under nine names. Its types pointed at each other, so that
 code reached its host through four parents. It had 14 mutexes in no written order, three `TryLock`s, and 127 lines of tests.
-Six entries in [bugs.md](bugs.md) are races between those types, and most were found by reading. The simulation could
+Several entries in [bugs.md](bugs.md) are races between those types, found only by reading. The simulation could
 not run it, so it ran an imitation, and the real thing was tested only by clusters whose failures do not replay.
 
 ## The design
@@ -40,7 +40,7 @@ The guess was that it would shrink, and that was wrong. A part that cannot reach
 
 ## Testing it
 
-**Scripts** in `lifecycle_test.go` take each machine through one story. They found the only bug of the rewrite: a command was read from its
+**Scripts** in `lifecycle_test.go` take each machine through one story. They found the one bug that the rewrite is known to have had: a command was read from its
 queue in the same statement that deleted it, so no handover ever got its turn.
 
 **The simulation** runs both machines, `follow.RollBack` and `reconcile.Surveyor`, with every action delayed at random. It ticks ten times as fast
@@ -48,7 +48,7 @@ as production, and 300 seeds suspended a copy 3,193 times. Five bugs are planted
 found within seconds. A leader that outlives its term was found by only 3 seeds of 300, until the simulation made containers slow to die.
 
 **`test/inprocess`** runs three or four real hosts, gateways and meshes under `testing/synctest`, with the real load generator and checker. A run meets nine faults, each
-during a move or a deploy, and takes about three seconds of CPU. It covers the goroutines that the simulation replaces. To see what it can find, bugs were planted in
+just after a move or a deploy has begun, and takes about three seconds of CPU. It covers the goroutines that the simulation replaces. To see what it can find, bugs were planted in
 those by hand, for 12 seeds each:
 
 | Planted | Runs that failed |
