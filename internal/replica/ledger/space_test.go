@@ -69,3 +69,36 @@ func TestARestoredLedgerHoldsNoOtherFiles(t *testing.T) {
 		}
 	}
 }
+
+// A table counts in full from when it is begun, while a client is charged only for its keys.
+func TestTablesThatOneClientLeavesEmptyShutNobodyOut(t *testing.T) {
+	for budget := int64(2 << 20); budget <= 4<<20; budget += 1 << 20 {
+		for wasted := range filesPerLifetime + 1 {
+			t.Run(fmt.Sprint(budget, "/", wasted), func(t *testing.T) { wasteTables(t, budget, wasted) })
+		}
+	}
+}
+
+func wasteTables(t *testing.T, budget int64, count int) {
+	r, keys := newRig(t, budget), 0
+	put := func(client string) {
+		keys++
+		r.must(r.Put(Key{Text: fmt.Sprint(keys), Client: client}, Record{State: AnswerGone}))
+	}
+	for range count {
+		for before := r.Bytes(); r.Admits("attacker") && r.Bytes()-before < budget/16; {
+			before = r.Bytes()
+			put("attacker")
+		}
+		r.pass(r.options.KeepKeys / filesPerLifetime)
+	}
+	for r.Admits("attacker") {
+		put("attacker")
+	}
+	for i := range 1000 {
+		if !r.Admits("neighbour") {
+			t.Fatalf("the neighbour's write %d is refused", i)
+		}
+		put("neighbour")
+	}
+}

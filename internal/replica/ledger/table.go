@@ -137,7 +137,8 @@ func (l *Ledger) nextTableBytes(tables series) int64 {
 	if !last.closed {
 		size = 3 * last.size
 	}
-	// One table must not spend the whole budget while it is still empty.
-	size = max(minTableBytes, min(size, maxTableBytes, l.options.BudgetBytes/8))
+	// A table must not spend the whole budget, or all that is left of it, while it is still empty.
+	freeBytes := l.options.BudgetBytes - l.header.keyBytes()
+	size = max(minTableBytes, min(size, maxTableBytes, l.options.BudgetBytes/8, freeBytes/2))
 	return size - size%volume.BlockSize
 }
