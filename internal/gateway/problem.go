@@ -78,7 +78,7 @@ func settled(code exchange.Code, key string) *problem {
 
 func lookupProblem(host string, err error) *problem {
 	if errors.Is(err, ErrUnknownService) {
-		return newProblem(http.StatusNotFound, codeUnknownService, fmt.Sprintf("No service answers to the host %q.", host))
+		return newProblem(http.StatusNotFound, codeUnknownService, fmt.Sprintf("No service answers to the host %.255q.", host))
 	}
 	return refusal(codeUnavailable, fmt.Sprintf("The service cannot take requests yet: %v.", err))
 }
