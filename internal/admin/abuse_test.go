@@ -1,15 +1,21 @@
 package admin_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -53,14 +59,14 @@ func TestATenantCannotFillTheCatalog(t *testing.T) {
 }
 
 // stall starts a call at the first node whose body never ends, and sends its answer to answers.
-func (f fixture) stall(http2 bool, token, path string, answers chan<- string) {
+func (f fixture) stall(overHTTP2 bool, token, path string, answers chan<- string) {
 	body := io.MultiReader(strings.NewReader("{"), readerFunc(func([]byte) (int, error) {
 		<-f.t.Context().Done()
 		return 0, io.EOF
 	}))
 	request := testkit.Must(http.NewRequestWithContext(context.Background(), "POST", "https://"+f.Config.Endpoints[0].Address+path, body))
 	request.Header.Set("Authorization", "Bearer "+token)
-	transport := &http.Transport{TLSClientConfig: f.Config.TLS(), ForceAttemptHTTP2: http2}
+	transport := &http.Transport{TLSClientConfig: f.Config.TLS(), ForceAttemptHTTP2: overHTTP2}
 	f.t.Cleanup(transport.CloseIdleConnections)
 	go func() {
 		response, err := transport.RoundTrip(request)
@@ -97,6 +103,73 @@ func TestAStrangersStalledCallsAreEnded(t *testing.T) {
 	f.mustDeploy("a")
 	wantAnswers(t, enrolments, cap(enrolments), "too slowly")
 	wantAnswers(t, others, cap(others), "")
+}
+
+// strangerAt returns a client at one of the loopback's addresses, which takes one byte of each answer.
+func (f fixture) strangerAt(last byte) *http.Transport {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, last)}}
+	transport := &http.Transport{
+		DialContext: dialer.DialContext, TLSClientConfig: f.Config.TLS(), ForceAttemptHTTP2: true,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1},
+	}
+	f.t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+// Every command begins with a call that has no token, to learn of revocations.
+func TestStrangersCannotKeepACommandFromStarting(t *testing.T) {
+	f := start(t)
+	f.Config.Endpoints = f.Config.Endpoints[:1]
+	var strangers sync.WaitGroup
+	for i, calls := range []int{850, 200, 50, 20, 10, 10, 10} { // each a little more than its share
+		stranger := f.strangerAt(byte(100 + i))
+		for range 5 {
+			strangers.Go(func() {
+				for range calls / 5 {
+					request := testkit.Must(http.NewRequestWithContext(t.Context(), "GET", "https://"+f.Config.Endpoints[0].Address+"/nowhere", nil))
+					if response, err := stranger.RoundTrip(request); err == nil {
+						t.Cleanup(func() { _ = response.Body.Close() })
+					}
+				}
+			})
+		}
+		strangers.Wait()
+	}
+	client := admin.NewClient(f.Config)
+	defer client.Close()
+	_, err := client.List(t.Context())
+	check(t, err)
+}
+
+// Go's own client would stop sending at the refusal's head, so this one writes frames.
+func TestAStrangerWhoTakesNoAnswerGetsNoBodyBuffered(t *testing.T) {
+	f := start(t)
+	config := f.Config.TLS()
+	config.NextProtos = []string{http2.NextProtoTLS}
+	conn := testkit.Must(tls.Dial("tcp", f.Config.Endpoints[0].Address, config))
+	defer conn.Close()
+	testkit.Must(io.WriteString(conn, http2.ClientPreface))
+	frames := http2.NewFramer(conn, conn)
+	await := func(kind http2.FrameType) {
+		for testkit.Must(frames.ReadFrame()).Header().Type != kind { //nolint:revive // the other frames do not matter
+		}
+	}
+	var head bytes.Buffer
+	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":authority", "a"}, {":path", "/v1/deploys"}} {
+		check(t, hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
+	}
+	check(t, frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	check(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndHeaders: true}))
+	await(http2.FrameHeaders)
+	before, chunk := testkit.LiveBytes(), make([]byte, 16<<10)
+	for range 1000 {
+		check(t, frames.WriteData(1, false, chunk))
+	}
+	check(t, frames.WritePing(false, [8]byte{}))
+	await(http2.FramePing)
+	if grown := testkit.LiveBytes() - before; grown > 8<<20 {
+		t.Errorf("the node holds %d bytes more", grown)
+	}
 }
 
 func TestAStolenTokensStalledCallsLockNobodyOutAndEndWithIt(t *testing.T) {

@@ -78,6 +78,7 @@ type Server struct {
 	mux  *http.ServeMux
 
 	strangers *fair.Pool
+	excess    *fair.Lobby
 	shares    shares
 
 	mu        sync.Mutex
@@ -88,7 +89,8 @@ type Server struct {
 
 // NewServer returns a server, which at once answers its peers.
 func NewServer(config Config) *Server {
-	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool), strangers: fair.NewPool(maxStrangersCalls)}
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool)}
+	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewLobby(maxExcessCalls)
 	s.handlePeers()
 	for pattern, route := range s.routes() {
 		s.mux.Handle(pattern, s.guard(route))

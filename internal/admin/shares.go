@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -19,6 +20,9 @@ import (
 const (
 	// maxStrangersCalls is for all callers without a valid token, shared fairly by address.
 	maxStrangersCalls = 1024
+	// maxExcessCalls more are let in beyond their share, each until that many later ones are running.
+	// Every command begins with a call without a token, so strangers must not be able to shut those out.
+	maxExcessCalls = 256
 	// Calls are counted by token, so that a stolen one cannot keep its tenant from
 	// revoking it. A call with a body can hold a connection's whole receive buffer.
 	maxTokenCalls, maxTokenBodies = 64, 16
@@ -35,10 +39,15 @@ const (
 // serveStranger serves a call that has no valid token.
 func (s *Server) serveStranger(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 	client := exchange.ClientAt(r.RemoteAddr)
-	if !s.strangers.Take(client, 1) {
-		panic(http.ErrAbortHandler) // even writing a refusal could keep us waiting
+	if s.strangers.Take(client, 1) {
+		defer s.strangers.Give(client, 1)
+	} else {
+		defer s.excess.Enter(func() {
+			// Either fails only if the connection has already.
+			control, past := http.NewResponseController(w), time.Unix(1, 0)
+			_ = errors.Join(control.SetReadDeadline(past), control.SetWriteDeadline(past))
+		})()
 	}
-	defer s.strangers.Give(client, 1)
 	watch(w, r, handler, strangersPatience)
 }
 

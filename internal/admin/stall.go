@@ -53,6 +53,9 @@ func watch(w http.ResponseWriter, r *http.Request, handler http.Handler, p patie
 		_ = body.Close() // or it could fill the stream's buffer for as long as the call lasts
 	}
 	handler.ServeHTTP(out, r)
+	if r.ProtoMajor > 1 {
+		_ = body.Close() // or it could fill the buffer while the answer is not taken
+	}
 	// The server would do both next, with no limit on the time.
 	_ = errors.Join(out.FlushError(), body.Close())
 }
