@@ -30,6 +30,8 @@ var (
 	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
+
+	errNoHead = errors.New("read the head of the app's answer")
 )
 
 const (
@@ -84,7 +86,7 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 		go func() { sent <- cn.send(req, last) }()
 	}
 	answer, reusable, err := c.receive(cn, req)
-	if err == nil && cn.hadBody && !reusable && failedToParse(answer) {
+	if cn.hadBody && lostItsPlace(answer, reusable, err) {
 		c.misreadsBodies.Store(true)
 	}
 	select {
@@ -129,7 +131,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	var resp *http.Response
 	for resp == nil || resp.StatusCode < http.StatusOK { // informational answers precede the real one
 		if resp, err = http.ReadResponse(cn.r, &http.Request{Method: req.Method}); err != nil {
-			return nil, false, fmt.Errorf("read the app's answer: %w", err)
+			return nil, false, fmt.Errorf("%w: %w", errNoHead, err)
 		}
 	}
 	cn.limit.N = 1<<63 - 1

@@ -2,7 +2,9 @@ package app
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
+	"os"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 )
@@ -28,9 +30,10 @@ func (c *client) mustBeLast(req *exchange.Request) bool {
 }
 
 // resemblesRequest reports whether a lenient parser could find a request line in a
-// body. Each names its protocol, except in HTTP/0.9, whose only method is GET.
+// body, of which the app may have read any part. Each names its protocol, except in
+// HTTP/0.9, whose only method is GET.
 func resemblesRequest(body []byte) bool {
-	if bytes.HasPrefix(bytes.TrimLeftFunc(body, func(r rune) bool { return r <= ' ' || r > '~' }), []byte(http.MethodGet)) {
+	if bytes.Contains(body, []byte(http.MethodGet)) {
 		return true
 	}
 	protocol := []byte("HTTP")
@@ -54,6 +57,15 @@ func leavesInStep(req *exchange.Request, answer *exchange.Answer) bool {
 	}
 	// An app that refused a request without reading its body may be about to hang up.
 	return answer.Status < http.StatusBadRequest || req.Body.Len() == 0
+}
+
+// lostItsPlace reports whether an exchange ended as it would if the app had taken an earlier
+// body for the start of the request. Python then hangs up, with no head or no answer at all.
+func lostItsPlace(answer *exchange.Answer, reusable bool, err error) bool {
+	if err != nil {
+		return errors.Is(err, errNoHead) && !errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	return !reusable && failedToParse(answer)
 }
 
 // failedToParse reports whether an answer may come from the app's HTTP parser.
