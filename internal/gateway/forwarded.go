@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Proxies are the networks of the operator's load balancers. Only they are
@@ -31,13 +32,13 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 	sender := senderOf(r)
 	trusted := p.include(sender)
 	for name := range h {
-		// CGI and its heirs make no difference between a hyphen and an underscore.
-		alias := strings.Contains(name, "_")
-		plain := name
+		plain := strings.Map(asInCGI, name)
+		alias := plain != name
 		if alias {
-			plain = http.CanonicalHeaderKey(strings.ReplaceAll(name, "_", "-"))
+			plain = http.CanonicalHeaderKey(plain)
 		}
-		if isReserved(plain) || isFromProxy(plain) && (alias || !trusted) || alias && isInterpreted(plain) {
+		// Under CGI a Proxy field becomes HTTP_PROXY, which redirects the app's own calls.
+		if isReserved(plain) || plain == "Proxy" || isFromProxy(plain) && (alias || !trusted) || alias && isInterpreted(plain) {
 			delete(h, name)
 		}
 	}
@@ -50,6 +51,14 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 	} else {
 		h["X-Forwarded-Proto"] = []string{"http"}
 	}
+}
+
+// asInCGI makes a hyphen of all punctuation, which CGI and its heirs do not tell apart.
+func asInCGI(r rune) rune {
+	if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		return r
+	}
+	return '-'
 }
 
 // chain returns the addresses from the client's to the sender's. It believes each

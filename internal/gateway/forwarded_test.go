@@ -21,6 +21,7 @@ func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 			"X-Forwarded-For", "10.9.9.9, 1.1.1.1, 203.0.113.9:4711", "X-Forwarded-For", "10.0.0.2", "X-Forwarded-Proto", "https",
 			"Forwarded", "for=1.1.1.1", "X-Forwarded-Port", "443", "X-Real-IP", "1.1.1.1", "X-Forwarded-Host", "evil.example",
 			"X_Forwarded_Host", "evil.example", "X-Forwarded_For", "1.1.1.1", "Idempotency_Key", "other", "Transfer_Encoding", "chunked",
+			"X.Forwarded.For", "1.1.1.1", "X~Real~IP", "1.1.1.1", "Driftwell.Primary", "mars", "Proxy", "evil.example",
 			"Driftwell-Primary", "mars", "Driftwell_Served_By", "mars", headerSession, w.token(2, 1), "X_Own", "kept")
 		r.RemoteAddr, w.attempts = sender, nil
 		resp := w.do(r)

@@ -3,10 +3,12 @@ package spec
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"net"
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,25 +60,47 @@ func (s Spec) Router() (*Router, error) {
 
 // Route classifies a request by its method, host and path.
 //
-// Apps disagree on what "/a/../b", "//b" and "/a%2Fb" name. A write taken for a
-// read could be lost, so such a request is a read only if it is one both as it
-// was sent and when decoded and cleaned. Some also take the "a" in "//a/b" for a host.
+// A write taken for a read could be lost, so a request is a read only if it is one
+// both as it was sent and in each of its [otherReadings].
 func (r *Router) Route(req *http.Request) Route {
 	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
 	route := r.match(req.Method, host, sent)
 	if route.Write {
 		return route
 	}
-	cleaned := url.URL{Path: cleanPath(req.URL.Path)}
-	if other := cleaned.EscapedPath(); other != sent && r.match(req.Method, host, other).Write {
-		return r.fallback
-	}
-	if rest, ok := strings.CutPrefix(sent, "//"); ok {
-		if _, below, _ := strings.Cut(rest, "/"); r.match(req.Method, host, cleanPath("/"+below)).Write {
+	for reading := range otherReadings(req.URL.Path) {
+		cleaned := url.URL{Path: cleanPath(reading)}
+		if other := cleaned.EscapedPath(); other != sent && r.match(req.Method, host, other).Write {
 			return r.fallback
 		}
 	}
 	return route
+}
+
+var pathParameters = regexp.MustCompile(`;[^/]*`)
+
+// otherReadings yields what apps may take a decoded path to mean, before it is cleaned.
+// Some take a backslash for a slash, the "a" in "//a/b" for a host, or drop the ";c" of "/b;c".
+func otherReadings(decoded string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		readings := append(make([]string, 0, 3), decoded)
+		if strings.Contains(decoded, `\`) {
+			readings = append(readings, strings.ReplaceAll(decoded, `\`, "/"))
+		}
+		if strings.Contains(decoded, ";") {
+			readings = append(readings, pathParameters.ReplaceAllString(decoded, ""))
+		}
+		for _, reading := range readings {
+			if !yield(reading) {
+				return
+			}
+			if strings.HasPrefix(reading, "//") {
+				if _, below, _ := strings.Cut(strings.TrimLeft(reading, "/"), "/"); !yield("/" + below) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (r *Router) match(method, host, escapedPath string) Route {

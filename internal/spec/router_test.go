@@ -41,6 +41,12 @@ writes: [GET /oauth/callback, GET /jobs/]
 		"GET //stalls/../7":             "session",
 		"GET /stalls/../oauth/callback": "write",
 		"GET //other/oauth/callback":    "write",
+		"GET ///other/oauth/callback":   "write",
+		`GET /\other/oauth/callback`:    "write",
+		`GET /stalls\..\jobs\1`:         "write",
+		"GET /oauth/callback;x=1":       "write",
+		"GET /stalls/..;/jobs/1":        "write",
+		"GET /stalls/7;x=1":             "session",
 		"GET /oauth%2Fcallback":         "write",
 		"GET /jobs/../stalls":           "write",
 	} {
