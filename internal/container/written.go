@@ -14,10 +14,11 @@ import (
 
 // These bound the work of one listing, whatever the app has written.
 const (
-	maxListedEntries  = 10_000
-	maxListedDepth    = 32
-	maxSummedBytes    = 32 << 20
-	maxSummedFileHead = 4 << 20
+	maxListedEntries   = 10_000
+	maxListedPathBytes = 1 << 20
+	maxListedDepth     = 32
+	maxSummedBytes     = 32 << 20
+	maxSummedFileHead  = 4 << 20
 )
 
 // Stamp differs between two listings if a file has changed in between.
@@ -36,7 +37,7 @@ func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, erro
 		return nil, err
 	}
 	// The app may swap any name for a link meanwhile, so every path is resolved within the root.
-	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, bytesLeft: maxSummedBytes}
+	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, pathBytesLeft: maxListedPathBytes, bytesLeft: maxSummedBytes}
 	held := raw.Control(func(fd uintptr) { l.root, err = os.OpenRoot(fmt.Sprintf("/proc/self/fd/%d", fd)) })
 	if err = errors.Join(held, err); err != nil {
 		return nil, fmt.Errorf("list the container's files: %w", err)
@@ -46,11 +47,12 @@ func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, erro
 }
 
 type listing struct {
-	root        *os.Root
-	skip        func(path string) bool
-	files       map[string]Stamp
-	entriesLeft int
-	bytesLeft   int64
+	root          *os.Root
+	skip          func(path string) bool
+	files         map[string]Stamp
+	entriesLeft   int
+	pathBytesLeft int
+	bytesLeft     int64
 }
 
 // visit passes over whatever it cannot read, since the app is still changing its files.
@@ -71,7 +73,11 @@ func (l *listing) visit(name string) {
 		entries, _ := file.ReadDir(l.entriesLeft)
 		l.entriesLeft -= len(entries)
 		for _, entry := range entries {
-			if child := path.Join(name, entry.Name()); (entry.IsDir() || entry.Type().IsRegular()) && !l.skip(child) {
+			child := path.Join(name, entry.Name())
+			if l.pathBytesLeft -= len(child); l.pathBytesLeft < 0 {
+				return
+			}
+			if (entry.IsDir() || entry.Type().IsRegular()) && !l.skip(child) {
 				l.visit(child)
 			}
 		}

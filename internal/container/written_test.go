@@ -3,6 +3,8 @@ package container
 import (
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -30,5 +32,21 @@ func TestAListingSeesContentsChangeAndFollowsNoLink(t *testing.T) {
 	first, same, other := list("one"), list("one"), list("two")
 	if len(first) != 1 || first["/db"] != same["/db"] || first["/db"] == other["/db"] {
 		t.Errorf("the listings are %v, %v and %v", first, same, other)
+	}
+}
+
+func TestAListingOfLongPathsTakesLittleMemory(t *testing.T) {
+	dir := t.TempDir()
+	c := &Container{upper: testkit.Must(os.Open(dir))}
+	defer c.upper.Close()
+	deep := filepath.Join(dir, strings.Repeat(strings.Repeat("d", 250)+"/", 14))
+	testkit.Check(t, os.MkdirAll(deep, 0o700))
+	for i := range 2000 {
+		testkit.Check(t, os.WriteFile(filepath.Join(deep, strconv.Itoa(i)), []byte("x"), 0o600))
+	}
+	judgedBytes := 0
+	files := testkit.Must(c.Written(func(path string) bool { judgedBytes += len(path); return false }))
+	if len(files) == 0 || judgedBytes > 2<<20 {
+		t.Errorf("it listed %d files, and went through %d bytes of paths", len(files), judgedBytes)
 	}
 }

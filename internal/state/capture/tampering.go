@@ -15,6 +15,14 @@ const maxRemnantBytes = 3
 // storedVerb describes a change through a shared mapping.
 const storedVerb = "stored through mmap into"
 
+// The log's entries and their paths may take maxLoggedBytes. All later changes are
+// reported as one, under overflowInode, which is never accepted.
+const (
+	maxLoggedBytes, loggedEntryBytes = 16 << 20, 128
+	overflowInode                    = volume.Inode(0)
+	overflowVerb                     = "changed too many files to keep track of, among them"
+)
+
 // A Tampering is what the app on a following mount has done to one file.
 type Tampering struct {
 	// Path is relative to the mount.
@@ -38,12 +46,13 @@ func (t Tampering) String() string {
 
 // tamperLog records every change that the app on a following mount makes.
 type tamperLog struct {
-	mu      sync.Mutex
-	started bool                  // Settle has been called
-	read    map[volume.Inode]bool // the files that were read before that
-	files   map[volume.Inode]*Tampering
-	changed []volume.Inode        // the keys of files that have a change to report, oldest first
-	excused map[volume.Inode]bool // the files whose mapped pages are not watched
+	mu          sync.Mutex
+	started     bool                  // Settle has been called
+	read        map[volume.Inode]bool // the files that were read before that
+	files       map[volume.Inode]*Tampering
+	changed     []volume.Inode        // the keys of files that have a change to report, oldest first
+	excused     map[volume.Inode]bool // the files whose mapped pages are not watched
+	loggedBytes int                   // of all entries ever made
 }
 
 func newTamperLog() *tamperLog {
@@ -93,6 +102,13 @@ func (l *tamperLog) noteRenamed(inode volume.Inode) {
 // record returns the entry of a file, which the caller is about to mark as changed. The caller holds the log's lock.
 func (fs *fileSystem) record(inode volume.Inode) *Tampering {
 	l := fs.tampering
+	if l.loggedBytes > maxLoggedBytes {
+		if l.files[overflowInode] == nil {
+			l.files[overflowInode] = &Tampering{Path: fs.nodes.path(inode), Verb: overflowVerb}
+			l.changed = append(l.changed, overflowInode)
+		}
+		return l.files[overflowInode]
+	}
 	t := l.files[inode]
 	if t == nil {
 		t = new(Tampering)
@@ -100,6 +116,7 @@ func (fs *fileSystem) record(inode volume.Inode) *Tampering {
 	}
 	if t.Verb == "" && !t.Mapped {
 		t.Path = fs.nodes.path(inode)
+		l.loggedBytes += loggedEntryBytes + len(t.Path)
 		l.changed = append(l.changed, inode)
 	}
 	return t
@@ -232,7 +249,9 @@ func (m *Mount) Excuse(path string) {
 func (l *tamperLog) accept(change func(volume.Inode, *Tampering)) {
 	l.changed = slices.DeleteFunc(l.changed, func(inode volume.Inode) bool {
 		t := l.files[inode]
-		change(inode, t)
+		if inode != overflowInode {
+			change(inode, t)
+		}
 		return t.Verb == "" && !t.Mapped
 	})
 }

@@ -3,7 +3,11 @@ package capture
 import (
 	"fmt"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 func (f *follower) tamperings() []Tampering {
@@ -117,4 +121,26 @@ func TestTruncatingAnEmptyFileChangesNotEvenItsTime(t *testing.T) {
 	f.must(call{Op: "open", Path: "lock", Flags: os.O_WRONLY | os.O_TRUNC})
 	f.wantTampering("[]")
 	sameTree(t, "the follower", f.must(call{Op: "tree"}).Tree, committedTree(t, p.volume))
+}
+
+// A file that is made and removed again counts against no quota.
+func TestAReadersChangesTakeBoundedMemoryAndAreStillFound(t *testing.T) {
+	fs := newFileSystem(nil, Options{Follow: true})
+	dir := volume.RootInode
+	for range 15 {
+		fs.nodes.remember(volume.Attr{Inode: dir + 1, Mode: syscall.S_IFDIR}, dir, strings.Repeat("d", 250))
+		dir++
+	}
+	for file := dir + 1; file < 20_000; file++ {
+		fs.nodes.remember(volume.Attr{Inode: file, Mode: syscall.S_IFREG}, dir, "f")
+		fs.noteCreation(file)
+	}
+	keptBytes := 0
+	for _, change := range fs.tampering.list() {
+		keptBytes += len(change.Path)
+	}
+	fs.tampering.accept(func(_ volume.Inode, t *Tampering) { t.Verb = "" }) // as at the end of a start
+	if left := fs.tampering.list(); keptBytes > 20<<20 || len(left) != 1 || left[0].Verb == "" {
+		t.Errorf("the log kept %d bytes of paths, and still reports %d changes", keptBytes, len(left))
+	}
 }
