@@ -27,5 +27,16 @@ Counting the excess against the quota uses the path that already says `ENOSPC` i
 the cluster depend on wall clocks and on a signer being up. Clients ask several nodes first instead, without a token. It costs one round trip
 for each command, and two seconds when most of the endpoints are silent.
 
+**What a second review found.** Each has a test that failed first.
+
+- The call that asks for revocations has no token, so strangers at seven addresses could fill the pool for such calls and stop every command.
+  A fair share by address does not stand up to many addresses. A call past its share now gets in, and ends the oldest such call (`fair.Lobby`).
+- After a handler has returned, the server still waits for its client, and no share counted that. Stalled bodies for an unknown host filled
+  the gateway's listener, HTTP/2 streams with a closed window stayed for ever, and each at the admin port could buffer 16 MiB.
+- Python's `http.server` answers a stray line with no head, or not at all, which the tests' stand-in did not. So the sign that an app misreads
+  bodies was never seen, and a stranger could put others' writes in doubt again and again. The tests now run Python itself.
+- A table of keys counts in full while it is empty, so one client could still fill the ledger by leaving a few empty.
+- The paths in a listing of a container's root, and in the log of a reader's changes, took heap that nobody was charged for.
+
 **Old data.** The new limits are in `spec.Parse`, admission and `Store.PutWithin`, which only new input passes. Stored specs, and images that
 pass between nodes, do not meet them. A rollback or a restore is new input.
