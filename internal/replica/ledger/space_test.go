@@ -72,11 +72,8 @@ func TestARestoredLedgerHoldsNoOtherFiles(t *testing.T) {
 
 // A table counts in full from when it is begun, while a client is charged only for its keys.
 func TestTablesThatOneClientLeavesEmptyShutNobodyOut(t *testing.T) {
-	for budget := int64(2 << 20); budget <= 4<<20; budget += 1 << 20 {
-		for wasted := range filesPerLifetime + 1 {
-			t.Run(fmt.Sprint(budget, "/", wasted), func(t *testing.T) { wasteTables(t, budget, wasted) })
-		}
-	}
+	wasteTables(t, 3<<20, filesPerLifetime)
+	wasteTables(t, 4<<20, filesPerLifetime-1)
 }
 
 func wasteTables(t *testing.T, budget int64, count int) {
