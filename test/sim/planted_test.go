@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -111,11 +112,12 @@ func TestABreachIsFound(t *testing.T) {
 
 // findBreach runs seeds until the checker says what is wanted.
 func findBreach(t *testing.T, config Config, want string) {
-	// Most are found by the first few seeds. The bound only keeps a blind check from hanging.
-	const maxSeeds = 1000
+	// A bug that needs many more seeds than a usual run has would slip through that run.
+	// The seeds are fixed, so a failure means that the simulation has changed.
+	const maxSeeds = 100
 	runs, found := errgroup.WithContext(t.Context())
 	runs.SetLimit(4)
-	first := chooseSeed(t)
+	first := cmp.Or(*firstSeed, 1)
 	for seed := first; seed < first+maxSeeds && found.Err() == nil; seed++ {
 		runs.Go(func() error {
 			config := config
