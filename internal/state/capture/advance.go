@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -268,10 +268,10 @@ func (m *Mount) refreshPages(spans []span) error {
 }
 
 // storeBuffers are small enough to stay in the processor's cache between the volume and the kernel.
-var storeBuffers = sync.Pool{New: func() any { return new([storeChunkBytes]byte) }}
+var storeBuffers = reuse.Stack[[]byte]{New: func() []byte { return make([]byte, storeChunkBytes) }, Max: 4 * refreshWorkers}
 
 func (m *Mount) refreshSpans(spans []span) error {
-	buffer := storeBuffers.Get().(*[storeChunkBytes]byte)
+	buffer := storeBuffers.Take()
 	defer storeBuffers.Put(buffer)
 	for _, s := range spans {
 		if s.drop {

@@ -72,7 +72,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		activity:      newSignal(),
 		tampering:     newTamperLog(),
 		warming:       newWarming(opts.Hot),
-		prefetch:      prefetcher{due: make(chan volume.Inode, 1)},
+		prefetch:      prefetcher{due: make(chan volume.Inode, 1), treeDue: newSignal()},
 		unmounted:     make(chan struct{}),
 	}
 }
@@ -217,6 +217,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	return fs.change(func(now int64) error {
 		update := fs.attrUpdate(in, now)
+		if update.Fields&volume.SetSize != 0 {
+			fs.nodes.touch(inode)
+		}
 		if fs.opts.Follow {
 			fs.noteUpdate(inode, &update)
 		}

@@ -60,6 +60,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 			return err
 		}
 		defer fs.noteCreation(attr.Inode)
+		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
 }

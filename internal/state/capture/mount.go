@@ -136,7 +136,7 @@ func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount
 // start begins the work that a mount does in the background for its app.
 func (m *Mount) start() {
 	m.background.Go(m.probe)
-	m.background.Go(m.prefetchNames)
+	m.background.Go(m.keepPrefetching)
 }
 
 func (m *Mount) serve() (err error) {

@@ -37,7 +37,7 @@ type node struct {
 	name      string       // and under which name
 	displaced bool         // an advance has taken a name from it since
 
-	everOpened bool      // by the app, so the kernel may have pages that the view lacks
+	touched    bool      // opened, truncated or prefetched, so its pages must not be prefetched
 	staleAttrs bool      // it has been closed since the kernel was last told them
 	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
@@ -142,6 +142,14 @@ func (t *nodeTable) path(inode volume.Inode) string {
 	return found
 }
 
+func (t *nodeTable) touch(inode volume.Inode) { t.withNode(inode, func(n *node) { n.touched = true }) }
+
+// untouched reports whether the kernel knows a file, and can have none of its pages from the app.
+func (t *nodeTable) untouched(inode volume.Inode) bool {
+	n, known := t.get(inode)
+	return known && !n.touched
+}
+
 // refresh notes that the kernel is being told a file's attributes. It reports whether
 // they were stale, and where the file was last found.
 func (t *nodeTable) refresh(inode volume.Inode) (dir volume.Inode, wasStale bool) {
@@ -202,7 +210,6 @@ func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {
 	t.handles[t.lastHandle] = &handle{inode: inode, writable: writable}
 	t.update(inode, func(n *node) {
 		n.handles++
-		n.everOpened = true
 		if writable {
 			n.writers++
 		}

@@ -1,8 +1,10 @@
 package capture
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,13 +24,18 @@ const (
 	maxSmallFileBytes = 32 << 10
 	// An open that took slowOpen had to wait for the disk, so the next one gets a goroutine.
 	slowOpen = 500 * time.Microsecond
+	// An app that has opened manySmallFiles keeps its state in them. A primary's mount then
+	// prefetches the names and pages of all the others, as far as maxTreeFiles and maxTreeBytes go.
+	manySmallFiles, maxTreeFiles, maxTreeBytes = 256, 1 << 16, 256 << 20
 )
 
 // prefetcher is the state of prefetching. The kernel accepts entries only as the answer
 // to a listing, so the flusher lists the directory, and is answered from offered.
 type prefetcher struct {
-	due       chan volume.Inode // directories that have earned a batch
-	diskBound atomic.Bool       // the last small file was slow to read
+	due        chan volume.Inode // directories that have earned a batch
+	treeDue    signal
+	smallOpens atomic.Int64 // of files that had to be read
+	diskBound  atomic.Bool  // the last small file was slow to read
 
 	mu      sync.Mutex
 	offered []volume.Entry
@@ -65,8 +72,8 @@ func (fs *fileSystem) noteMiss(dir volume.Inode) {
 	})
 }
 
-// prefetchNames gives the kernel a batch of each directory that is due one, until the mount closes.
-func (m *Mount) prefetchNames() {
+// keepPrefetching does whatever prefetching falls due, until the mount closes.
+func (m *Mount) keepPrefetching() {
 	for {
 		select {
 		case <-m.closing:
@@ -75,6 +82,31 @@ func (m *Mount) prefetchNames() {
 			if batch := m.fs.nextBatch(dir); len(batch) >= minOffered {
 				m.offer(dir, batch)
 			}
+		case <-m.fs.prefetch.treeDue:
+			m.prefetchTree()
+		}
+	}
+}
+
+// prefetchTree goes through the whole tree, breadth first.
+func (m *Mount) prefetchTree() {
+	files, bytes := 0, 0
+	for dirs := []volume.Inode{volume.RootInode}; len(dirs) > 0; dirs = dirs[1:] {
+		entries, _ := m.fs.view.ReadDir(dirs[0], "", maxTreeFiles-files) // a directory that is gone has none
+		for batch := range slices.Chunk(entries, batchEntries) {
+			if m.fs.err() != nil || bytes >= maxTreeBytes {
+				return
+			}
+			m.offer(dirs[0], batch)
+			for _, e := range batch {
+				if e.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+					dirs = append(dirs, e.Inode)
+				}
+				bytes += m.fs.storeSmallFile(e.Inode)
+			}
+		}
+		if files += len(entries); files == maxTreeFiles {
+			return
 		}
 	}
 }
@@ -134,26 +166,45 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 	return fuse.OK
 }
 
-// prefetchSmallFile puts a small file in the page cache, unless the app has had it open:
-// the cache may then hold what the app wrote. It must come before each answer to an open.
+// prefetchSmallFile must come before each answer to an open.
 func (fs *fileSystem) prefetchSmallFile(inode volume.Inode) {
-	if n, _ := fs.nodes.get(inode); n.everOpened || fs.opts.Follow && fs.tampering.watchesReads() {
+	p, began := &fs.prefetch, time.Now()
+	if !fs.nodes.untouched(inode) {
+		p.diskBound.Store(false)
 		return
 	}
-	if attr, err := fs.view.GetAttr(inode); err != nil || attr.Size == 0 || attr.Size > maxSmallFileBytes {
+	mustAsk := fs.opts.Follow && fs.tampering.watchesReads()
+	stored := !mustAsk && fs.storeSmallFile(inode) > 0
+	if p.diskBound.Store(time.Since(began) > slowOpen); stored {
+		if p.smallOpens.Add(1) == manySmallFiles && !fs.opts.Follow {
+			p.treeDue.raise()
+		}
 		return
 	}
-	buffer := storeBuffers.Get().(*[storeChunkBytes]byte)
+	fs.gate.RLock() // which waits for a store that another has begun
+	defer fs.gate.RUnlock()
+	fs.nodes.touch(inode)
+}
+
+// storeSmallFile puts a small file in the page cache, and returns its size. It leaves alone
+// one that has been touched, since the cache may hold what the app wrote.
+func (fs *fileSystem) storeSmallFile(inode volume.Inode) (bytes int) {
+	attr, err := fs.view.GetAttr(inode)
+	if err != nil || !attr.IsRegular() || attr.Size > maxSmallFileBytes || !fs.nodes.untouched(inode) {
+		return 0
+	}
+	buffer := storeBuffers.Take()
 	defer storeBuffers.Put(buffer)
-	fs.gate.Lock() // against a truncation, which needs no open, and against another first open
+	if bytes, err = fs.view.ReadAt(inode, buffer[:maxSmallFileBytes], 0); err != nil || bytes == 0 {
+		return 0
+	}
+	fs.gate.Lock() // a file is first touched only under the gate
 	defer fs.gate.Unlock()
-	if n, _ := fs.nodes.get(inode); n.everOpened {
-		return
+	// The kernel may even have changed the file, forgotten it and looked it up again meanwhile.
+	if now, _ := fs.view.GetAttr(inode); now != attr || !fs.nodes.untouched(inode) {
+		return 0
 	}
-	began := time.Now()
-	if n, err := fs.view.ReadAt(inode, buffer[:maxSmallFileBytes], 0); err == nil && n > 0 {
-		fs.server.InodeNotifyStoreCache(uint64(inode), 0, buffer[:n]) // failing only leaves it cold
-	}
-	fs.prefetch.diskBound.Store(time.Since(began) > slowOpen)
-	fs.nodes.withNode(inode, func(n *node) { n.everOpened = true })
+	fs.server.InodeNotifyStoreCache(uint64(inode), 0, buffer[:bytes]) // failing only leaves it cold
+	fs.nodes.touch(inode)
+	return bytes
 }

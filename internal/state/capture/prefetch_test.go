@@ -73,6 +73,40 @@ func TestReadingASmallFileCostsOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAllSmallFilesArePrefetchedOnceManyHaveBeenOpened(t *testing.T) {
+	const files = 3000
+	r, p := newRand(t), startPrimary(t, volumeOfSmallFiles(t, files), Options{})
+	p.must(call{Op: "mkdir", Path: "d"}, call{Op: "mkdir", Path: "d/e"}, call{Op: "rename", Path: "f2999", To: "d/e/deep"})
+	deep := volume.Inode(p.must(call{Op: "stats"}).Stats["d/e/deep"].Ino)
+	p.commit()
+	p.stop()
+	p = startPrimary(t, p.volume, Options{})
+	p.must(call{Op: "catMany", Path: "f", Len: manySmallFiles})
+
+	// These race with the prefetching, which must undo none of them.
+	want := map[string]string{}
+	for _, i := range r.Perm(files - 1)[:500] {
+		name := fmt.Sprint("f", i)
+		if want[name] = "file"; i%2 == 0 {
+			p.must(call{Op: "truncate", Path: name, Len: 4})
+		} else {
+			want[name] = fmt.Sprint("mine ", i)
+			p.must(create(i, name), call{Op: "write", Slot: i, Text: "mine"})
+		}
+	}
+	eventually(t, "the last file is prefetched", func() bool { n, _ := p.fs.nodes.get(deep); return n.touched })
+	for name, text := range want {
+		if got := p.must(call{Op: "cat", Path: name}).Text; got != text {
+			t.Errorf("%s holds %q, want %q", name, got, text)
+		}
+	}
+	const directories = 2 // which the kernel looks up again, since the flusher has opened them by handle
+	requests := requestsDuring(p.Mount, func() { p.must(call{Op: "cat", Path: "d/e/deep"}) })
+	if requests["lookup"] > directories || requests["read"] > 0 {
+		t.Errorf("reading a prefetched file took %v", requests)
+	}
+}
+
 func TestASmallFileIsNotPrefetchedOverWhatTheAppWrote(t *testing.T) {
 	p := startPrimary(t, volumeOfSmallFiles(t, 1), Options{})
 	p.must(create(0, "f0"), call{Op: "write", Text: "mine"})

@@ -11,6 +11,7 @@ import (
 const (
 	// An app that makes or removes a file waits for some ten answers in a row. So for
 	// namingTime after a name has changed, the next request is expected within namingGap.
+	// The same goes for an app that opens one file within missGap of another.
 	namingTime, namingGap = 2 * time.Millisecond, 150 * time.Microsecond
 	// Two misses within missGap are a cold cache, and another is expected as soon.
 	missGap = 700 * time.Microsecond
@@ -31,12 +32,13 @@ var (
 // busyPoll decides when the server waits for a request awake. Being woken takes
 // several times as long as most answers do, and the app waits for both.
 type busyPoll struct {
-	until, namedAt, missedAt atomic.Int64 // since the epoch
+	until, namedAt, missedAt, openedAt atomic.Int64 // since the epoch
 }
 
 func (p *busyPoll) answered(op Op) {
 	now := int64(time.Since(epoch))
-	if op == opUnlink || op == opRename || op == opCreate {
+	opening := op == OpOpen && now-p.openedAt.Swap(now) < int64(missGap)
+	if opening || op == opUnlink || op == opRename || op == opCreate {
 		p.namedAt.Store(now)
 	}
 	switch {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/reuse"
 )
 
 // FileSystem answers requests.
@@ -35,10 +37,8 @@ const (
 	quickReadsTrusted = 8
 )
 
-// A buffer holds any request or answer, with its headers.
-type buffer [MaxDataBytes + 4<<10]byte
-
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+// Each of the buffers holds any request or answer, with its headers.
+var buffers = reuse.Stack[[]byte]{New: func() []byte { return make([]byte, MaxDataBytes+4<<10) }, Max: 128}
 
 type server struct {
 	*Device
@@ -89,11 +89,11 @@ func (s *server) converse() (connected bool) {
 
 // drain takes requests until there is none.
 func (s *server) drain() (connected bool) {
-	in := buffers.Get().(*buffer)
+	in := buffers.Take()
 	defer buffers.Put(in)
 	for taken := 0; ; {
 		s.begun.Add(1) // before the request leaves the kernel's queue, so that Idle cannot miss it
-		n, err := s.read(in[:])
+		n, err := s.read(in)
 		if err != nil {
 			s.begun.Add(-1)
 		}
@@ -186,9 +186,9 @@ func (s *server) handOff(op Op, answer func()) {
 func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
 
 func (s *server) answer(request []byte) {
-	out := buffers.Get().(*buffer)
+	out := buffers.Take()
 	defer buffers.Put(out)
-	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{out[:]})
+	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{out})
 	// The kernel refuses an answer only if it no longer waits for one.
 	if !status.Ok() {
 		s.send(int32(-status), headerOf(request).Unique)
