@@ -241,7 +241,7 @@ func simulatePlanning(b *testing.B) {
 	for range trials {
 		now = now.Add(placement.ReportInterval)
 		for _, site := range sites {
-			situation.History.Add(now, site, placement.ReportInterval, placement.Demand{Writes: random.Float64(), PrimaryReads: 4 * random.Float64()})
+			situation.History.Add(now, site, placement.ReportInterval, placement.Count{Demand: placement.Demand{Writes: random.Float64(), PrimaryReads: 4 * random.Float64()}})
 		}
 		situation.Now = now
 		planner.Look(situation)

@@ -140,6 +140,8 @@ type Observation struct {
 	// Answered marks an outcome that the client waited for, and after which it will not try again.
 	// So it is set for just one of a client's tries at a request.
 	Answered bool
+	// Trip is the round trip to the primary, if the request needed it and was answered.
+	Trip time.Duration
 }
 
 // Gateway is an [http.Handler] for all services.
@@ -311,6 +313,9 @@ func (v *visit) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 		answer, p := d.run(v.r.Context())
 		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
 		v.seen.Attempts += d.attempts
+		if answer != nil && !d.choice.anyCopy {
+			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
+		}
 		v.session.cover(d.shown)
 		if p != reroute {
 			return answer, p

@@ -239,7 +239,7 @@ func (n *node) openFrontDoors() {
 			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
 			if o.Answered {
-				n.demand.Count(o.Service, o.Write, o.AnyCopy)
+				n.demand.Count(o.Service, o.Write, o.AnyCopy, o.Duration-o.Trip)
 			}
 		},
 	})

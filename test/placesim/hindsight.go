@@ -12,78 +12,80 @@ import (
 // Hindsight returns the seconds that a service's requests would wait in all under the
 // best plan that knows the whole run in advance. It needs a world of a dozen sites at most.
 //
-// The plan starts from the service's own first copies, has no others until a copy's
-// time has passed, and pays for each move. From then on it may exchange copies at
-// once, needing neither a permit nor room for those in transit. So this is a lower
-// bound: no plan that can be carried out does better.
+// The plan starts from the service's own first copies, and pays for each move. The run is cut into
+// stretches as long as a copy takes. Any copy that answers during a stretch was held or in transit
+// when it began, so one set of five covers each stretch. The plan may choose each set after the first
+// freely and needs no permits. So this is a lower bound: no plan that can be carried out does better.
 func Hindsight(w days.World, s Service, length, tick time.Duration) float64 {
-	j := newJudge(w, allSites(w))
-	first := s.firstCopies(j)
-	early, later := []placing{newPlacing(j, first)}, allPlacings(j)
-	// least is the best plan's wait so far, by where its primary is now.
+	j, mix := newJudge(w, allSites(w)), s.mix()
+	choices, all := []*choice{newChoice(j, s.firstCopies(j))}, allChoices(j)
+	// least is the best plan's wait before this stretch, by where its primary then is.
 	least := slices.Repeat([]float64{math.Inf(1)}, len(w.Sites))
 	least[s.Home] = 0
-	requests, reads := make([]float64, len(w.Sites)), make([]float64, len(w.Sites))
-	for at := tick; at <= length; at += tick {
-		var total float64
-		for site := range requests {
-			requests[site] = s.Rate(site, at) * tick.Seconds()
-			total += requests[site]
+	requests, trips := make([]float64, len(w.Sites)), make([]float64, len(w.Sites))
+	for from, stretch := time.Duration(0), max(s.copyTime().Truncate(tick), tick); from < length; from, choices = from+stretch, all {
+		for _, c := range choices {
+			c.least = append(c.least[:0], least...)
 		}
-		choices := later
-		if at <= s.copyTime() {
-			choices = early
+		for at := from + tick; at <= min(from+stretch, length); at += tick {
+			var rate float64
+			for site := range requests {
+				requests[site] = s.Rate(site, at) * tick.Seconds()
+				rate += requests[site] / tick.Seconds()
+			}
+			for primary := range trips {
+				trips[primary] = j.primaryWait(requests, mix, primary)
+			}
+			for _, c := range choices {
+				c.advance(requests, trips, mix.CopyReads, s.moveWait(rate))
+			}
 		}
-		leastReads(reads, choices, requests)
-		moved := slices.Min(least) + s.moveWait(total/tick.Seconds())
 		for primary := range least {
-			least[primary] = min(least[primary], moved) + j.primaryWait(requests, s.mix(), primary)
-			if math.IsInf(reads[primary], 1) {
-				least[primary] = reads[primary]
-			} else {
-				least[primary] += s.mix().CopyReads * reads[primary]
+			least[primary] = math.Inf(1)
+			for _, c := range choices {
+				least[primary] = min(least[primary], c.least[primary])
 			}
 		}
 	}
 	return slices.Min(least)
 }
 
-// placing is a set of copies, and each site's round trip to the nearest of them.
-type placing struct {
-	copies  []int
+// choice is a set of copies for a stretch.
+type choice struct {
+	holds []bool
+	// nearest is each site's round trip to the nearest of them.
 	nearest []float64
+	// least is the wait so far of the best plan that makes this choice, by where its primary is now.
+	least []float64
 }
 
-func newPlacing(j *judge, copies []int) placing {
-	p := placing{copies: copies}
+func newChoice(j *judge, copies []int) *choice {
+	c := &choice{}
 	for site := range j.Sites {
-		p.nearest = append(p.nearest, j.toNearest(site, copies))
+		c.holds, c.nearest = append(c.holds, slices.Contains(copies, site)), append(c.nearest, j.toNearest(site, copies))
 	}
-	return p
+	return c
 }
 
-func allPlacings(j *judge) (all []placing) {
+func allChoices(j *judge) (all []*choice) {
 	for set := range uint(1) << len(j.Sites) {
 		if bits.OnesCount(set) == min(maxCopies, len(j.Sites)) {
-			all = append(all, newPlacing(j, slices.DeleteFunc(allSites(j.World), func(site int) bool { return set>>site&1 == 0 })))
+			all = append(all, newChoice(j, slices.DeleteFunc(allSites(j.World), func(site int) bool { return set>>site&1 == 0 })))
 		}
 	}
 	return all
 }
 
-// leastReads finds, for each site, the least that requests would wait at their nearest
-// copies under any choice that has a copy at that site. It is infinite if none has.
-func leastReads(least []float64, choices []placing, requests []float64) {
-	for site := range least {
-		least[site] = math.Inf(1)
+// advance lives through one tick, in which the requests that need the primary wait trips, by its site.
+func (c *choice) advance(requests, trips []float64, readShare, moveWait float64) {
+	var reads float64
+	for site, n := range requests {
+		reads += readShare * n * c.nearest[site]
 	}
-	for _, choice := range choices {
-		var wait float64
-		for site, n := range requests {
-			wait += n * choice.nearest[site]
-		}
-		for _, site := range choice.copies {
-			least[site] = min(least[site], wait)
+	moved := slices.Min(c.least) + moveWait
+	for primary, stayed := range c.least {
+		if c.least[primary] = math.Inf(1); c.holds[primary] {
+			c.least[primary] = min(stayed, moved) + trips[primary] + reads
 		}
 	}
 }

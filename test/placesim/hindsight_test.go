@@ -2,6 +2,7 @@ package placesim_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,24 @@ func TestHindsightWaitsForItsFirstCopyAndPaysForItsMoves(t *testing.T) {
 	} {
 		if got := placesim.Hindsight(days.Reference(), s, length, time.Second); math.Abs(got-want) > 1e-6 {
 			t.Errorf("in %v the best plan waits %v s, want %v", length, got, want)
+		}
+	}
+}
+
+func TestGeneratedDaysComeNearTheBestPlan(t *testing.T) {
+	for _, linearizable := range []bool{true, false} {
+		var ratios []float64
+		for seed := range uint64(40) {
+			day := days.Generate(days.Invent(70, 1).Draw(seed), seed, 30*time.Minute)
+			played, err := placesim.Play(day, linearizable)
+			if err != nil || played.Ratio() < 1 {
+				t.Fatalf("%v: %v× the best plan's wait, %v", day, played.Ratio(), err)
+			}
+			ratios = append(ratios, played.Ratio())
+		}
+		slices.Sort(ratios)
+		if median, ninth := ratios[len(ratios)/2], ratios[len(ratios)*9/10]; median > 1.15 || ninth > 1.4 {
+			t.Errorf("linearizable: %v; the waits against the best plan's are %.2f", linearizable, ratios)
 		}
 	}
 }

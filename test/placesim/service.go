@@ -18,6 +18,8 @@ import (
 const (
 	f, maxCopies                  = 1, 5
 	copySetUp, copyBytesPerSecond = 5 * time.Second, 80e6
+	// placeKept is how long the catalog keeps a place in line.
+	placeKept = 15 * time.Second
 	// idealEvery is how many ticks share one ideal placement.
 	idealEvery = 5
 )
@@ -33,6 +35,8 @@ type service struct {
 	primary     int
 	ready, dead []int
 	transit     []transit
+	// queuedAt is when it last got a place in line for a permit, or zero.
+	queuedAt time.Duration
 
 	planner placement.Planner
 	history placement.History
@@ -43,7 +47,9 @@ type service struct {
 	// These count each site's requests: as expected in this tick, as sampled in it,
 	// since the last ideal placement, and ever.
 	expected, sampled, recent, total []float64
-	outcome                          Outcome
+	// stalled is what moves have made requests wait, until a report tells the planner.
+	stalled float64
+	outcome Outcome
 }
 
 type transit struct {
@@ -90,7 +96,8 @@ func (s *service) look() {
 		s.total[site] += n
 		waits.Requests += n
 		if s.sampled[site] > 0 {
-			s.history.Add(s.now(), sim.World.Sites[site].Name, sim.Tick, s.mix().Times(s.sampled[site]))
+			s.history.Add(s.now(), sim.World.Sites[site].Name, sim.Tick, placement.Count{Demand: s.mix().Times(s.sampled[site]), Delay: s.stalled})
+			s.stalled = 0
 		}
 	}
 	for site := range sim.lostAt {
@@ -163,6 +170,9 @@ func (s *service) situation() placement.Situation {
 // act changes the group, and so the fleet's permits.
 func (s *service) act() error {
 	s.endCopies()
+	if s.sim.at-s.queuedAt > placeKept {
+		s.leaveLine()
+	}
 	if err := s.survive(); err != nil {
 		return err
 	}
@@ -174,8 +184,7 @@ func (s *service) act() error {
 		return slices.IndexFunc(s.sim.World.Sites, func(site days.Site) bool { return site.Name == name })
 	}
 	site := index(step.Site)
-	if step.Copy != "" && !s.permit(index(step.CopySite), false).Fits(s.sim.permits) {
-		s.planner.Refused()
+	if step.Copy.Node != "" && !s.ask(index(step.Copy.To), step.Copy.Gain) {
 		return nil
 	}
 	s.planner.Took(s.now(), step)
@@ -184,7 +193,8 @@ func (s *service) act() error {
 	case placement.Move:
 		s.primary = site
 		for _, n := range s.expected {
-			s.outcome.Planner += s.moveWait(n / s.sim.Tick.Seconds())
+			wait := s.moveWait(n / s.sim.Tick.Seconds())
+			s.outcome.Planner, s.stalled = s.outcome.Planner+wait, s.stalled+wait
 		}
 	case placement.AddCopy:
 		s.beginCopy(site, false)
@@ -196,6 +206,29 @@ func (s *service) act() error {
 		return fmt.Errorf("the primary is at %d, with working copies at %v and %d in all, after the step %v", s.primary, s.ready, s.copies(), step)
 	}
 	return nil
+}
+
+// ask reports whether a planned copy may begin, and otherwise keeps its place in line if it has one.
+func (s *service) ask(to int, gain float64) bool {
+	sim, permit := s.sim, s.permit(to, false)
+	permit.Gain = gain
+	s.leaveLine()
+	verdict := permit.Judge(sim.permits)
+	if verdict == placement.Granted {
+		return true
+	}
+	s.planner.Denied(s.now(), verdict)
+	if verdict == placement.NextInLine {
+		permit.Queued = true
+		sim.permits, s.queuedAt = append(sim.permits, permit), sim.at
+	}
+	return false
+}
+
+func (s *service) leaveLine() {
+	if s.queuedAt > 0 {
+		s.sim.permits, s.queuedAt = slices.DeleteFunc(s.sim.permits, func(p placement.Permit) bool { return p.Queued && p.Service == s.id }), 0
+	}
 }
 
 // survive fails over, and makes up for lost copies.
@@ -216,7 +249,7 @@ func (s *service) survive() error {
 	if len(s.ready)+len(s.transit) > f || sim.at-sim.lostAt[s.dead[len(s.dead)-1]] < mover.ReplaceCopyAfter {
 		return nil
 	}
-	if to := sim.World.Nearest(s.primary, sim.judge.up); s.permit(to, true).Fits(sim.permits) {
+	if to := sim.World.Nearest(s.primary, sim.judge.up); s.permit(to, true).Judge(sim.permits) == placement.Granted {
 		s.dead = nil
 		s.beginCopy(to, true)
 		s.note(Repair, to, "")

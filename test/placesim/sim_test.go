@@ -100,6 +100,48 @@ func TestThePrimaryReachesAFlashCrowd(t *testing.T) {
 	})
 }
 
+// Tokyo is 20 ms nearer to the crowd than Seoul is, and has a copy already.
+func TestACrowdGetsOneMoveAsSoonAsItsCopyEnds(t *testing.T) {
+	rate := func(site int, at time.Duration) float64 {
+		if continent(site) == america && at >= 5*time.Minute {
+			return 2700
+		}
+		return map[string]float64{"seoul": 300}[sites[site]]
+	}
+	atBothLevels(t, placesim.Config{Length: 10 * time.Minute, Tick: time.Second}, rate, func(t *testing.T, _ bool, o placesim.Outcome) {
+		moves, copied := o.Of(placement.Move), o.Of(placesim.Copied)
+		if len(moves) != 1 || continent(moves[0].Site) != america || moves[0].At-copied[0].At > 2*time.Second {
+			t.Errorf("the moves were %v", moves)
+		}
+	})
+}
+
+func TestASteadyRiseAfterASwingGetsItsCopy(t *testing.T) {
+	const rises = 6 * time.Minute
+	rate := func(site int, at time.Duration) float64 {
+		if continent(site) == america {
+			return 10 * max(0, at-rises).Seconds()
+		}
+		return crowd(func(at time.Duration) int { return int(min(at, rises)/(2*time.Minute)) % 2 })(site, at)
+	}
+	atBothLevels(t, placesim.Config{Length: 12 * time.Minute, Tick: time.Second}, rate, func(t *testing.T, _ bool, o placesim.Outcome) {
+		if !slices.ContainsFunc(o.Of(placement.AddCopy), func(s placesim.Step) bool { return continent(s.Site) == america && s.At < rises+3*time.Minute }) {
+			t.Error("America had no copy begun within three minutes")
+		}
+	})
+}
+
+func TestAShortDayAtLightLoadComesNearTheBestPlan(t *testing.T) {
+	const day = 7*time.Minute + 30*time.Second
+	rate := func(site int, at time.Duration) float64 { return bench.ReferenceDay(day)(sites[site], at) / 30 }
+	atBothLevels(t, placesim.Config{Length: day, Tick: time.Second}, rate, func(t *testing.T, linearizable bool, o placesim.Outcome) {
+		best := placesim.Hindsight(days.Reference(), placesim.Service{StateBytes: 8 << 30, Linearizable: linearizable, Rate: rate}, day, time.Second)
+		if o.Planner > 1.25*best {
+			t.Errorf("the mean wait is %.3f× the best plan's", o.Planner/best)
+		}
+	})
+}
+
 func TestSwingsCauseNoThrash(t *testing.T) {
 	for _, every := range []time.Duration{5 * time.Second, 12 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute} {
 		for _, ends := range [][]int{{asia, europe}, {europe, america}, {asia, europe, america}} {

@@ -23,6 +23,9 @@ func permitKey(p placement.Permit) string {
 	return permitsPrefix + p.Service.String() + "/" + string(p.Node)
 }
 
+// ErrNextInLine is the [ErrConflict] for a permit that is [placement.NextInLine]. Its place lasts for [PermitTTL].
+var ErrNextInLine = conflictf("it is next in line behind other copies")
+
 // Grant gives a permit to copy, or renews one for the same service and node,
 // whoever holds it. It fails with [ErrConflict] if the permit does not fit (I11).
 func (c *Catalog) Grant(ctx context.Context, p placement.Permit) error {
@@ -37,28 +40,49 @@ func (c *Catalog) Grant(ctx context.Context, p placement.Permit) error {
 
 // tryGrant reports false if the permits changed meanwhile.
 func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) (done bool, err error) {
-	held, reply, err := listPermits(ctx, client)
+	stored, revision, err := listPermits(ctx, client)
 	if err != nil {
 		return false, err
 	}
-	for _, stored := range reply.Kvs {
-		if string(stored.Key) == permitKey(p) {
-			_, err := client.KeepAliveOnce(ctx, clientv3.LeaseID(stored.Lease))
-			if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-				return false, nil
-			}
-			return true, err
+	var own storedPermit
+	var others []placement.Permit
+	for _, other := range stored {
+		if permitKey(other.Permit) == permitKey(p) {
+			own = other
+		} else {
+			others = append(others, other.Permit)
 		}
 	}
-	if !p.Fits(held) {
-		return false, conflictf("other copies hold the permits for %s and %s", p.From, p.To)
+	verdict := placement.Granted
+	if own.lease == clientv3.NoLease || own.Queued {
+		verdict = p.Judge(others)
 	}
+	if verdict == placement.Refused {
+		return false, conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
+	}
+	if p.Queued = verdict == placement.NextInLine; own.lease != clientv3.NoLease && !own.Queued {
+		_, err = client.KeepAliveOnce(ctx, own.lease)
+		done = err == nil
+	} else {
+		done, err = putPermit(ctx, client, p, revision)
+	}
+	switch {
+	case errors.Is(err, rpctypes.ErrLeaseNotFound):
+		return false, nil
+	case done && p.Queued:
+		return true, ErrNextInLine
+	}
+	return done, err
+}
+
+// putPermit stores p unless any permit has been stored since revision.
+func putPermit(ctx context.Context, client *clientv3.Client, p placement.Permit, revision int64) (done bool, err error) {
 	lease, err := client.Grant(ctx, int64(PermitTTL.Seconds()))
 	if err != nil {
 		return false, err
 	}
 	value, _ := json.Marshal(p) // plain data
-	unchanged := clientv3.Compare(clientv3.ModRevision(permitsPrefix), "<", reply.Header.Revision+1).WithPrefix()
+	unchanged := clientv3.Compare(clientv3.ModRevision(permitsPrefix), "<", revision+1).WithPrefix()
 	put, err := client.Txn(ctx).If(unchanged).Then(clientv3.OpPut(permitKey(p), string(value), clientv3.WithLease(lease.ID))).Commit()
 	return err == nil && put.Succeeded, err
 }
@@ -74,23 +98,34 @@ func (c *Catalog) Release(ctx context.Context, p placement.Permit) error {
 // Permits returns those that are held now.
 func (c *Catalog) Permits(ctx context.Context) (held []placement.Permit, err error) {
 	err = c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
-		held, _, err = listPermits(ctx, kv)
+		stored, _, err := listPermits(ctx, kv)
+		held = []placement.Permit{}
+		for _, p := range stored {
+			if !p.Queued {
+				held = append(held, p.Permit)
+			}
+		}
 		return err
 	})
 	return held, err
 }
 
-func listPermits(ctx context.Context, kv clientv3.KV) ([]placement.Permit, *clientv3.GetResponse, error) {
+type storedPermit struct {
+	placement.Permit
+	lease clientv3.LeaseID
+}
+
+// listPermits includes the places in line.
+func listPermits(ctx context.Context, kv clientv3.KV) (stored []storedPermit, revision int64, err error) {
 	reply, err := kv.Get(ctx, permitsPrefix, clientv3.WithPrefix())
 	if err != nil {
-		return nil, nil, err
+		return nil, 0, err
 	}
-	held := []placement.Permit{}
-	for _, stored := range reply.Kvs {
+	for _, record := range reply.Kvs {
 		// One that cannot be read runs out like any other.
-		if p := (placement.Permit{}); json.Unmarshal(stored.Value, &p) == nil {
-			held = append(held, p)
+		if p := (placement.Permit{}); json.Unmarshal(record.Value, &p) == nil {
+			stored = append(stored, storedPermit{p, clientv3.LeaseID(record.Lease)})
 		}
 	}
-	return held, reply, nil
+	return stored, reply.Header.Revision, nil
 }

@@ -1,10 +1,12 @@
 package catalog_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
@@ -56,4 +58,26 @@ func TestOnlyAPermitThatIsRenewedLasts(t *testing.T) {
 		wantConflict(t, "a second copy on the living holder's link", c.Grant(t.Context(), permit("rival", "a", "b")))
 		return c.Grant(t.Context(), waiting) == nil
 	})
+}
+
+func TestAFreedPermitGoesToTheBusiestThatWaits(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	first, quiet, busy := permit("first", "a", "b"), permit("quiet", "a", "b"), permit("busy", "a", "b")
+	quiet.Gain, busy.Gain = 1, 100
+	check(t, c.Grant(t.Context(), first))
+	for _, p := range []placement.Permit{quiet, busy} {
+		if err := c.Grant(t.Context(), p); !errors.Is(err, catalog.ErrNextInLine) {
+			t.Fatalf("%s got %v", p.Service.Name, err)
+		}
+	}
+	check(t, c.Release(t.Context(), first))
+	wantConflict(t, "the quiet service, though it asks first", c.Grant(t.Context(), quiet))
+	check(t, c.Grant(t.Context(), busy))
+	held, err := c.Permits(t.Context())
+	check(t, err)
+	if len(held) != 1 || held[0].Service != busy.Service {
+		t.Errorf("the permits are %v", held)
+	}
 }

@@ -29,6 +29,9 @@ type Demand struct {
 // Total is all kinds together.
 func (d Demand) Total() float64 { return d.Writes + d.PrimaryReads + d.CopyReads }
 
+// trips is the kinds that need the primary.
+func (d Demand) trips() float64 { return d.Writes + d.PrimaryReads }
+
 // Plus returns the sum of two demands.
 func (d Demand) Plus(o Demand) Demand {
 	return Demand{d.Writes + o.Writes, d.PrimaryReads + o.PrimaryReads, d.CopyReads + o.CopyReads}
@@ -39,12 +42,20 @@ func (d Demand) Times(k float64) Demand {
 	return Demand{d.Writes * k, d.PrimaryReads * k, d.CopyReads * k}
 }
 
+// Count is the requests that a gateway took over some time.
+type Count struct {
+	Demand
+	// Delay is the seconds that they waited in all, less the round trips of those that needed the primary.
+	Delay float64 `json:"delay,omitempty"`
+}
+
 // History is a service's demand by site, averaged over windows from seconds to an
 // hour. The zero History has seen none.
 type History struct {
-	began time.Time
-	sites []series
-	index map[id.Site]int
+	began  time.Time
+	sites  []series
+	index  map[id.Site]int
+	delays delays
 }
 
 type series struct {
@@ -54,7 +65,7 @@ type series struct {
 }
 
 // Add takes in the requests that one gateway counted over span, which ended now.
-func (h *History) Add(now time.Time, site id.Site, span time.Duration, count Demand) {
+func (h *History) Add(now time.Time, site id.Site, span time.Duration, count Count) {
 	if span <= 0 {
 		return
 	}
@@ -73,6 +84,7 @@ func (h *History) Add(now time.Time, site id.Site, span time.Duration, count Dem
 		s.rates[w] = s.rates[w].Times(math.Exp(-elapsed / tau)).Plus(count.Times(weight))
 	}
 	s.at = now
+	h.delays.add(now, count)
 }
 
 // rates returns each site's demand in one window, in the network's order.
@@ -105,13 +117,18 @@ func (h *History) present(now time.Time, network *Network, least int) (rates []D
 	}
 }
 
+// average returns the demand in one window.
+func (h *History) average(now time.Time, network *Network, window int) []Demand {
+	return h.fade(now, network, window, h.rates(now, network, window))
+}
+
 // forecast extends each site's trend by lead. On a steady slope every window lags
 // by its own time constant, so the gap between two of them gives the slope.
 func (h *History) forecast(now time.Time, network *Network, least int, lead time.Duration) []Demand {
 	// A trend is believed only so far, since a step looks like the start of a slope.
 	const maxFall, maxRise, maxLeadInWindows = 0.25, 2, 12
 
-	window := max(least, 1)
+	window := least
 	for window < len(windows)-1 && windows[window]*maxLeadInWindows < lead.Seconds() {
 		window++
 	}

@@ -17,18 +17,18 @@ const HoldFor = 10 * time.Minute
 type Memory struct {
 	Orders Orders `json:"orders,omitzero"`
 
-	// Busy is the heart of demand, since BusySince: the site that was then nearest to it.
-	Busy      id.Site   `json:"busy,omitempty"`
-	BusySince time.Time `json:"busy_since,omitzero"`
-	// Swung is when a busy spell last ended before it had settled.
-	Swung time.Time `json:"swung,omitzero"`
+	// Centre is the site that was nearest to demand at CentreSince, and has been near enough since.
+	// Unsettled is when it last shifted after having settled, or for the first time.
+	Centre      id.Site   `json:"centre,omitempty"`
+	CentreSince time.Time `json:"centre_since,omitzero"`
+	Unsettled   time.Time `json:"unsettled,omitzero"`
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
-	// CopiedSwinging is set if demand was swinging when the last copy began.
-	CopiedSwinging bool      `json:"copied_swinging,omitempty"`
-	LastMove       time.Time `json:"last_move,omitzero"`
-	// Left is the site that the last move left, if it went to another region.
-	Left id.Site `json:"left,omitempty"`
+	LastMove time.Time `json:"last_move,omitzero"`
+	// MoveCost is the seconds of waiting that recent moves have added, for each request a second
+	// that needed the primary. Measured is set once the last move has been counted in it.
+	MoveCost float64 `json:"move_cost,omitempty"`
+	Measured bool    `json:"measured,omitempty"`
 	// Regrets counts the moves that were soon undone, the last of them at Regretted.
 	Regrets   int       `json:"regrets,omitempty"`
 	Regretted time.Time `json:"regretted,omitzero"`
@@ -113,13 +113,4 @@ func (o Order) String() string {
 		return fmt.Sprintf("an operator pinned the primary to %s", o.Site)
 	}
 	return fmt.Sprintf("an operator %sd placement", o.Verb)
-}
-
-func (m *Memory) regret(now time.Time) {
-	m.Regrets, m.Regretted = min(m.regrets(now)+1, maxRegrets), now
-}
-
-// regrets is the count, less one for each calm spell since the last.
-func (m *Memory) regrets(now time.Time) int {
-	return min(max(0, m.Regrets-int(now.Sub(m.Regretted)/calm)), maxRegrets)
 }

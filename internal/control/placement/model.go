@@ -5,10 +5,6 @@ import (
 	"slices"
 )
 
-// failoverWeight is how much the wait after losing the primary counts, beside the
-// wait now. It is what keeps a second copy in a busy region.
-const failoverWeight = 0.05
-
 // model prices placements under one demand. Its unit is seconds of waiting a
 // second, summed over all clients, and it counts network time only. Sites are
 // indexes into the network.
@@ -22,15 +18,14 @@ type model struct {
 	pin int
 }
 
-// newModel takes, for each site, the round trip in which a primary there commits.
-func newModel(network *Network, rates []Demand, commit []float64, pin int) *model {
-	m := &model{network: network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: pin}
+func newModel(s *survey, rates []Demand) *model {
+	m := &model{network: s.Network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: s.pin}
 	for site := range m.primary {
-		m.primary[site] = m.total.Writes * commit[site]
+		m.primary[site] = m.total.Writes * s.commit[site]
 	}
 	for client, d := range rates {
-		if trips := d.Writes + d.PrimaryReads; trips > 0 {
-			for site, rtt := range network.rtt[client] {
+		if trips := d.trips(); trips > 0 {
+			for site, rtt := range s.Network.rtt[client] {
 				m.primary[site] += trips * rtt
 			}
 		}
@@ -42,13 +37,7 @@ func newModel(network *Network, rates []Demand, commit []float64, pin int) *mode
 func (m *model) reads(copies []int) (total float64) {
 	for client, d := range m.rates {
 		if d.CopyReads > 0 {
-			nearest := math.Inf(1)
-			for _, site := range copies {
-				if rtt := m.network.rtt[client][site]; rtt < nearest {
-					nearest = rtt
-				}
-			}
-			total += d.CopyReads * nearest
+			total += d.CopyReads * m.network.toNearest(client, copies)
 		}
 	}
 	return total
@@ -62,8 +51,8 @@ func (m *model) distance(site int) (total float64) {
 	return total / m.total.Total()
 }
 
-// heart returns the site at the least distance.
-func (m *model) heart() (site int, distance float64) {
+// centre returns the site at the least distance.
+func (m *model) centre() (site int, distance float64) {
 	distance = math.Inf(1)
 	for other := range m.rates {
 		if d := m.distance(other); d < distance {
@@ -88,14 +77,19 @@ func (m *model) best(copies []int, except int) int {
 	return best
 }
 
-// cost is what the planner minimises over sets of copies.
-type cost struct{ primary, failover, reads float64 }
+// deviation is how far chance alone makes one second's gain from a move vary, if requests come independently.
+func (m *model) deviation(from, to int) float64 {
+	var variance float64
+	for client, d := range m.rates {
+		saving := m.network.rtt[from][client] - m.network.rtt[to][client]
+		variance += d.trips() * saving * saving
+	}
+	return math.Sqrt(variance)
+}
 
-func (c cost) total() float64 { return c.primary + c.failover + c.reads }
-
-func (m *model) cost(copies []int) cost {
-	primary := m.best(copies, -1)
-	return cost{m.primary[primary], failoverWeight * m.primary[m.best(copies, primary)], m.reads(copies)}
+// share is the part of all requests that come from a site's region.
+func (m *model) share(site int) float64 {
+	return m.network.regional(m.rates, site) / max(m.total.Total(), math.SmallestNonzeroFloat64)
 }
 
 // mean is the wait of an average request, in seconds.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -48,12 +49,21 @@ func (n *Network) Nearest(site id.Site, among []id.Site) id.Site {
 	return slices.MinFunc(among, func(a, b id.Site) int { return cmp.Compare(n.RTT(site, a), n.RTT(site, b)) })
 }
 
-func (n *Network) near(a, b int) bool { return n.rtt[a][b] <= regionRTT }
+// toNearest returns the round trip from a site to the nearest of some others.
+func (n *Network) toNearest(site int, among []int) float64 {
+	nearest, rtt := math.Inf(1), n.rtt[site]
+	for _, other := range among {
+		if rtt[other] < nearest {
+			nearest = rtt[other]
+		}
+	}
+	return nearest
+}
 
 // regional returns the requests a second from a site and those near it.
 func (n *Network) regional(rates []Demand, site int) (total float64) {
 	for other, d := range rates {
-		if n.near(site, other) {
+		if n.rtt[site][other] <= regionRTT {
 			total += d.Total()
 		}
 	}

@@ -3,6 +3,7 @@ package placement_test
 import (
 	"encoding/json"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,8 @@ type world struct {
 	t *testing.T
 	placement.Situation
 	planner placement.Planner
+	// delay is what each request waits beyond its round trip.
+	delay time.Duration
 }
 
 // newWorld has its primary at the first of the copies.
@@ -55,7 +58,7 @@ func (w *world) run(demand map[id.Site]placement.Demand, limit time.Duration) (s
 	for end, due := w.Now.Add(limit), false; !due && w.Now.Before(end); step, due = outlook.Due() {
 		w.Now = w.Now.Add(time.Second)
 		for site, count := range demand {
-			w.History.Add(w.Now, site, time.Second, count)
+			w.History.Add(w.Now, site, time.Second, placement.Count{Demand: count, Delay: count.Total() * w.delay.Seconds()})
 		}
 		outlook = w.planner.Look(w.Situation)
 	}
@@ -81,7 +84,7 @@ func TestReadsAtACopyMoveNoPrimary(t *testing.T) {
 
 func TestAMoveSaysWhy(t *testing.T) {
 	step := newWorld(t, "a1", "a2", "b1").expect(strongCrowd, placement.Move, "b1")
-	if want := "b1 and the sites near it have sent 100% of requests for 3s; mean wait 152 → 2 ms"; step.Reason != want || step.Plan().Reason != want {
+	if want := "b1 and the sites near it have sent 100% of requests for 2s; mean wait 152 → 2 ms"; step.Reason != want || step.Plan().Reason != want {
 		t.Errorf("the reason is %q", step.Reason)
 	}
 }
@@ -113,8 +116,8 @@ func TestAMoveDoesNotWaitForACopyInTransit(t *testing.T) {
 func TestAtTheLimitRoomIsMadeFirst(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "c1")
 	w.MaxCopies = 3
-	if step := w.expect(strongCrowd, placement.DropCopy, "a2"); step.Copy != "b1" {
-		t.Errorf("the room is for %q", step.Copy)
+	if step := w.expect(strongCrowd, placement.DropCopy, "a2"); step.Copy.Node != "b1" {
+		t.Errorf("the room is for %q", step.Copy.Node)
 	}
 	w.node("c1").Holds = placement.Lost
 	w.expect(strongCrowd, placement.DropCopy, "c1")
@@ -130,7 +133,7 @@ func TestRoomGoesToTheCopyThatItWasMadeFor(t *testing.T) {
 	step := w.expect(strongCrowd, placement.DropCopy, "a2")
 	w.planner.Took(w.Now, step)
 	w.node("a2").Holds = placement.Nothing
-	w.expect(map[id.Site]placement.Demand{"a2": {CopyReads: 1e6}}, placement.AddCopy, "b1")
+	w.expect(strongCrowd, placement.AddCopy, "b1")
 }
 
 func TestRepairsAndOperatorsComeFirst(t *testing.T) {
@@ -175,7 +178,7 @@ func TestAnOperatorsCopyIsNeverGivenBack(t *testing.T) {
 func TestRegretOutlivesItsPlanner(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
 	var waits []time.Duration
-	for _, to := range []id.Node{"b1", "a1", "b1", "a1"} {
+	for _, to := range []id.Node{"b1", "a1", "b1", "a1", "b1"} {
 		began := w.Now
 		step := w.expect(map[id.Site]placement.Demand{id.Site(to): {PrimaryReads: 1000}}, placement.Move, to)
 		w.planner.Took(w.Now, step)
@@ -187,35 +190,56 @@ func TestRegretOutlivesItsPlanner(t *testing.T) {
 			t.Fatalf("%s: %v", logged, err)
 		}
 	}
-	if waits[2] <= waits[1] || waits[3] <= waits[2] {
+	if waits[3] <= waits[2] || waits[4] <= waits[3] {
 		t.Errorf("moves that were each undone at once waited %v", waits)
 	}
 }
 
-func TestAPrimaryThatSoonReturnsShowsASwing(t *testing.T) {
-	w := newWorld(t, "a1", "b1")
-	for _, to := range []id.Site{"b1", "a1"} {
-		// The busiest region never changes, since its reads need no primary.
-		demand := map[id.Site]placement.Demand{to: {PrimaryReads: 1000}}
-		demand["a2"] = placement.Demand{CopyReads: 5000}
-		w.MaxCopies = 2
-		w.planner.Took(w.Now, w.expect(demand, placement.Move, id.Node(to)))
-		w.Primary = id.Node(to)
-		if swung := !w.planner.Memory.Swung.IsZero(); swung != (to == "a1") {
-			t.Errorf("after the move to %s, the memory is %+v", to, w.planner.Memory)
+func TestNoMoveIsMadeForTwoMilliseconds(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	if step, _ := w.run(map[id.Site]placement.Demand{"a2": {Writes: 1000, CopyReads: 4000}}, time.Hour); step.Kind != "" {
+		t.Errorf("got %v", step)
+	}
+}
+
+func TestAMoveIsPricedAtWhatTheLastOneCost(t *testing.T) {
+	nextMoveAfter := func(backlog time.Duration) time.Duration {
+		w := newWorld(t, "a1", "b1", "b2")
+		w.MaxCopies, w.delay = 3, 20*time.Millisecond
+		w.planner.Took(w.Now, w.expect(strongCrowd, placement.Move, "b1"))
+		w.Primary, w.delay = "b1", w.delay+backlog
+		w.run(strongCrowd, 3*time.Second)
+		w.delay -= backlog
+		w.run(strongCrowd, time.Minute)
+		began := w.Now
+		w.expect(map[id.Site]placement.Demand{"b2": strongCrowd["b1"]}, placement.Move, "b2")
+		return w.Now.Sub(began)
+	}
+	if cheap, dear := nextMoveAfter(0), nextMoveAfter(time.Second); cheap > 15*time.Second || dear < time.Minute {
+		t.Errorf("a move worth 10 ms came after %v when the last was cheap, and after %v when it was dear", cheap, dear)
+	}
+}
+
+func TestChanceAloneMovesNoPrimary(t *testing.T) {
+	const seed = 1
+	w, random := newWorld(t, "a1", "b1"), rand.New(rand.NewPCG(seed, seed))
+	w.MaxCopies = 2
+	for range 3600 {
+		demand := map[id.Site]placement.Demand{}
+		for range 30 {
+			site := []id.Site{"a1", "b1"}[random.IntN(2)]
+			demand[site] = demand[site].Plus(placement.Demand{PrimaryReads: 1})
+		}
+		if step, _ := w.run(demand, time.Second); step.Kind != "" {
+			t.Fatalf("seed %d: %v", seed, step)
 		}
 	}
 }
 
-func TestACopyBegunInASwingIsTheLastForTenMinutes(t *testing.T) {
-	w := newWorld(t, "a1", "a2")
-	w.planner.Memory.Swung = w.Now
-	w.planner.Took(w.Now, w.expect(strongCrowd, placement.AddCopy, "b1"))
-	w.node("b1").Holds, w.Primary = placement.Ready, "b1"
-	first := w.Now
-	if step, _ := w.run(strongCrowd, time.Hour); step.Kind != placement.AddCopy || w.Now.Sub(first) < 10*time.Minute {
-		t.Errorf("%v came %v after it", step, w.Now.Sub(first))
-	}
+func TestARegionsFirstCopyGoesBeforeAnothersSecond(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	w.Primary = "b1"
+	w.expect(map[id.Site]placement.Demand{"b1": {Writes: 1000}, "b2": {CopyReads: 3000}, "c1": {CopyReads: 60}}, placement.AddCopy, "c1")
 }
 
 func TestTwoRegionsEarnTheirCopiesTogether(t *testing.T) {
@@ -233,7 +257,7 @@ func TestACopyWithoutAPermitEarnsItsPriceAgain(t *testing.T) {
 	asksAgainAfter := func(reads float64) time.Duration {
 		w, demand := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"b1": {CopyReads: reads}}
 		w.expect(demand, placement.AddCopy, "b1")
-		w.planner.Refused()
+		w.planner.Denied(w.Now, placement.Refused)
 		refused := w.Now
 		w.expect(demand, placement.AddCopy, "b1")
 		return w.Now.Sub(refused)
@@ -265,10 +289,10 @@ func TestGatewaysAddUpWheneverTheyReport(t *testing.T) {
 	w := newWorld(t, "a1", "a2")
 	for i := range 600 {
 		// Two gateways at a1 take turns, and b1 reports just after the planner looks.
-		w.History.Add(w.Now.Add(time.Duration(i%2)*time.Millisecond), "b1", time.Second, placement.Demand{Writes: 100})
+		w.History.Add(w.Now.Add(time.Duration(i%2)*time.Millisecond), "b1", time.Second, placement.Count{Demand: placement.Demand{Writes: 100}})
 		for range 2 {
 			w.Now = w.Now.Add(time.Second / 2)
-			w.History.Add(w.Now, "a1", time.Second, placement.Demand{Writes: 50})
+			w.History.Add(w.Now, "a1", time.Second, placement.Count{Demand: placement.Demand{Writes: 50}})
 		}
 	}
 	for site, demand := range w.planner.Look(w.Situation).Demand {
@@ -279,7 +303,7 @@ func TestGatewaysAddUpWheneverTheyReport(t *testing.T) {
 }
 
 func FuzzMemory(f *testing.F) {
-	f.Add([]byte(`{"orders":{"pin":"b1","keep":["x"]},"busy":"gone","regrets":99,"paid":{"a1":"2001-09-09T01:46:40Z"}}`))
+	f.Add([]byte(`{"orders":{"pin":"b1","keep":["x"]},"centre":"gone","move_cost":-1,"regrets":99,"paid":{"a1":"2001-09-09T01:46:40Z"}}`))
 	f.Add([]byte(`{"regrets":-5,"regretted":"9999-01-01T00:00:00Z"}`))
 	f.Fuzz(func(t *testing.T, logged []byte) {
 		w := newWorld(t, "a1", "a2", "c1")

@@ -59,19 +59,20 @@ type Situation struct {
 // survey is a situation by site.
 type survey struct {
 	Situation
-	primary int
-	// ready sites have a copy that answers, and expected ones that or an arriving one.
-	ready, expected []int
+	// pin is the only site allowed the primary, or -1.
+	primary, pin int
+	// ready sites have a copy that answers, arriving ones a copy on its way to a node that
+	// is up, and expected ones any copy that is not lost.
+	ready, arriving, expected []int
 	// holder is the node with a site's copy, and vacancy its best for a new one.
 	holder, vacancy []*Node
 	lost            *Node
 	copies          int
-	arriving        bool
 	commit          []float64
 }
 
 // newSurvey reports false if the primary's site is not in the network yet.
-func newSurvey(situation Situation) (*survey, bool) {
+func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 	sites := len(situation.Network.sites)
 	s := &survey{Situation: situation, holder: make([]*Node, sites), vacancy: make([]*Node, sites)}
 	self := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == s.Primary })
@@ -81,6 +82,9 @@ func newSurvey(situation Situation) (*survey, bool) {
 	var known bool
 	if s.primary, known = s.Network.index[s.Nodes[self].Site]; !known {
 		return nil, false
+	}
+	if s.pin, known = s.Network.index[pin]; !known {
+		s.pin = -1
 	}
 	mayVote := make([]bool, sites)
 	for i := range s.Nodes {
@@ -105,11 +109,15 @@ func newSurvey(situation Situation) (*survey, bool) {
 		}
 	}
 	for site, n := range s.holder {
-		if n != nil {
-			s.expected, s.arriving = append(s.expected, site), s.arriving || n.Holds == Arriving
+		if n == nil {
+			continue
 		}
-		if n != nil && n.Holds == Ready && n.Usable || site == s.primary {
+		s.expected = append(s.expected, site)
+		switch {
+		case n.Holds == Ready && n.Usable || site == s.primary:
 			s.ready = append(s.ready, site)
+		case n.Usable:
+			s.arriving = append(s.arriving, site)
 		}
 	}
 	s.commit = commitTrips(s.Network, mayVote, s.F)
@@ -127,18 +135,7 @@ func roomier(a, b *Node) bool {
 	return cmp.Or(cmp.Compare(a.Holds, b.Holds), cmp.Compare(int(a.Free.CPUs), int(b.Free.CPUs)), cmp.Compare(a.Free.DiskBytes, b.Free.DiskBytes)) > 0
 }
 
-// nearest returns the one of sites that is nearest to site, or -1.
-func (s *survey) nearest(site int, sites []int) int {
-	best, rtt := -1, s.Network.rtt[site]
-	for _, other := range sites {
-		if best < 0 || rtt[other] < rtt[best] {
-			best = other
-		}
-	}
-	return best
-}
-
-// copyTime is an estimate, which decides only how far ahead the planner looks.
+// copyTime is an estimate, of how long a copy takes.
 func (s *survey) copyTime() time.Duration {
 	const setUp, bytesPerSecond = 10 * time.Second, 64 << 20
 	return setUp + seconds(float64(s.StateBytes)/bytesPerSecond)

@@ -1,39 +1,45 @@
 package placement
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
-// noteBusy follows the heart of demand, and so tells days from swings. It goes by
-// round trips and not by regions, or it would miss a swing whose two ends are both
+const (
+	// Demand that stays in one place for settled is not swinging.
+	settled = 150 * time.Second
+	// calm is the time between copies while demand swings.
+	calm = 10 * time.Minute
+)
+
+// noteCentre follows the centre of demand, which is the site with the least mean round trip to it.
+// It goes by round trips and not by regions, or it would miss a swing whose two ends are both
 // near some site between them.
-func (p *Planner) noteBusy(s *survey, coming *model) {
-	// Demand has moved once the old heart is this many times, and seconds, farther from it than the new.
+func (m *Memory) noteCentre(s *survey, present *model) {
+	// Demand has moved once the old centre is this many times, and seconds, farther from it than the new.
 	const margin, leastShift = 1.5, 0.005
-	if coming.total.Total() == 0 {
+	if present.total.Total() == 0 {
 		return
 	}
-	m := &p.Memory
-	busiest, least := coming.heart()
-	before, known := s.Network.index[m.Busy]
-	if known && coming.distance(before) < margin*least+leastShift {
+	centre, least := present.centre()
+	before, known := s.Network.index[m.Centre]
+	if known && present.distance(before) < margin*least+leastShift {
 		return
 	}
-	if spell := s.Now.Sub(m.BusySince); known && spell < settled {
-		if spell < regretWithin*minWait && m.swinging(s.Now) {
-			// A move after this demand would have been regretted, so none need be tried.
-			m.regret(s.Now)
-		}
-		m.Swung = s.Now
+	if known && (m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= settled) {
+		m.Unsettled = s.Now
 	}
-	m.Busy, m.BusySince = s.Network.sites[busiest], s.Now
+	m.Centre, m.CentreSince = s.Network.sites[centre], s.Now
 }
 
-func (m *Memory) swinging(now time.Time) bool {
-	return now.Sub(m.Swung) < 2*settled || m.regrets(now) > 0
-}
-
-// paced reports whether copies are already limited to one in each calm spell. A
-// swing can drop out of sight, if the heart comes to rest halfway between its ends.
-func (p *Planner) paced(s *survey) bool {
+// pace says why no copy may begin at a site yet, however much it would save. From when demand
+// shifts until it has settled, it gets one copy in each calm spell. The first copy
+// of a region is exempt, unless demand has already shifted again.
+func (p *Planner) pace(s *survey, site int) string {
 	m := &p.Memory
-	return !m.LastCopy.IsZero() && (m.swinging(s.Now) || m.CopiedSwinging && s.Now.Sub(m.LastCopy) < calm)
+	left := min(calm-s.Now.Sub(m.LastCopy), settled-s.Now.Sub(m.CentreSince))
+	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay || m.CentreSince.Equal(m.Unsettled) && s.opens(site) {
+		return ""
+	}
+	return fmt.Sprintf("demand may be swinging, so the next copy waits at least %v", max(left.Round(time.Second), time.Second))
 }

@@ -23,11 +23,14 @@ const DemandMethod = "replica.demand"
 // reportTimeout is how long a report may take to arrive.
 const reportTimeout = 3 * time.Second
 
+// maxDelay keeps a few requests that are slow by nature from hiding what happens to the rest.
+const maxDelay = 5 * time.Second
+
 // DemandReport is one gateway's counts, for the services that one node is a member of.
 type DemandReport struct {
 	Site   id.Site
 	Span   time.Duration
-	Counts map[string]placement.Demand
+	Counts map[string]placement.Count
 }
 
 // Demand is the requests that a node's gateway has taken since its last report. It is
@@ -39,16 +42,17 @@ type Demand struct {
 	Service func(name string) (catalog.Service, bool)
 
 	mu     sync.Mutex
-	counts map[string]placement.Demand
+	counts map[string]placement.Count
 }
 
 // Count notes a request at this node's gateway, wherever it was answered.
-// anyCopy marks a read that did not need the primary.
-func (t *Demand) Count(service string, write, anyCopy bool) {
+// anyCopy marks a read that did not need the primary. delay is how long the request took,
+// less its round trip to the primary if it needed one.
+func (t *Demand) Count(service string, write, anyCopy bool, delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.counts == nil {
-		t.counts = map[string]placement.Demand{}
+		t.counts = map[string]placement.Count{}
 	}
 	count := t.counts[service]
 	switch {
@@ -59,10 +63,11 @@ func (t *Demand) Count(service string, write, anyCopy bool) {
 	default:
 		count.PrimaryReads++
 	}
+	count.Delay += min(max(delay, 0), maxDelay).Seconds()
 	t.counts[service] = count
 }
 
-func (t *Demand) take() (counts map[string]placement.Demand) {
+func (t *Demand) take() (counts map[string]placement.Count) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	counts, t.counts = t.counts, nil
@@ -87,8 +92,8 @@ func (t *Demand) Run(ctx context.Context) {
 	}
 }
 
-func (t *Demand) byMember(counts map[string]placement.Demand) map[id.Node]map[string]placement.Demand {
-	reports := map[id.Node]map[string]placement.Demand{}
+func (t *Demand) byMember(counts map[string]placement.Count) map[id.Node]map[string]placement.Count {
+	reports := map[id.Node]map[string]placement.Count{}
 	for name, count := range counts {
 		record, _ := t.Service(name)
 		if record.Spec.Placement != spec.PlacementAuto {
@@ -96,7 +101,7 @@ func (t *Demand) byMember(counts map[string]placement.Demand) map[id.Node]map[st
 		}
 		for _, node := range record.Members {
 			if reports[node] == nil {
-				reports[node] = map[string]placement.Demand{}
+				reports[node] = map[string]placement.Count{}
 			}
 			reports[node][name] = count
 		}

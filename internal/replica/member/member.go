@@ -246,7 +246,7 @@ func (m *Member) heed(v *view) {
 }
 
 // AddDemand takes in the requests that one site's gateway has counted.
-func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Demand) {
+func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Count) {
 	m.demand.Add(site, span, count)
 	m.Use(int64(count.Total()))
 }

@@ -37,9 +37,10 @@ type heldPermit struct {
 	begun bool
 }
 
-// obtain returns nil if a copy to that node may begin. Only the planner's copies
+// obtain returns nil if a copy may begin. Only the planner's copies
 // wait for a catalog that cannot be reached.
-func (p *permits) obtain(ctx context.Context, to id.Node, site id.Site, urgent bool) error {
+func (p *permits) obtain(ctx context.Context, permit placement.Permit) error {
+	to, urgent := permit.Node, permit.Urgent
 	if urgent && p.small() {
 		return nil
 	}
@@ -50,7 +51,8 @@ func (p *permits) obtain(ctx context.Context, to id.Node, site id.Site, urgent b
 		return nil // the planner has just obtained it, and asking again may cross an ocean several times
 	}
 	// The permits that are kept for repairs go to the services that are in use.
-	permit := p.describe(ctx, to, site, urgent && p.cfg.Awake())
+	permit.Urgent = urgent && p.cfg.Awake()
+	permit = p.describe(ctx, permit)
 	err := p.grant(ctx, permit)
 	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
 		return fmt.Errorf("no permit for a copy at %s: %w", to, err)
@@ -64,9 +66,9 @@ func (p *permits) obtain(ctx context.Context, to id.Node, site id.Site, urgent b
 
 func (p *permits) small() bool { return p.cfg.Store.Stats().StateBytes < smallCopyBytes }
 
-// describe expects the copy to come from the nearest backup, as the member will choose.
-func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urgent bool) placement.Permit {
-	permit := placement.Permit{Service: p.cfg.Service, Node: node, From: p.cfg.Site, To: site, Urgent: urgent}
+// describe fills in the service and the source. It expects the copy to come from the nearest backup, as the member will choose.
+func (p *permits) describe(ctx context.Context, permit placement.Permit) placement.Permit {
+	permit.Service, permit.From = p.cfg.Service, p.cfg.Site
 	var sources []id.Site
 	for _, m := range p.cfg.Group.Status().Members {
 		if m.Node != p.cfg.Self && m.Kind == driver.Full && m.HasCopy && m.Up {
@@ -74,7 +76,7 @@ func (p *permits) describe(ctx context.Context, node id.Node, site id.Site, urge
 		}
 	}
 	if len(sources) > 0 {
-		permit.From = p.cfg.Topology(ctx).Network.Nearest(site, sources)
+		permit.From = p.cfg.Topology(ctx).Network.Nearest(permit.To, sources)
 	}
 	return permit
 }
@@ -140,7 +142,8 @@ func (p *permits) update(ctx context.Context) bool {
 }
 
 func (p *permits) renew(ctx context.Context, held heldPermit) {
-	held.Permit, held.at = p.describe(ctx, held.Node, held.To, true), time.Now()
+	held.Urgent = true
+	held.Permit, held.at = p.describe(ctx, held.Permit), time.Now()
 	if err := p.grant(ctx, held.Permit); err != nil && ctx.Err() == nil {
 		p.cfg.Logger.Info("a copy goes on without its permit", "to", held.Node, "error", err)
 	}

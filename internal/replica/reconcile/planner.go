@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -38,7 +40,7 @@ type Demand struct {
 }
 
 // Add takes in the requests that one site's gateway counted over a span that has just ended.
-func (d *Demand) Add(site id.Site, span time.Duration, count placement.Demand) {
+func (d *Demand) Add(site id.Site, span time.Duration, count placement.Count) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.history.Add(time.Now(), site, span, count)
@@ -138,7 +140,7 @@ func (r *Reconciler) look(topology telemetry.Topology) operator.Placement {
 	r.cfg.Demand.mu.Unlock()
 	_ = r.saveMemory() // the next look tries again
 	for i := range seen.Steps {
-		if step := &seen.Steps[i]; step.Waiting == "" && step.Copy != "" && time.Since(p.deniedAt) < permitRenewal {
+		if step := &seen.Steps[i]; step.Waiting == "" && step.Copy.Node != "" && time.Since(p.deniedAt) < permitRenewal {
 			step.Waiting = p.denial
 		}
 	}
@@ -210,14 +212,18 @@ func (r *Reconciler) adopt(step placement.Step, orders placement.Orders) error {
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
 	var denied error
-	if step.Copy != "" {
-		denied = r.permits.obtain(ctx, step.Copy, step.CopySite, false)
+	if step.Copy.Node != "" {
+		denied = r.permits.obtain(ctx, step.Copy)
 	}
 	return r.betweenSteps(ctx, func(ctx context.Context) error {
 		p := &r.planning
 		if denied != nil {
 			p.denial, p.deniedAt = denied.Error(), time.Now()
-			p.Refused()
+			verdict := placement.Refused
+			if errors.Is(denied, catalog.ErrNextInLine) {
+				verdict = placement.NextInLine
+			}
+			p.Denied(p.deniedAt, verdict)
 			return denied
 		}
 		if obstacle(r.survey()) != "" || !p.Memory.Orders.Equal(orders) {

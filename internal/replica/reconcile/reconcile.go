@@ -264,7 +264,11 @@ func (r *Reconciler) take(ctx context.Context, step mover.Step) error {
 		kind, did, err = "witness-added", "made "+string(node)+" a witness", group.Add(ctx, node, step.Node.Site, driver.Witness)
 	case mover.AddCopy:
 		plan := r.cfg.Store.Plan()
-		if err := r.permits.obtain(ctx, node, step.Node.Site, plan.Reason == "" || plan.Add != node); err != nil {
+		permit := placement.Permit{Node: node, To: step.Node.Site, Urgent: plan.Reason == "" || plan.Add != node}
+		if report := r.surveyor.reports[node]; report.answered {
+			permit.Bytes, permit.FreeBytes = diskspace.ForCopy(r.stateBytes()), report.RoomBytes
+		}
+		if err := r.permits.obtain(ctx, permit); err != nil {
 			return err
 		}
 		kind, did, err = "copy-started", "began a full copy at "+string(node), group.Add(ctx, node, step.Node.Site, driver.Full)

@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// A move costs movePrice seconds of waiting, and [Memory.MoveCost] for each request a
+	// second that needs the primary. That is assumedMoveCost until a move has been measured.
+	movePrice, assumedMoveCost = 1.0, 0.25
+	// A fault may be measured along with a move, so a measurement is believed only within these bounds.
+	minMoveCost, maxMoveCost = 0.1, 2.0
+	// measureAfter is how long a move's stop, backlog and restarts are given to end.
+	measureAfter = 30 * time.Second
+
+	// shortestStay is how long a primary is expected to stay at the least. What a move
+	// would save in that time counts towards its price, and one that is undone sooner is regretted.
+	shortestStay, maxRegrets = 18 * time.Second, 3
+
+	// A move lengthens the worst waits, which the mean does not show. So it must take
+	// minMeanSaving seconds off the mean, or minTripSaving off each request that needs the primary.
+	minMeanSaving, minTripSaving = 0.003, 0.02
+	// A wish for a move must have saved this many standard deviations more than chance would.
+	significance = 3
+
+	// A site that did not keep the primary is passed over for firstAvoid, which
+	// doubles with each bounce in a row, up to maxBounces times.
+	firstAvoid, maxBounces = 15 * time.Second, 8
+)
+
+// awaited returns how soon copies should arrive, by site: those in transit that are not long
+// overdue, and the one that add is about to begin.
+func (p *Planner) awaited(s *survey, add Step) map[int]time.Duration {
+	const overdue = 3
+	within, began := map[int]time.Duration{}, map[id.Site]time.Time{}
+	for _, site := range s.arriving {
+		name := s.Network.sites[site]
+		began[name] = cmp.Or(p.began[name], p.Memory.LastCopy)
+		if since := s.Now.Sub(began[name]); since < overdue*s.copyTime() {
+			within[site] = max(s.copyTime()-since, 0)
+		}
+	}
+	p.began = began
+	if site := s.Network.index[add.Copy.To]; add.Kind != "" && p.refusal.verdict == Granted && p.pace(s, site) == "" {
+		within[site] = s.copyTime()
+	}
+	return within
+}
+
+// movePrimary returns the best move, or the zero Step. within says which copies are awaited.
+func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]time.Duration) Step {
+	m, candidates, awaited := &p.Memory, s.ready, slices.Sorted(maps.Keys(within))
+	if avoided, known := s.Network.index[m.Avoided]; known && avoided != s.primary && s.Now.Before(m.AvoidUntil) {
+		candidates = without(candidates, avoided)
+	}
+	// A site earns its move while its copy is on the way.
+	gains := make([]float64, len(s.holder))
+	for _, site := range slices.Concat(candidates, awaited) {
+		gains[site] = present.primary[s.primary] - present.primary[site]
+	}
+	least := min(minMeanSaving*present.total.Total(), minTripSaving*present.total.trips())
+	p.moves = p.moves.renew(s, gains, max(least, movePrice/time.Hour.Seconds()))
+
+	to := present.best(candidates, -1)
+	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to]}
+	if to != s.primary && to == s.pin {
+		step.Reason = fmt.Sprintf("the primary is pinned to %s", step.Site)
+		return step
+	}
+	w, wished := p.moves[step.Site]
+	if !wished {
+		return Step{}
+	}
+	step.Reason = w.demand(present, to) + "; " + change(present.mean(s.primary, s.ready), present.mean(to, s.ready))
+	price := movePrice + cmp.Or(m.MoveCost, assumedMoveCost)*present.total.trips()
+	chance := significance * present.deviation(s.primary, to) * math.Sqrt(max(w.age(), minWait).Seconds())
+	step.Waiting = whyUnpaid(w.untilPaid(max(price-w.gain*shortestStay.Seconds(), chance), minWait<<m.patience(s.Now)))
+	// A move is not made if demand is already passing that site by.
+	if next := soon.best(candidates, -1); soon.primary[to]-soon.primary[next] > least {
+		step.Waiting = fmt.Sprintf("demand is heading for %s", s.Network.sites[next])
+	}
+	// Nor does a site stand in for a better one whose copy is on its way, unless it brings most of the gain and repays its price meanwhile.
+	if better := present.best(append(awaited, to), -1); gains[better]-w.gain > least &&
+		(w.gain < gains[better]/2 || w.gain*within[better].Seconds() < price) {
+		step.Waiting = fmt.Sprintf("a copy is on its way to %s, which is better", s.Network.sites[better])
+	}
+	return step
+}
+
+// moved notes that a move begins.
+func (m *Memory) moved(now time.Time, to id.Site) {
+	if now.Sub(m.LastMove) < shortestStay {
+		m.Regrets, m.Regretted = min(m.regrets(now)+1, maxRegrets), now
+	}
+	m.LastMove, m.MovedTo, m.Measured = now, to, false
+}
+
+// regrets is the count, less one for each time that demand could have settled since the last.
+func (m *Memory) regrets(now time.Time) int {
+	return min(max(0, m.Regrets-int(now.Sub(m.Regretted)/settled)), maxRegrets)
+}
+
+// patience is how many times a wish's least age is doubled, and the window lengthened, so that
+// swings too fast to follow are met at their average. One regret may be chance.
+func (m *Memory) patience(now time.Time) int { return max(0, m.regrets(now)-1) }
+
+// noteMove sees what became of the last move: what it cost, and whether the primary is still
+// where it was sent. The app may be unable to run there, and then every try is an outage.
+func (m *Memory) noteMove(s *survey) {
+	switch since := s.Now.Sub(m.LastMove); {
+	case m.MovedTo == "":
+	case since >= calm:
+		m.MovedTo, m.Bounces = "", 0
+	case s.Obstacle != "":
+	case m.MovedTo != s.Network.sites[s.primary]:
+		m.Bounces = min(max(m.Bounces, 0), maxBounces)
+		m.Avoided, m.AvoidUntil = m.MovedTo, s.Now.Add(firstAvoid<<m.Bounces)
+		m.MovedTo, m.Bounces = "", m.Bounces+1
+	case since >= measureAfter && !m.Measured:
+		m.Measured = true
+		if cost, known := s.History.delays.added(m.LastMove, s.Now); known {
+			m.MoveCost = (cmp.Or(m.MoveCost, assumedMoveCost) + min(max(cost, minMoveCost), maxMoveCost)) / 2
+		}
+	}
+}
