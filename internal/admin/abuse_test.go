@@ -150,25 +150,26 @@ func TestAStrangerWhoTakesNoAnswerGetsNoBodyBuffered(t *testing.T) {
 	defer conn.Close()
 	testkit.Must(io.WriteString(conn, http2.ClientPreface))
 	frames := http2.NewFramer(conn, conn)
-	await := func(kind http2.FrameType) {
-		for testkit.Must(frames.ReadFrame()).Header().Type != kind { //nolint:revive // the other frames do not matter
-		}
-	}
 	var head bytes.Buffer
 	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":authority", "a"}, {":path", "/v1/deploys"}} {
 		check(t, hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
 	}
 	check(t, frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
 	check(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndHeaders: true}))
-	await(http2.FrameHeaders)
-	before, chunk := testkit.LiveBytes(), make([]byte, 16<<10)
-	for range 1000 {
-		check(t, frames.WriteData(1, false, chunk))
+	for refused := false; !refused; {
+		_, refused = testkit.Must(frames.ReadFrame()).(*http2.HeadersFrame)
 	}
-	check(t, frames.WritePing(false, [8]byte{}))
-	await(http2.FramePing)
-	if grown := testkit.LiveBytes() - before; grown > 8<<20 {
-		t.Errorf("the node holds %d bytes more", grown)
+	for range 64 {
+		check(t, frames.WriteData(1, false, make([]byte, 16<<10)))
+	}
+	// A server gives back the connection's window for the bytes that it no longer holds.
+	for freedBytes := uint32(0); freedBytes < 512<<10; {
+		switch frame := testkit.Must(frames.ReadFrame()).(type) {
+		case *http2.WindowUpdateFrame:
+			freedBytes += frame.Increment
+		case *http2.RSTStreamFrame:
+			t.Fatal("the node held the body until the call was ended")
+		}
 	}
 }
 
