@@ -22,8 +22,8 @@ const (
 	patience  = 20 * time.Millisecond
 	maxSettle = 200 * time.Millisecond
 
-	// Readers are shown only quiet cuts, at which no write was running. When slow writes have
-	// overlapped for maxPause, the gate stays shut for up to as long again so that they all finish.
+	// Readers are shown only quiet cuts, at which no write was running. When one slow write
+	// overlaps the next, the gate stays shut for up to maxPause so that they all finish.
 	// Such pauses take at most one part in pauseShare of the time.
 	maxPause   = time.Second
 	pauseShare = 10
@@ -59,6 +59,8 @@ type cutter struct {
 	shutAt, openedAt time.Duration
 	// A flush is due once between two cuts, when a write begins and no cut is wanted yet.
 	flushDue, flushed bool
+	// sealTime is a moving average of how long a seal takes. The last began at sealAt.
+	sealTime, sealAt time.Duration
 
 	// firstAnswer is a moving average of how long the app takes to answer a write, counted
 	// from idleUntil, when it last had none. It is sampled once each time.
@@ -163,9 +165,15 @@ func (p *Pipeline) cutAt() time.Duration {
 	case running == 0 && p.drains > 0:
 		return 0
 	case running > 0 && p.writes.Waiting() > 0, p.unshipped > 1:
-		return max(p.dueAt, p.openedAt+busyInterval)
+		return max(p.dueAt, p.openedAt+max(busyInterval, p.slack()))
 	}
-	return max(p.dueAt, p.shutAt+cutInterval)
+	return max(p.dueAt, p.shutAt+cutInterval, p.openedAt+p.slack())
+}
+
+// slack is added to the waits around a cut when seals are slow, as they are on a machine that
+// is out of CPU. Fewer cuts then leave more for the app, and late writes are not the app's doing.
+func (p *Pipeline) slack() time.Duration {
+	return min(max(2*p.sealTime-cutInterval, 0), maxSettle/2)
 }
 
 // settledAt returns when a cut has waited long enough for the running writes.
@@ -174,13 +182,14 @@ func (p *Pipeline) settledAt() time.Duration {
 	if len(running) == 0 || running[len(running)-1].Request.recordedIn != nil {
 		return 0 // A write that an earlier cut has listed holds up no other.
 	}
+	patience := patience + 2*p.slack()
 	slow := running[len(running)-1].AdmittedAt + patience
 	if p.firstAnswer >= patience {
 		return slow
 	}
 	// A stall of the whole app is likelier than that several writes are slow.
 	stall := p.finishedAt + patience*time.Duration(min(len(running), 2))
-	return max(slow, min(stall, p.shutAt+maxSettle))
+	return max(slow, min(stall, p.shutAt+maxSettle+patience))
 }
 
 func (p *Pipeline) beganWrite(now time.Duration) {
@@ -198,7 +207,7 @@ func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 		p.slowest, p.slowestAt = took, now
 	}
 	if p.finishedAt = now; !p.sampled {
-		p.firstAnswer += (min(now-p.idleUntil, 2*patience) - p.firstAnswer) / 4
+		p.firstAnswer += (min(now-p.idleUntil, 2*(patience+2*p.slack())) - p.firstAnswer) / 4
 		p.sampled = true
 	}
 }
@@ -217,7 +226,7 @@ func (p *Pipeline) takeResults(kind TaskKind) Task {
 // beginSeal closes the next cut to newcomers, and records every write whose effects it may hold (I3).
 func (p *Pipeline) beginSeal(now time.Duration) Task {
 	task := p.takeResults(Seal)
-	p.phase, p.sealing, p.next, p.dueAt = sealing, p.next, &cut{}, Never
+	p.phase, p.sealAt, p.sealing, p.next, p.dueAt = sealing, now, p.next, &cut{}, Never
 	for _, t := range p.writes.Running() {
 		if a := t.Request; a.recordedIn == nil {
 			a.recordedIn = p.sealing
@@ -239,8 +248,8 @@ func (p *Pipeline) planPause(now time.Duration, quiet bool) {
 		p.overlapSince = 0
 	case p.overlapSince == 0:
 		p.overlapSince = now
-	case now < max(p.overlapSince+maxPause, p.nextPause):
-	case now-p.writes.Running()[0].AdmittedAt < maxPause: // An older write would probably outlast the pause.
+	case now < p.nextPause:
+	case p.writes.Running()[0].AdmittedAt > max(p.overlapSince, now-maxPause): // An older write would probably outlast the pause.
 		p.pausedUntil, p.nextPause = now+maxPause, now+pauseShare*maxPause
 	}
 }
@@ -259,6 +268,7 @@ type Sealing struct {
 // must hold back the app's other writes too, for as long as it is.
 func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c := p.sealing
+	p.sealTime += (min(now-p.sealAt, 2*p.sealTime+patience) - p.sealTime) / 8 // One large cut counts for little.
 	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes
 	p.phase, p.sealing, p.stalledAt = stalled, nil, now
 	p.pending, p.writtenBytes = append(p.pending, c), p.writtenBytes+c.writtenBytes
