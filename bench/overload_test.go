@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
@@ -45,7 +46,7 @@ func BenchmarkOverload(b *testing.B) {
 			b.Run(app.name+"/"+level, func(b *testing.B) {
 				defer CollectRarely()()
 				o := newOverload(b, app.spec.With(rig.Spec{"consistency": level}))
-				o.findCapacity()
+				o.findCapacity("capacity")
 				o.exceedCapacity()
 				o.failOver()
 			})
@@ -82,14 +83,15 @@ func newOverload(b *testing.B, spec rig.Spec) *overload {
 }
 
 // findCapacity takes the best rate that a fixed number of requests in flight achieves.
-func (o *overload) findCapacity() {
+func (o *overload) findCapacity(name string) {
+	o.capacity = 0
 	for _, inFlight := range []int{32, 96, 256} {
 		o.clients = o.Load(load.Config{Rate: floodRate, Mix: dayMix(), MaxInFlight: inFlight})
 		phase := o.hold(3 * leadIn)
 		o.finish()
 		o.capacity = max(o.capacity, o.answerRate(phase))
 	}
-	o.table.Notef("capacity", "%.0f requests/s", o.capacity)
+	o.table.Notef(name, "%.0f requests/s", o.capacity)
 }
 
 func (o *overload) exceedCapacity() {
@@ -138,7 +140,18 @@ func (o *overload) exceedCapacity() {
 	o.judgeRecovery(afterStall)
 }
 
+// failOver first finds the capacity of two nodes. The lost node's gateway and reader
+// are a third of all, so a load that suits three would be an overload afterwards.
 func (o *overload) failOver() {
+	lost := o.Primary()
+	o.Cluster.Must(o.Cluster.PowerOff(o.b.Context(), lost))
+	o.Await("a new primary", func(s status.Service) bool { return s.Primary.Node != "" && string(s.Primary.Node) != lost })
+	whole := o.capacity
+	o.findCapacity("capacity without one node")
+	o.capacity = min(o.capacity, whole)
+	o.Cluster.Must(o.Cluster.Start(o.b.Context(), lost))
+	o.AwaitRedundant()
+
 	o.start(givenUpWait)
 	o.offer(calmLoad, 3*leadIn)
 	primary, struck := o.Primary(), o.clients.Elapsed()
