@@ -261,8 +261,8 @@ func (v *visit) serve() *problem {
 	if route.Write {
 		throttle = &v.tenant.writes
 	}
-	if throttle.full() {
-		return refuseExcess(v.r.Context())
+	if p := throttle.refuse(v.r.Context()); p != nil {
+		return p
 	}
 	req, p := v.newRequest(route)
 	if p != nil {
@@ -283,7 +283,7 @@ func (v *visit) serve() *problem {
 	start := time.Now()
 	throttle.enter() // Only now, or clients that send their bodies slowly could fill the window.
 	answer, p := v.deliver(req)
-	throttle.leave(answer != nil, p != nil && p.Code == exchange.Overloaded)
+	throttle.leave(answer, p)
 	if v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil; answer == nil {
 		return p
 	}

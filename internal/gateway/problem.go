@@ -34,6 +34,8 @@ type problem struct {
 	Detail string        `json:"detail"`
 	Code   exchange.Code `json:"code"`
 	Key    string        `json:"key,omitempty"`
+
+	retrySeconds int
 }
 
 func newProblem(status int, code exchange.Code, detail string) *problem {
@@ -48,7 +50,11 @@ func newProblem(status int, code exchange.Code, detail string) *problem {
 
 // refusal promises that the request had no effect and never will.
 func refusal(code exchange.Code, detail string) *problem {
-	return newProblem(http.StatusServiceUnavailable, code, detail)
+	p := newProblem(http.StatusServiceUnavailable, code, detail)
+	if code == exchange.Overloaded {
+		p.retrySeconds = 1 + rand.N(minRetrySeconds)
+	}
+	return p
 }
 
 func outcomeUnknown(key, reason string) *problem {
@@ -88,10 +94,8 @@ func (p *problem) write(w http.ResponseWriter) {
 	h.Set(headerError, string(p.Code))
 	h.Set("Content-Type", "application/problem+json")
 	h.Set("Cache-Control", "no-store")
-	if p.Code == exchange.Overloaded {
-		h.Set("Retry-After", strconv.Itoa(1+rand.N(maxRetryAfterSeconds)))
-	} else if p.Status == http.StatusServiceUnavailable {
-		h.Set("Retry-After", "1")
+	if p.Status == http.StatusServiceUnavailable {
+		h.Set("Retry-After", strconv.Itoa(max(p.retrySeconds, 1)))
 	}
 	if p.Key != "" {
 		h.Set(headerKey, p.Key)

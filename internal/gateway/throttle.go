@@ -21,8 +21,12 @@ const (
 	// refusalDelay is about how long the gateway holds a refusal of its own, which slows a client that
 	// retries at once. It must be well below any client's patience.
 	refusalDelay = 100 * time.Millisecond
-	// maxRetryAfterSeconds spreads out the retries of clients that were refused together.
-	maxRetryAfterSeconds = 3
+	// Retry-After is drawn from one second up to a bound between these, which grows with the share
+	// that is refused. That spreads out the retries, and keeps them from adding much to the excess.
+	minRetrySeconds, maxRetrySeconds = 3, 10
+	// longQueue is a wait at a member that counts against the window, once there is one. A new
+	// primary refuses nothing at first, and would otherwise be sent more than it can ever catch up with.
+	longQueue = 250 * time.Millisecond
 )
 
 // throttle keeps an overloaded service's excess at the gateway, where a refusal costs least.
@@ -34,22 +38,36 @@ type throttle struct {
 	mu         sync.Mutex
 	inProgress int
 	window     float64 // zero if there is none
+	// refusing is a moving average of the share of requests for which the window had no room.
+	refusing float64
 	// refusedAt is when a member last refused a request, and fullAt when the window did.
 	refusedAt, fullAt time.Time
 }
 
-// full reports whether a new request must be refused.
-func (t *throttle) full() bool {
+// refuse returns a refusal, after a delay, if the window has no room for a new request.
+func (t *throttle) refuse(ctx context.Context) *problem {
+	full, share := t.full()
+	if !full {
+		return nil
+	}
+	notify.Sleep(ctx, refusalDelay/2+rand.N(refusalDelay))
+	p := refusal(exchange.Overloaded, "The service has more requests than it can serve.")
+	p.retrySeconds = 1 + rand.N(int(min(minRetrySeconds/(1-share), maxRetrySeconds)))
+	return p
+}
+
+func (t *throttle) full() (full bool, refusing float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.window > 0 && min(time.Since(t.refusedAt), time.Since(t.fullAt)) > 2*calmAfter {
-		t.window = 0
+		t.window, t.refusing = 0, 0
 	}
-	if t.window == 0 || float64(t.inProgress) < t.window {
-		return false
+	const weight = 0.01
+	if t.refusing *= 1 - weight; t.window == 0 || float64(t.inProgress) < t.window {
+		return false, t.refusing
 	}
-	t.window, t.fullAt = t.window+perOwnRefusal, time.Now()
-	return true
+	t.window, t.refusing, t.fullAt = t.window+perOwnRefusal, t.refusing+weight, time.Now()
+	return true, min(t.refusing, 1-weight)
 }
 
 func (t *throttle) enter() {
@@ -58,8 +76,9 @@ func (t *throttle) enter() {
 	t.inProgress++
 }
 
-// leave ends a request, which either was answered or was refused by a member as overloaded, or neither.
-func (t *throttle) leave(answered, overloaded bool) {
+// leave ends a request, with an answer or a problem.
+func (t *throttle) leave(answer *exchange.Answer, p *problem) {
+	overloaded := p != nil && p.Code == exchange.Overloaded
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch t.inProgress--; {
@@ -67,16 +86,13 @@ func (t *throttle) leave(answered, overloaded bool) {
 		t.window, t.refusedAt = max(float64(t.inProgress), minWindow), time.Now()
 	case overloaded:
 		t.window, t.refusedAt = max(t.window+perRefusal, minWindow), time.Now()
-	case !answered || t.window == 0 || t.window > 2*float64(t.inProgress+1): // A window that is not used earns nothing.
-	case time.Since(t.refusedAt) > calmAfter:
+	case answer == nil || t.window == 0:
+	case answer.Timing.Queue > longQueue:
+		t.window = max(t.window+perRefusal/4, minWindow)
+	case t.window > 2*float64(t.inProgress+1): // A window that is not used earns nothing.
+	case time.Since(t.refusedAt) > calmAfter && answer.Timing.Queue < longQueue/4:
 		t.window += 0.5
 	default:
 		t.window += perAnswer
 	}
-}
-
-// refuseExcess answers a request for which the window has no room.
-func refuseExcess(ctx context.Context) *problem {
-	notify.Sleep(ctx, refusalDelay/2+rand.N(refusalDelay))
-	return refusal(exchange.Overloaded, "The service has more requests than it can serve.")
 }

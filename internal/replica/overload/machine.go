@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MachineUsage reads the kernel's counters. Those that it lacks stay zero.
+// MachineUsage reads the kernel's counters. They are zero if it cannot.
 func MachineUsage() (u Usage) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -19,11 +19,9 @@ func MachineUsage() (u Usage) {
 			if allowed.IsSet(int(number)) {
 				u.CPUBusy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal)
 				u.CPUIdle += seconds(cpu.Idle + cpu.Iowait)
+				u.DiskWait += seconds(cpu.Iowait)
 			}
 		}
-	}
-	if pressure, err := proc.PSIStatsForResource("io"); err == nil && pressure.Some != nil {
-		u.DiskWait = time.Duration(pressure.Some.Total) * time.Microsecond
 	}
 	return u
 }

@@ -19,14 +19,14 @@ const (
 	// An overload has ended after this many intervals without a refusal.
 	calmIntervals = 5
 	// A resource is the bottleneck if it is in use, or is waited for, for these shares of an interval.
-	busyCPU, diskWait, commitWait = 0.9, 0.4, 0.25
+	busyCPU, diskWait, commitWait = 0.8, 0.4, 0.25
 )
 
 // Usage holds counters that only grow.
 type Usage struct {
 	// CPUBusy and CPUIdle add up over the processors that the node may use.
 	CPUBusy, CPUIdle time.Duration
-	// DiskWait is the time for which some task on the machine was waiting for a disk.
+	// DiskWait is the part of CPUIdle for which a task was waiting for a disk.
 	DiskWait time.Duration
 	// CommitWait is the time for which the primary took no writes, because too many were uncommitted.
 	CommitWait time.Duration
