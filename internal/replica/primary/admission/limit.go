@@ -130,14 +130,45 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
 	}
 }
 
-// adjust scales the limit by the gradient: twice the shortest time in the app, over the mean.
+// adjust sets the limit for the next round.
 func (l *limit[T]) adjust() {
-	r := l.round
-	l.bestTime = min(cmp.Or(l.bestTime+l.bestTime/64, r.fastest), r.fastest)
-	gradient := min(max(float64(2*l.bestTime+harmlessTime)/float64(r.meanTime()), 0.5), 2)
-	if l.doubling = r.reached && gradient > step; r.reached || gradient < 1 {
-		l.allowed = int(math.Round(min(max(gradient*float64(l.allowed), minLimit), MaxRunning)))
+	r, next := l.round, float64(l.allowed)
+	gain, fell := r.gainOver(l.lastRound)
+	least := max(min(r.throughput()*harmlessTime.Seconds(), usualLimit), minLimit)
+	meanTime := r.meanTime()
+	l.doubling, l.bestTime = false, min(cmp.Or(l.bestTime, meanTime), meanTime)
+	switch gains := gain >= 0.3; {
+	case meanTime > l.deadline/3:
+		next = min(next, r.concurrency()/2)
+	case !r.reached:
+		next, l.bestTime = min(next, max(2*r.concurrency(), usualLimit)), meanTime
+	case l.rest > 0:
+		l.rest--
+	case gains && fell:
+		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
+	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
+		if next /= step; next <= least || l.fellTooFar {
+			l.rest, l.fellTooFar, l.bestTime = restRounds, false, meanTime
+		}
+	case gain > 0.8:
+		next, l.doubling = 2*next, l.allowed < MaxRunning
+	default:
+		next *= step
 	}
+	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
+}
+
+// gainOver estimates how throughput depends on the number of requests in the app, where one
+// means in proportion and zero not at all. It also reports whether that number has fallen.
+func (r round) gainOver(last round) (gain float64, fell bool) {
+	change := math.Log(r.concurrency() / last.concurrency())
+	switch {
+	case last.answers > 0 && math.Abs(change) > 0.1:
+		return math.Log(r.throughput()/last.throughput()) / change, change < 0
+	case r.meanTime() > 4*max(min(r.fastest, cmp.Or(last.fastest, Never)), interval):
+		return 0, false // There is nothing to compare, but long times beside short ones suggest a queue.
+	}
+	return 0.5, false
 }
 
 func (l *limit[T]) restart() {
