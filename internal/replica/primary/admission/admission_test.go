@@ -98,3 +98,18 @@ func TestRequestsThatAreTurnedBackEarnTheAppNoRoom(t *testing.T) {
 		t.Errorf("an app that has finished nothing has room for %d", n)
 	}
 }
+
+func TestAVerySlowAppIsSoonGivenTheRightNumber(t *testing.T) {
+	for name, a := range map[string]app{
+		"a lock":    {workers: 1, time: fixed(100 * ms)},
+		"calls out": {workers: 100, time: fixed(time.Second), quick: 0.05},
+	} {
+		m, capacity := newModel(a, deadline, *seed), a.capacity()
+		m.offer(0.2*capacity, time.Minute)
+		m.offer(2*capacity, 15*time.Second)
+		got := m.offer(2*capacity, 15*time.Second)
+		if t.Logf("%s: %v", name, got); float64(len(got.waits)) < 0.8*15*capacity || got.p99() > 2*time.Second {
+			t.Fail()
+		}
+	}
+}

@@ -40,6 +40,8 @@ type limit[T any] struct {
 	deadline time.Duration
 	// doubling is set while the app is showing that it can take far more.
 	doubling bool
+	// parallel is set once more requests have been seen to raise throughput. Until then the limit falls in larger steps.
+	parallel bool
 	// fellTooFar is set from a fall that cost throughput until the next rest, which lasts for rest more rounds.
 	fellTooFar bool
 	rest       int
@@ -74,6 +76,13 @@ type round struct {
 func (r round) meanTime() time.Duration { return r.work / time.Duration(r.answers) }
 func (r round) throughput() float64     { return float64(r.answers) / r.busy.Seconds() }
 func (r round) concurrency() float64    { return float64(r.work) / float64(r.busy) }
+
+// complete reports whether a round has measured enough. A slow app is judged on fewer answers.
+// Those of an app that runs many at once come in waves, and a round must span two.
+func (r round) complete(allowed int) bool {
+	waves := 1 + min(float64(allowed)/(2*usualLimit), 1)
+	return float64(r.answers) >= waves*float64(allowed) && r.busy >= interval && (r.answers >= roundAnswers || r.busy >= 5*interval)
+}
 
 func newLimit[T any](deadline time.Duration) limit[T] {
 	allowed := min(max(int(deadline/slowestGuess), minLimit), usualLimit)
@@ -120,8 +129,7 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
 		return
 	}
 	r.answers, r.busy, r.work = r.answers+1, r.busy+gap, r.work+gap*time.Duration(max(beside, 1))
-	// A slow app is judged on fewer answers.
-	if enough := r.answers >= roundAnswers || r.busy >= 5*interval; enough && r.answers >= 2*l.allowed && r.busy >= interval {
+	if r.complete(l.allowed) {
 		before := l.allowed
 		l.adjust()
 		if l.round, l.lastRound = (round{}), l.round; l.allowed != before {
@@ -137,6 +145,7 @@ func (l *limit[T]) adjust() {
 	least := max(min(r.throughput()*harmlessTime.Seconds(), usualLimit), minLimit)
 	meanTime := r.meanTime()
 	l.doubling, l.bestTime = false, min(cmp.Or(l.bestTime, meanTime), meanTime)
+	l.parallel = l.parallel || gain > 0.8
 	switch gains := gain >= 0.3; {
 	case meanTime > l.deadline/3:
 		next = min(next, r.concurrency()/2)
@@ -147,7 +156,10 @@ func (l *limit[T]) adjust() {
 	case gains && fell:
 		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
 	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
-		if next /= step; next <= least || l.fellTooFar {
+		if next /= step; !gains && fell && !l.parallel {
+			next = max(next/step/step, min(next, r.throughput()*OverloadWait.Seconds()))
+		}
+		if next <= least || l.fellTooFar {
 			l.rest, l.fellTooFar, l.bestTime = restRounds, false, meanTime
 		}
 	case gain > 0.8:

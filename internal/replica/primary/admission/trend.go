@@ -32,7 +32,7 @@ type trend struct {
 func (t *trend) update(now time.Duration, length int, excused bool) {
 	keptUp := (t.emptied || length == 0) && t.refused == 0
 	switch elapsed := now - t.began; {
-	case elapsed < interval:
+	case elapsed < interval, t.overloaded && t.served < leastSamples && elapsed < 10*interval:
 		return
 	case keptUp:
 		t.growth -= float64(elapsed) / float64(2*interval)
