@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -90,7 +91,7 @@ func (m *Member) load() (*run, *store.Store, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil, lifecycle.ErrNoCopy
 	} else if err == nil {
-		s, err = m.openStore(m.ctx, r, v)
+		s, err = m.openStore(m.ctx, r, v, nil)
 	}
 	if store.IsDamage(err) {
 		m.recordFailure(err)
@@ -106,12 +107,12 @@ func (m *Member) volumeOptions() volume.Options {
 	}
 }
 
-// openStore takes ownership of v.
-func (m *Member) openStore(ctx context.Context, r *run, v *volume.Volume) (*store.Store, error) {
+// openStore takes ownership of v. index may be nil.
+func (m *Member) openStore(ctx context.Context, r *run, v *volume.Volume, index *patch.CopyIndex) (*store.Store, error) {
 	record, _ := m.node.Catalog.Service(m.ID.Name)
 	s, err := store.New(ctx, store.Config{
 		Sandbox: m.Sandbox, Log: r.space.Log, PublishedRelease: record.Release, Fail: r.fail,
-		Crowded: r.space.Crowded, StandbyMemory: &m.node.standbyMemory,
+		Crowded: r.space.Crowded, Index: index, StandbyMemory: &m.node.standbyMemory,
 		HasCopy:    func() bool { return r.group().Status().HasCopy },
 		AwaitAwake: func(ctx context.Context) bool { return m.changed.Until(ctx, m.awake) == nil && ctx.Err() == nil },
 		Checkpointed: func(mark []byte) {
@@ -178,7 +179,7 @@ func (m *Member) resume(v view) (*store.Store, error) {
 	if follower, err := follow.New(opened); err != nil || !bytes.Equal(follower.Mark(), v.suspended.mark) {
 		return nil, errors.Join(fmt.Errorf("%w: it is not as it was left", volume.ErrDamaged), opened.Close())
 	}
-	return m.openStore(m.ctx, v.run, opened)
+	return m.openStore(m.ctx, v.run, opened, nil)
 }
 
 // recordFailure tells the tenant why a run ended, if it failed, and keeps a damaged volume from being opened again.

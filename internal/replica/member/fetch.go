@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/transfer/pace"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -42,8 +43,9 @@ func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err er
 	sources := backupsFirst(from, r.driver.Status().Leader)
 	for i, source := range sources {
 		var v *volume.Volume
-		if v, err = r.fetchFrom(ctx, source, sources[i+1:]); err == nil {
-			return r.openStore(ctx, r, v)
+		index := patch.NewCopyIndex()
+		if v, err = r.fetchFrom(ctx, source, sources[i+1:], index); err == nil {
+			return r.openStore(ctx, r, v, index)
 		}
 		if ctx.Err() != nil || isFull(err) {
 			break
@@ -72,7 +74,7 @@ func isFull(err error) bool {
 	return errors.Is(err, diskspace.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
 }
 
-func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node) (*volume.Volume, error) {
+func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node, index *patch.CopyIndex) (*volume.Volume, error) {
 	n, dir := r.node, r.files.VolumeDir()
 	if err := n.retained.Take(r.ID, dir, r.files.Distrust); err != nil {
 		return nil, fmt.Errorf("reuse a dropped copy: %w", err)
@@ -87,7 +89,7 @@ func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node) (
 	began := time.Now()
 	var last transfer.Progress
 	v, err := transfer.Receive(ctx, n.Disk, dir,
-		transfer.Options{Volume: r.volumeOptions(), Pace: n.paceFrom(source, voter)},
+		transfer.Options{Volume: r.volumeOptions(), Pace: n.paceFrom(source, voter), Stored: index.Add},
 		func(ctx context.Context) (io.ReadWriteCloser, error) {
 			stream, err := n.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
 			return watchedStream{stream, stalled}, err
@@ -111,6 +113,7 @@ func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node) (
 	if err := r.files.Trust(); err != nil {
 		return nil, errors.Join(err, v.Close())
 	}
+	index.Complete = last.ReusedBytes == 0
 	version, _, _ := v.Committed()
 	r.Record("copied", fmt.Sprintf("built a full copy at version %d from %s in %v: %d bytes received, %d reused",
 		version, source, time.Since(began).Round(time.Millisecond), last.WireBytes, last.ReusedBytes))

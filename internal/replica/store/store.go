@@ -55,6 +55,8 @@ type Config struct {
 	OnReleases func(*Releases)
 	// Crowded is [capture.Options.Crowded] for a primary.
 	Crowded func(stateBytes int64) bool
+	// Index is set for a volume that has just been copied.
+	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
 	StandbyMemory *standby.Memory
 	// Fail is told why the copy cannot go on. It must not block.
@@ -103,7 +105,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
 	s := &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
-		Encoder: patch.NewEncoder(v, patch.Options{Logger: box.Logger}),
+		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
 		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record}),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())

@@ -94,7 +94,7 @@ func (a *Applier) begin(parent id.Version) error {
 	}
 	a.current = &unfinished{parent: parent, builder: builder}
 	if e := a.warm.Load(); e != nil {
-		a.current.tracker, a.current.index = &e.index, e.index.follow(parent)
+		a.current.tracker, a.current.index = e.index, e.index.follow(parent)
 	}
 	return nil
 }

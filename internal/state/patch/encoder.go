@@ -22,7 +22,9 @@ type Options struct {
 	// Workers is how many parts of one cut are made at once. Each takes a few
 	// megabytes. Zero means one for each CPU, up to 8.
 	Workers int
-	Logger  *slog.Logger
+	// Index, if set, was built while the volume was copied.
+	Index  *CopyIndex
+	Logger *slog.Logger
 }
 
 // Stats describe an Encoder's work so far.
@@ -36,12 +38,12 @@ type Stats struct {
 // index is only a hint, and a rollback does it no harm.
 type Encoder struct {
 	options Options
-	index   tracker
+	index   *tracker
 
 	fallbacks atomic.Uint64
 }
 
-// NewEncoder returns an encoder that knows nothing yet of what v holds.
+// NewEncoder returns an encoder that knows nothing yet of what v holds, beyond [Options.Index].
 func NewEncoder(v *volume.Volume, options Options) *Encoder {
 	if options.Workers <= 0 {
 		options.Workers = min(runtime.GOMAXPROCS(0), 8)
@@ -49,7 +51,7 @@ func NewEncoder(v *volume.Volume, options Options) *Encoder {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Encoder{options: options, index: tracker{volume: v, tentative: map[uint64]extent{}}}
+	return &Encoder{options: options, index: options.Index.trackerFor(v)}
 }
 
 // BuildIndex reads the whole state into the index, or returns at once if it is

@@ -192,6 +192,25 @@ func TestEncodingGoesOnWhileTheIndexIsBuiltAndWatched(t *testing.T) {
 	}
 }
 
+func TestACopysIndexFindsWhatItWasGivenLast(t *testing.T) {
+	primary, backup := newMember(t, Options{}), newMember(t, Options{})
+	data := noise(1, 64*volume.BlockSize)
+	primary.write("db", 0, data)
+	backup.apply(primary.cut())
+
+	index, whole := NewCopyIndex(), volume.Extent{Inode: primary.file("db"), Range: volume.Range{Count: 64}}
+	index.Add(whole, noise(2, len(data)))
+	index.Add(whole, data)
+	index.Complete = true
+	if primary.encoder = NewEncoder(primary.volume, Options{Index: index}); !primary.encoder.Stats().IndexReady {
+		t.Error("the index is not ready")
+	}
+	primary.write("log", 100, data)
+	if size := backup.apply(primary.cut()); size > len(data)/20 || primary.digest() != backup.digest() {
+		t.Errorf("%d bytes that the copy has took %d to send, or came out wrong", len(data), size)
+	}
+}
+
 func TestIndexOfRolledBackCutsDoesNoHarm(t *testing.T) {
 	primary, backup := newMember(t, Options{}), newMember(t, Options{})
 	data := noise(1, 64<<10)

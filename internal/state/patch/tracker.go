@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -14,7 +15,7 @@ import (
 // tracker keeps an index in step with a volume. An index that has missed cuts is
 // thrown away, because nothing would ever remove its entries for what they overwrote.
 type tracker struct {
-	volume *volume.Volume
+	volume *volume.Volume // nil while it is still being copied
 
 	mu        sync.Mutex // never held while calling the index, which calls fileBlocks
 	index     *delta.Index
@@ -28,6 +29,10 @@ type tracker struct {
 type extent struct {
 	blocks  int64
 	version id.Version
+}
+
+func newTracker(v *volume.Volume) *tracker {
+	return &tracker{volume: v, tentative: map[uint64]extent{}}
 }
 
 // follow returns the index for the cut after parent, or nil if there is none.
@@ -68,6 +73,9 @@ func (t *tracker) learn(index *delta.Index, version id.Version, changes [][]delt
 
 // fileBlocks returns how long a file is, counting cuts that are not yet committed.
 func (t *tracker) fileBlocks(file uint64) int64 {
+	if t.volume == nil {
+		return math.MaxInt64
+	}
 	t.mu.Lock()
 	tentative := t.tentative[file].blocks
 	t.mu.Unlock()

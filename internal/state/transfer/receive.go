@@ -46,6 +46,9 @@ type Options struct {
 	Streams int
 	// Pace may be nil.
 	Pace Pace
+	// Stored, if set, is shown each extent that has arrived. It is called in parallel, and must not
+	// keep the bytes. An extent that has changed at the source arrives again.
+	Stored func(e volume.Extent, data []byte)
 }
 
 // Pace is called before each request with the bytes that its answer should take
@@ -73,7 +76,7 @@ func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial
 		return nil, fmt.Errorf("receive a copy: %w", err)
 	}
 	r := receiver{
-		restorer: restorer, dial: dial, pace: o.Pace, report: progress,
+		restorer: restorer, dial: dial, pace: o.Pace, show: o.Stored, report: progress,
 		links: make([]*link, cmp.Or(max(o.Streams, 0), defaultStreams)), syncDue: make(chan struct{}, 1),
 	}
 	var v *volume.Volume
@@ -90,6 +93,7 @@ type receiver struct {
 	restorer    *volume.Restorer
 	dial        Dial
 	pace        Pace
+	show        func(volume.Extent, []byte)
 	report      func(Progress)
 	links       []*link // opened as needed; the first also carries manifests and the pin
 	dialedAhead sync.Once
@@ -295,10 +299,13 @@ func (r *receiver) storeAll(i int, asked <-chan pending) error {
 			return fmt.Errorf("%d bytes in answer to a request for %d: %w", len(data), q.bytes(), wire.ErrMalformed)
 		}
 		for _, e := range q.extents {
-			if err := r.restorer.Put(e, data[:e.Count*volume.BlockSize]); err != nil {
+			blocks := data[:e.Count*volume.BlockSize]
+			if err := r.restorer.Put(e, blocks); err != nil {
 				return err
 			}
-			data = data[e.Count*volume.BlockSize:]
+			if data = data[len(blocks):]; r.show != nil {
+				r.show(e, blocks)
+			}
 		}
 		r.stored(q.bytes(), wireBytes)
 	}
