@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -17,6 +18,8 @@ import (
 type registry struct {
 	nodes   []catalog.Node
 	changed notify.Signal
+	// writeTime is how long a write takes. It must be set before there is a service.
+	writeTime time.Duration
 
 	mu     sync.Mutex
 	record catalog.Service
@@ -66,6 +69,7 @@ func (m mirror) write(change func(*catalog.Service) bool) error {
 	if !m.connected() {
 		return catalog.ErrUnavailable
 	}
+	time.Sleep(m.writeTime)
 	m.update(change)
 	return nil
 }

@@ -10,6 +10,7 @@ package inprocess
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -39,6 +40,8 @@ const (
 	// patience bounds how long a cluster without faults may take to come right.
 	patience = 3 * time.Minute
 )
+
+var story = flag.Bool("story", false, "log the events of a test that passes, too")
 
 type cluster struct {
 	t         *testing.T
@@ -70,13 +73,19 @@ type machine struct {
 	stopped    chan struct{}
 }
 
+// newCluster returns a cluster whose sites are all on one continent.
 func newCluster(t *testing.T, seed uint64, sites int) *cluster {
+	return newClusterOn(t, seed, sites, func(from, to byte) time.Duration { return time.Duration(2+(from+to)%5*4) * time.Millisecond })
+}
+
+// newClusterOn names the sites a, b and so on. oneWay is the delay between two of them.
+func newClusterOn(t *testing.T, seed uint64, sites int, oneWay func(from, to byte) time.Duration) *cluster {
 	c := &cluster{t: t, began: time.Now(), registry: &registry{}, authority: testkit.Must(pki.NewAuthority()), counts: map[string]int{}}
 	c.net = &network{listeners: map[string]*listener{}, cut: map[[2]string]bool{}, delay: func(from, to string) time.Duration {
 		if from == to || from == "" || to == "" {
 			return 100 * time.Microsecond
 		}
-		return time.Duration(2+(from[0]+to[0])%5*4) * time.Millisecond
+		return oneWay(from[0], to[0])
 	}}
 	for i := range sites {
 		name := string(rune('a' + i))
@@ -94,7 +103,7 @@ func newCluster(t *testing.T, seed uint64, sites int) *cluster {
 		}
 		c.processes.Wait()
 		time.Sleep(time.Minute) // for timers that outlive their owners
-		if t.Failed() {
+		if t.Failed() || *story {
 			t.Log("\n" + strings.Join(c.history, "\n"))
 		}
 	})

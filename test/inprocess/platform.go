@@ -24,8 +24,12 @@ import (
 	"github.com/driftwell/driftwell/test/apps"
 )
 
-// brokenEnv makes a release's app damage its state and exit, instead of starting.
-const brokenEnv = "BROKEN"
+const (
+	// brokenEnv makes a release's app damage its state and exit, instead of starting.
+	brokenEnv = "BROKEN"
+	// steadyEnv makes all its requests quick.
+	steadyEnv = "STEADY"
+)
 
 var errKilled = errors.New("the app was killed")
 
@@ -58,7 +62,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
-	started := &process{mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != ""}
+	started := &process{mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -120,6 +124,7 @@ func (*mount) Close() error                { return nil }
 type process struct {
 	mount   *mount
 	broken  bool
+	steady  bool
 	alive   context.Context
 	kill    context.CancelCauseFunc
 	handler http.Handler
@@ -201,7 +206,7 @@ func (p *process) Do(req *exchange.Request) (*exchange.Answer, error) {
 		return nil, app.ErrNotSent
 	}
 	takes := 2 * time.Millisecond
-	if rand.N(30) == 0 {
+	if !p.steady && rand.N(30) == 0 {
 		takes = 150 * time.Millisecond
 	}
 	r, w := httptest.NewRequest(req.Method, req.URI, req.Body.NewReader()), httptest.NewRecorder()

@@ -197,6 +197,18 @@ func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	}
 }
 
+func TestAHandoverWaitsAWhileForTheCatalogToAllowItsSwap(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+	w.settle()
+	w.ask(MovePrimary, "y")
+	w.at("x1").Unrecorded, w.at("y1").Unrecorded = true, true
+	if w.settle(); w.shape() != "a1:P b1:V c1:w x1:w y1:V" {
+		t.Errorf("meanwhile the group is %q", w.shape())
+	}
+	w.TransfereeWaited = ArrangeFor
+	w.expect("a1:C b1:V x1:W y1:P")
+}
+
 func TestAHandoverWaitsForTheTransfereesIndex(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
 	w.settle()

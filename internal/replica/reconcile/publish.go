@@ -67,6 +67,15 @@ func (r *Reconciler) passOnRecord() {
 		r.noteRecord(record.Voting)
 	}
 	r.cfg.Group.Recorded(r.recorded.Voters)
+	r.passedOn.Store(new(r.recorded.Voters))
+}
+
+// recordedVoters is [Facts.Recorded].
+func (r *Reconciler) recordedVoters() []id.Node {
+	if voters := r.passedOn.Load(); voters != nil && r.cfg.Catalog.Connected() {
+		return *voters
+	}
+	return nil
 }
 
 func (r *Reconciler) publishHints() error {

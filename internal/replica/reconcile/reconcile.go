@@ -127,6 +127,8 @@ type Reconciler struct {
 	settled, published atomic.Bool
 	// recorded is the latest that the catalog is known to say. It belongs to the goroutine that publishes.
 	recorded catalog.Voting
+	// passedOn is the voters in it, once the group has been told of them.
+	passedOn atomic.Pointer[[]id.Node]
 
 	// The rest belongs to the goroutine that takes the steps.
 	surveyor Surveyor
@@ -234,6 +236,7 @@ func (r *Reconciler) survey() mover.Group {
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
 		Members: r.cfg.Group.Status().Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
+		Recorded: r.recordedVoters(),
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

@@ -32,6 +32,8 @@ type Facts struct {
 	StateBytes int64
 	LogFilling bool
 	Members    []driver.MemberStatus
+	// Recorded is the voters that the catalog lists, or nil if it is not worth waiting for.
+	Recorded []id.Node
 	// Nodes is the whole cluster.
 	Nodes   []catalog.Node
 	Revoked func(id.Node) bool
@@ -71,7 +73,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	g := mover.Group{F: f.Spec.F, MaxCopies: f.Spec.Copies, Primary: f.Self, Plan: f.Plan, LogFilling: f.LogFilling, Nodes: s.nodes(now, f)}
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
-		n.RTT = f.Peers.RTT(n.Name)
+		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), f.Recorded != nil && !slices.Contains(f.Recorded, n.Name)
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
