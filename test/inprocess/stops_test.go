@@ -64,7 +64,7 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		declared.Env = map[string]string{steadyEnv: "1"}
 		w.create(declared)
 		w.awaitRedundant()
-		config := load.Config{Host: serviceName, Path: w.record, Rate: 200, Mix: load.Mix{Writes: 0.5}, Dial: port{w.net, "", t.Context()}.Dial}
+		config := load.Config{Host: serviceName, Path: w.record, Rate: 400, Mix: load.Mix{Writes: 0.5}, Dial: port{w.net, "", t.Context()}.Dial}
 		for _, m := range []*machine{w.machines[amsterdam], w.machines[seoul]} {
 			config.Gateways = append(config.Gateways, load.Gateway{Site: string(m.Site), URL: "http://" + m.Gateway})
 		}
@@ -79,8 +79,9 @@ func (w *world) moveTo(site int) {
 	testkit.Check(w.t, w.machines[paris].operator.Change(w.t.Context(), serviceName, request, func(operator.Progress) {}))
 }
 
-// longestStop ends the load, checks its record, and returns the longest time in which the clients at one site had no write answered.
-func (w *world) longestStop() (longest time.Duration) {
+// longestWait ends the load and checks its record. It returns the longest time for which
+// one write waited, or for which the clients at one site had no write answered.
+func (w *world) longestWait() (longest time.Duration) {
 	time.Sleep(3 * time.Second)
 	testkit.Check(w.t, w.clients.Finish())
 	testkit.Check(w.t, testkit.Must(check.File(w.t.Context(), w.record, check.Options{})).Err())
@@ -97,16 +98,17 @@ func (w *world) longestStop() (longest time.Duration) {
 			stop = max(stop, times[i]-times[i-1])
 		}
 		w.t.Logf("at %s writes stopped for %v, and the longest took %v", site, stop.Round(time.Millisecond), slowest[site].Round(time.Millisecond))
-		longest = max(longest, stop)
+		longest = max(longest, stop, slowest[site])
 	}
 	return longest
 }
 
 // The new primary must not have to commit across the ocean, which it would if a voter were left there.
+// And a write that the old primary held must be sent on at once, without running there.
 func TestAMoveAcrossAnOceanStopsWritesForTwoRoundTripsAtMost(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.moveTo(tokyo)
-		if stop := w.longestStop(); stop > 2*oceanRTT {
+		if stop := w.longestWait(); stop > 2*oceanRTT {
 			t.Errorf("writes stopped for %v", stop)
 		}
 	})

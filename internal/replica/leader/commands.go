@@ -89,7 +89,12 @@ func (l *Leader) transfer(ctx context.Context, to id.Node, swap driver.Swap, why
 	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
 	if p := l.Primary(); p != nil {
 		resume, err := drain(ctx, p, drainTimeout)
-		defer resume()
+		defer func() {
+			// A deposed primary is about to be stopped. Held writes that ran before that could no longer be sent on.
+			if l.cfg.Group.Status().Leader == l.cfg.Self {
+				resume()
+			}
+		}()
 		if err != nil {
 			return err
 		}
