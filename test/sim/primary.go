@@ -178,7 +178,7 @@ func (p *primary) wantCut() {
 func (p *primary) perform(task pipeline.Task) error {
 	if task.Kind == pipeline.Seal {
 		p.cutting = true
-		p.later(p.w.upTo(20*time.Millisecond), func() error { return p.seal(task.Quiet) })
+		p.later(p.w.upTo(pick(p.w, time.Millisecond, time.Millisecond, 10*time.Millisecond)), func() error { return p.seal(task.Quiet) })
 	} else if task.Kind != pipeline.WriteLedger {
 		return nil
 	}
@@ -221,7 +221,10 @@ func (p *primary) ship() error {
 		p.later(p.w.upTo(100*time.Millisecond), p.ship)
 		p.w.tempt(p.n)
 	}
-	if p.n.propose(p.term, data) != nil && p.n.group != nil && p.r.primary == p {
+	if p.w.storm && p.w.oneIn(100) { // It fails while this entry is in flight.
+		p.w.after(p.w.upTo(time.Millisecond), func() { p.w.failPrimary(p.n) })
+	}
+	if p.n.propose(p.term, data) != nil && p.n.group != nil && p.n.member.primary == p {
 		p.n.member.failPrimary()
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
@@ -104,7 +105,12 @@ type world struct {
 }
 
 // Run simulates one seed, and returns the first broken promise as an error.
-func Run(config Config) (Result, error) {
+func Run(config Config) (_ Result, err error) {
+	defer func() {
+		if v := recover(); v != nil {
+			err = fmt.Errorf("seed %d: panic: %v\n%s", config.Seed, v, debug.Stack())
+		}
+	}()
 	rng := rand.New(rand.NewPCG(config.Seed, 0))
 	w := newWorld(config, rng, []int{0, 1, 1, 1, 2, 2}[rng.IntN(6)])
 	w.form()
