@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -49,7 +50,7 @@ func (s *Server) plan(r *http.Request) (plan, error) {
 
 func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (founder catalog.Node, err error) {
 	err = settle(ctx, errTooFewUp, func() (err error) {
-		founder, err = s.chooseFounder(declared, wanted)
+		founder, err = s.chooseFounder(ctx, declared, wanted)
 		return err
 	})
 	return founder, err
@@ -82,9 +83,9 @@ func (d Deployment) parseSpec() (spec.Spec, error) {
 
 var errTooFewUp = errorf(Unavailable, "too few nodes are up")
 
-// chooseFounder returns the live node with the fewest primaries for its capacity at
-// the wanted site. Without one, it prefers the spec's sites in their order, or this node's.
-func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node, error) {
+// chooseFounder returns the live node with the fewest primaries for its capacity, at the wanted site
+// if there is one. It passes over nodes that are at their limit of open files or memory.
+func (s *Server) chooseFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (catalog.Node, error) {
 	nodes := s.Catalog.Nodes()
 	if wanted != "" {
 		if err := checkSite(declared, nodes, wanted); err != nil {
@@ -100,17 +101,24 @@ func (s *Server) chooseFounder(declared spec.Spec, wanted id.Site) (catalog.Node
 	if len(up) < declared.Voters() {
 		return catalog.Node{}, fmt.Errorf("%w: f: %d needs %d sites, and only these answer: %s", errTooFewUp, declared.F, declared.Voters(), join(up))
 	}
-	if wanted == "" {
-		self, _ := s.Catalog.Node(s.self)
-		preferred := append(slices.Clone(declared.Sites), self.Site, up[0])
-		wanted = preferred[slices.IndexFunc(preferred, func(site id.Site) bool { return slices.Contains(up, site) })]
-	}
-	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return n.Site != wanted })
+	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return wanted != "" && n.Site != wanted })
 	if len(nodes) == 0 {
 		return catalog.Node{}, fmt.Errorf("%w: all at %s are down or draining", errTooFewUp, wanted)
 	}
+	// Between equals, the spec's sites go first in their order, or else this node's.
+	self, _ := s.Catalog.Node(s.self)
+	preferred := slices.Concat(declared.Sites, []id.Site{self.Site}, up)
 	load := func(n catalog.Node) float64 { return float64(s.Catalog.PrimariesOn(n.Name)+1) / n.Weight() }
-	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(load(a), load(b)) }), nil
+	slices.SortStableFunc(nodes, func(a, b catalog.Node) int {
+		return cmp.Or(cmp.Compare(load(a), load(b)), cmp.Compare(slices.Index(preferred, a.Site), slices.Index(preferred, b.Site)))
+	})
+	var limit string
+	for _, n := range nodes {
+		if limit = telemetry.LimitAt(ctx, s.Peers, n.Name); limit == "" {
+			return n, nil
+		}
+	}
+	return catalog.Node{}, errorf(Unavailable, "no node can take another service: %s declines, since %s; raise the limit or add a node", nodes[len(nodes)-1].Name, limit)
 }
 
 func checkEnoughSites(declared spec.Spec, usable []catalog.Node) error {

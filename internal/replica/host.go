@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -50,6 +52,7 @@ type Host struct {
 	justFounded []string
 	founded     notify.Signal
 	stopped     bool
+	declined    rate.Sometimes
 }
 
 // NewHost returns a Host that answers its peers. It must then be run.
@@ -58,7 +61,7 @@ func NewHost(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}}
+	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}}
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
 		for _, m := range h.allMembers() {
@@ -170,14 +173,29 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 }
 
 // join returns the node's member of a service that exists, and starts one if need be.
+// A node at one of its limits starts none, and the primary then turns to another.
 func (h *Host) join(service id.Service) *member.Member {
 	record, ok := h.Catalog.Service(service.Name)
+	if ok && record.ID == service && h.declines(service) {
+		return nil
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.members[service] == nil && ok && record.ID == service && record.State != catalog.Deleted && !h.founding[service.Name] && !h.stopped {
 		h.start(member.New(h.Node, record), false)
 	}
 	return h.members[service]
+}
+
+// declines reports whether the node is at one of its limits, and now and then records that.
+func (h *Host) declines(service id.Service) bool {
+	limit := h.Limits.Reached()
+	if limit != "" {
+		h.declined.Do(func() {
+			h.Events.Record(service.Name, "declined", string(h.Self)+" takes no new members, since "+limit)
+		})
+	}
+	return limit != ""
 }
 
 // start runs m. The caller holds mu.

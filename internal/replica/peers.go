@@ -80,7 +80,7 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	if m := h.member(service); m != nil {
 		r = m.Report()
 	} else {
-		r.LastVoters = h.Inquiries.LastVoters(service)
+		r.LastVoters, r.Declines = h.Inquiries.LastVoters(service), h.declines(service)
 	}
 	if record, _ := h.Catalog.Service(service.Name); record.ID == service {
 		r.Recorded = record.Voting

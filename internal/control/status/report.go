@@ -75,6 +75,8 @@ type Report struct {
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
+	// Declines is set if the node is at its limit of open files or memory, and so takes no new members.
+	Declines bool
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
 	CopyNeedsBytes int64
 	RTTs           map[id.Node]time.Duration

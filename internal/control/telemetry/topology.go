@@ -34,6 +34,8 @@ type vitals struct {
 	Free placement.Resources
 	// RTT is to the nearest working node of each other site.
 	RTT map[id.Site]time.Duration
+	// LimitReached is [Limits.Reached].
+	LimitReached string `json:",omitempty"`
 }
 
 // Topology is the cluster at one time. It never changes.
@@ -49,6 +51,7 @@ type SurveyorConfig struct {
 	// Nodes lists the cluster, and FreeDiskBytes asks this node's disk.
 	Nodes         func() []catalog.Node
 	FreeDiskBytes func() int64
+	Limits        *Limits
 }
 
 // Surveyor measures the topology that all of a node's planners share. It asks other nodes
@@ -114,6 +117,9 @@ func keepLeast[K comparable](least map[K]time.Duration, key K, rtt time.Duration
 
 func (a *Surveyor) vitals(context.Context, id.Node, struct{}) (vitals, error) {
 	v := vitals{Free: freeOfMachine(), RTT: map[id.Site]time.Duration{}}
+	if v.LimitReached = a.config.Limits.Reached(); v.LimitReached != "" {
+		v.Free.MemoryBytes = 0 // so that no copy is planned here
+	}
 	v.Free.DiskBytes = a.config.FreeDiskBytes()
 	for _, n := range a.config.Nodes() {
 		if rtt := a.config.Peers.RTT(n.Name); n.Site != a.config.Site && rtt > 0 && a.config.Peers.Alive(n.Name) {

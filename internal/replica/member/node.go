@@ -72,6 +72,7 @@ type Config struct {
 type Node struct {
 	Config
 	Logs          Logs
+	Limits        telemetry.Limits
 	Inquiries     *inquiry.Service
 	retained      diskspace.RetainedCopies
 	surveyor      *telemetry.Surveyor
@@ -99,7 +100,7 @@ func NewNode(cfg Config) (*Node, error) {
 		opens:    fair.NewTurnstile(max(4, cpus)), starts: fair.NewTurnstile(max(2, cpus)), fetches: fair.NewTurnstile(maxFetches),
 	}
 	n.standbyMemory.MachineBytes = container.MachineBytes()
-	n.surveyor = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes})
+	n.surveyor = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes, Limits: &n.Limits})
 	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
 	return n, n.Disk.MkdirAll(n.ServicesDir())
 }

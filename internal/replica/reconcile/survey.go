@@ -20,7 +20,7 @@ const (
 	reportMemory = time.Minute
 	// indexingReportTTL is shorter, because a handover may be waiting for the index.
 	indexingReportTTL = 500 * time.Millisecond
-	// avoidFor is how long a node that is up, but whose member would not run, is passed over.
+	// avoidFor is how long a node that is up, but declines members or whose member would not run, is passed over.
 	avoidFor = time.Minute
 )
 
@@ -147,7 +147,8 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 	transferee, handingOver := g.Transferee()
 	for _, n := range g.Nodes {
 		r := s.reports[n.Name]
-		matters := step.Action == mover.AddCopy && n.Name == step.Node.Name ||
+		_, avoidedBefore := s.avoidedAt[n.Name]
+		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
 			step.Action == mover.Wait && n.Full && !n.HasCopy ||
 			handingOver && n.Name == transferee.Name && (!r.answered || r.Indexing)
 		if matters && alive(n.Name) && r.overdue(now) {
@@ -163,16 +164,23 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 		s.reports = map[id.Node]datedReport{}
 	}
 	s.reports[node] = datedReport{report, now, answered}
+	if report.Declines {
+		s.avoid(now, node)
+	}
 }
 
 // Removing keeps a node that is alive, but whose member would not run, from being chosen again at once.
 func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
+	if alive && n.Down >= mover.ReplaceLearnerAfter {
+		s.avoid(now, n.Name)
+	}
+}
+
+func (s *Surveyor) avoid(now time.Time, node id.Node) {
 	if s.avoidedAt == nil {
 		s.avoidedAt = map[id.Node]time.Time{}
 	}
-	if alive && n.Down >= mover.ReplaceLearnerAfter {
-		s.avoidedAt[n.Name] = now
-	}
+	s.avoidedAt[node] = now
 }
 
 // Forget drops all that nodes have said, and all that is held against them.
