@@ -143,7 +143,8 @@ func (p *Planner) mayDrop(s *survey, site int) bool {
 // that loses, or -1 and an infinite loss.
 func (p *Planner) leastMissed(s *survey, future *prospects, added int) (spare int, loss float64) {
 	spare, loss = -1, math.Inf(1)
-	copies := append(slices.Clone(s.expected), added)
+	// A copy whose node is down may not return, so none is given up on the strength of it.
+	copies := slices.Concat(s.ready, s.arriving, []int{added})
 	with := future.cost(copies)
 	for _, site := range s.ready {
 		if lost := future.cost(without(copies, site)) - with; lost < loss && p.mayDrop(s, site) {

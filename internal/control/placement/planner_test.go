@@ -313,3 +313,12 @@ func FuzzMemory(f *testing.F) {
 		}
 	})
 }
+
+func TestNoCopyIsDroppedBecauseOfANeighbourThatIsDown(t *testing.T) {
+	w := newWorld(t, "a1", "b1", "b2", "c1")
+	w.MaxCopies, w.node("b1").Holds, w.node("b1").Usable = 4, placement.Arriving, false
+	demand := map[id.Site]placement.Demand{"a1": {Writes: 1000}, "a2": {CopyReads: 1000}, "b1": {CopyReads: 1000}, "c1": {CopyReads: 1000}}
+	if step, _ := w.run(demand, time.Minute); step.Node == "b2" {
+		t.Errorf("got %v", step)
+	}
+}
