@@ -57,7 +57,7 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: test-examples moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim
+.PHONY: test-examples moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim placesim-days
 
 ## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
 test-examples: example-images
@@ -101,6 +101,10 @@ fuzz: can-run
 ## placesim: the planner on 70 simulated sites with 5,000 services
 placesim: setup
 	go run ./test/cmd/placesim $(SIMFLAGS)
+
+## placesim-days: the planner on 200 generated days, against the best plan with hindsight
+placesim-days: setup
+	go run ./test/cmd/placesim -days 200 -seed 10001 $(SIMFLAGS)
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases

@@ -1,5 +1,6 @@
 // Package placesim runs the real planner and the real rule for permits over a
-// fleet of simulated services, and compares their waits with other policies'.
+// fleet of simulated services, and compares their waits with other policies'. [Play] does so
+// for one service on a generated day, against the best plan with [Hindsight].
 //
 // Only network time is simulated. Each site has one node with ample room, and
 // every service has f: 1 and five copies at most. The planner sees random samples
