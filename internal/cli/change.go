@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -43,17 +45,11 @@ func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.C
 		cmd.Flags().BoolVar(&request.Force, "force", false, "move even if that erases data that the app keeps outside its state")
 	}
 	requireFlags(cmd, flag)
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {
 		progress := newDisplay(cmd)
-		status, err := client.Change(cmd.Context(), args[0], request, progress.show)
-		progress.close()
-		if err != nil {
-			return err
-		}
-		return printStatus(cmd, status, *asJSON)
+		defer progress.close()
+		return client.Change(ctx, args[0], request, progress.show)
 	})
-	return cmd
 }
 
 func newDrainCommand() *cobra.Command {
@@ -121,8 +117,10 @@ func newRecoverCommand() *cobra.Command {
 		status, err := client.Recover(cmd.Context(), name, plan)
 		if err != nil {
 			return fmt.Errorf("recover %s: %w", name, err)
+		} else if *asJSON {
+			return printJSON(cmd, status)
 		}
-		return printStatus(cmd, status, *asJSON)
+		return printStatus(cmd, status)
 	})
 	return cmd
 }

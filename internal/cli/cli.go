@@ -124,21 +124,24 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
-	group := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, command := range commands {
-			command.GroupID = title
-			root.AddCommand(command)
-		}
-	}
-	group("Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
+
+	addGroup(root, "Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
 		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
 		newEventsCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
-	group("Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
-	group("Tenants:", newTenantCommand(), newTokenCommand())
+	addGroup(root, "Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
+	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root
+}
+
+// addGroup adds commands that the help lists under one title.
+func addGroup(parent *cobra.Command, title string, commands ...*cobra.Command) {
+	parent.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		parent.AddCommand(command)
+	}
 }
 
 // exactArgs asks for one argument for each of the names.

@@ -22,19 +22,15 @@ func newDevCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group := func(title string, commands ...*cobra.Command) {
-		cmd.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, command := range commands {
-			command.GroupID = title
-			command.Flags().String("dir", "", "the cluster's `directory`")
-			requireFlags(command, "dir")
-			cmd.AddCommand(command)
-		}
+
+	addGroup(cmd, "The cluster:", newDevUpCommand(), newDevStatusCommand(), newDevDownCommand(), newDevSuperviseCommand())
+	addGroup(cmd, "Processes:", newDevProcessCommands()...)
+	addGroup(cmd, "The network:", newDevNetworkCommands()...)
+	addGroup(cmd, "Disks:", newDevDiskCommands()...)
+	for _, command := range cmd.Commands() {
+		command.Flags().String("dir", "", "the cluster's `directory`")
+		requireFlags(command, "dir")
 	}
-	group("The cluster:", newDevUpCommand(), newDevStatusCommand(), newDevDownCommand(), newDevSuperviseCommand())
-	group("Processes:", newDevProcessCommands()...)
-	group("The network:", newDevNetworkCommands()...)
-	group("Disks:", newDevDiskCommands()...)
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -32,41 +34,22 @@ func place(p status.Place) string {
 
 func newListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the services", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		services, err := client.List(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, services)
-		}
-		var rows [][]string
-		for _, s := range services {
-			rows = append(rows, []string{s.Name, string(s.State), place(s.Primary), fmt.Sprintf("%.19s", s.Image), strings.Join(s.Hosts, ", ")})
-		}
-		return printTable(cmd, []string{"NAME", "STATE", "PRIMARY", "IMAGE", "HOSTS"}, rows)
+	table := tableOf([]string{"NAME", "STATE", "PRIMARY", "IMAGE", "HOSTS"}, func(s admin.Summary) []string {
+		return []string{s.Name, string(s.State), place(s.Primary), fmt.Sprintf("%.19s", s.Image), strings.Join(s.Hosts, ", ")}
 	})
-	return cmd
+	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.Summary, error) {
+		return client.List(ctx)
+	})
 }
 
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status NAME", Short: "Show a service's primary and members", Args: exactArgs("NAME")}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		status, err := client.Status(cmd.Context(), args[0])
-		if err != nil {
-			return err
-		}
-		return printStatus(cmd, status, *asJSON)
+	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {
+		return client.Status(ctx, args[0])
 	})
-	return cmd
 }
 
-func printStatus(cmd *cobra.Command, status status.Service, asJSON bool) error {
-	if asJSON {
-		return printJSON(cmd, status)
-	}
+func printStatus(cmd *cobra.Command, status status.Service) error {
 	summary := [][]string{
 		{"Primary:", place(status.Primary)},
 		{"Release:", fmt.Sprint(status.Release)},
@@ -127,20 +110,10 @@ func remark(m status.MemberStatus) string {
 func newEventsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "events [NAME]", Short: "Show what the cluster did on its own, and why", Args: cobra.MaximumNArgs(1)}
 	limit := cmd.Flags().IntP("limit", "n", 200, "show the latest `count` events")
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		events, err := client.Events(cmd.Context(), cmp.Or(args...), *limit)
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, events)
-		}
-		var rows [][]string
-		for _, e := range events {
-			rows = append(rows, []string{e.Time.Local().Format(timeLayout), string(e.Node), cmp.Or(e.Service, "-"), e.Kind, e.Message})
-		}
-		return printTable(cmd, []string{"TIME", "NODE", "SERVICE", "KIND", "MESSAGE"}, rows)
+	table := tableOf([]string{"TIME", "NODE", "SERVICE", "KIND", "MESSAGE"}, func(e event.Event) []string {
+		return []string{e.Time.Local().Format(timeLayout), string(e.Node), cmp.Or(e.Service, "-"), e.Kind, e.Message}
 	})
-	return cmd
+	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, args []string) ([]event.Event, error) {
+		return client.Events(ctx, cmp.Or(args...), *limit)
+	})
 }

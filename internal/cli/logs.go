@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const followInterval = 500 * time.Millisecond
@@ -36,12 +37,7 @@ func newLogsCommand() *cobra.Command {
 
 // followLogs outlasts an outage of the cluster, but not the service or the token.
 func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen operator.LogCursor, asJSON bool) error {
-	for reachable := true; ; {
-		select {
-		case <-cmd.Context().Done():
-			return nil
-		case <-time.After(followInterval):
-		}
+	for reachable := true; notify.Sleep(cmd.Context(), followInterval); {
 		lines, err := client.Logs(cmd.Context(), name, seen)
 		switch failure, _ := errors.AsType[*admin.Error](err); {
 		case cmd.Context().Err() != nil:
@@ -58,6 +54,7 @@ func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen oper
 			return err
 		}
 	}
+	return nil
 }
 
 // printLogs also advances seen past the lines.

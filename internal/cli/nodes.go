@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -22,38 +23,31 @@ const (
 
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
 	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	return withResult(cmd, printNodes, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.NodeStatus, error) {
 		if *wait {
 			if err := awaitSettled(cmd, client); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		nodes, err := client.Nodes(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, nodes)
-		}
-		var rows [][]string
-		for _, n := range nodes {
-			rows = append(rows, []string{
-				string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), yesOrNo(n.Signer), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr, n.Version,
-			})
-		}
-		if err := printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}, rows); err != nil {
-			return err
-		}
-		for _, n := range nodes {
-			if n.Problem != "" {
-				note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
-			}
-		}
-		return nil
+		return client.Nodes(ctx)
 	})
-	return cmd
+}
+
+func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
+	var rows [][]string
+	for _, n := range nodes {
+		rows = append(rows, []string{
+			string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), yesOrNo(n.Signer), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr, n.Version,
+		})
+	}
+	err := printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}, rows)
+	for _, n := range nodes {
+		if n.Problem != "" {
+			note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
+		}
+	}
+	return err
 }
 
 func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
@@ -66,10 +60,8 @@ func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
 			said = subject
 			note(cmd, "Waiting for %s", printable(err.Error()))
 		}
-		select {
-		case <-cmd.Context().Done():
+		if !notify.Sleep(cmd.Context(), settlePoll) {
 			return cmd.Context().Err()
-		case <-time.After(settlePoll):
 		}
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 )
@@ -85,5 +87,31 @@ func confirm(cmd *cobra.Command, name string) error {
 			return fmt.Errorf("that is not %q, so nothing was changed", name)
 		}
 		return nil
+	}
+}
+
+// withResult gives cmd a body that gets one value from the cluster, and shows it or with --json prints it as JSON.
+func withResult[T any](cmd *cobra.Command, show func(*cobra.Command, T) error, get func(context.Context, *admin.Client, []string) (T, error)) *cobra.Command {
+	asJSON := addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		result, err := get(cmd.Context(), client, args)
+		if err != nil {
+			return err
+		} else if *asJSON {
+			return printJSON(cmd, result)
+		}
+		return show(cmd, result)
+	})
+	return cmd
+}
+
+// tableOf returns a function that prints a list, with one row for each item.
+func tableOf[T any](header []string, row func(T) []string) func(*cobra.Command, []T) error {
+	return func(cmd *cobra.Command, items []T) error {
+		var rows [][]string
+		for _, item := range items {
+			rows = append(rows, row(item))
+		}
+		return printTable(cmd, header, rows)
 	}
 }

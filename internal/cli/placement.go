@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,15 +19,9 @@ import (
 
 func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "plan NAME", Short: "Show a service's demand, and what placement would do now", Args: exactArgs("NAME")}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		seen, err := client.Placement(cmd.Context(), args[0])
-		if err != nil {
-			return err
-		}
-		return printPlacement(cmd, seen, *asJSON)
+	return withResult(cmd, printPlacement, func(ctx context.Context, client *admin.Client, args []string) (operator.Placement, error) {
+		return client.Placement(ctx, args[0])
 	})
-	return cmd
 }
 
 func newPlacementCommand() *cobra.Command {
@@ -52,41 +47,22 @@ func newOrderCommand(verb placement.Verb, short string) *cobra.Command {
 		cmd.Flags().StringVar(&site, "primary", "", "the name of the `site`")
 		requireFlags(cmd, "primary")
 	}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		seen, err := client.OrderPlacement(cmd.Context(), args[0], placement.Order{Verb: verb, Site: id.Site(site)})
-		if err != nil {
-			return err
-		}
-		return printPlacement(cmd, seen, *asJSON)
+	return withResult(cmd, printPlacement, func(ctx context.Context, client *admin.Client, args []string) (operator.Placement, error) {
+		return client.OrderPlacement(ctx, args[0], placement.Order{Verb: verb, Site: id.Site(site)})
 	})
-	return cmd
 }
 
 func newPermitsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "permits", Short: "List the copies that hold a permit", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		permits, err := client.Permits(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, permits)
-		}
-		var rows [][]string
-		for _, p := range permits {
-			rows = append(rows, []string{p.Service.Name, string(p.Node), string(p.From), string(p.To), yesOrNo(p.Urgent)})
-		}
-		return printTable(cmd, []string{"SERVICE", "NODE", "FROM", "TO", "URGENT"}, rows)
+	table := tableOf([]string{"SERVICE", "NODE", "FROM", "TO", "URGENT"}, func(p placement.Permit) []string {
+		return []string{p.Service.Name, string(p.Node), string(p.From), string(p.To), yesOrNo(p.Urgent)}
 	})
-	return cmd
+	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, _ []string) ([]placement.Permit, error) {
+		return client.Permits(ctx)
+	})
 }
 
-func printPlacement(cmd *cobra.Command, seen operator.Placement, asJSON bool) error {
-	if asJSON {
-		return printJSON(cmd, seen)
-	}
+func printPlacement(cmd *cobra.Command, seen operator.Placement) error {
 	var copies []string
 	for _, c := range seen.Copies {
 		copies = append(copies, string(c.Node))
@@ -102,13 +78,8 @@ func printPlacement(cmd *cobra.Command, seen operator.Placement, asJSON bool) er
 	if seen.Automatic && len(seen.Steps) == 0 {
 		lines = append(lines, "Would:      do nothing, since no step would pay")
 	}
-	for _, line := range lines {
-		if err := printLine(cmd, "%s", line); err != nil {
-			return err
-		}
-	}
-	if len(seen.Demand) == 0 {
-		return nil
+	if err := printLine(cmd, "%s", strings.Join(lines, "\n")); err != nil || len(seen.Demand) == 0 {
+		return err
 	}
 	var rows [][]string
 	for _, site := range slices.Sorted(maps.Keys(seen.Demand)) {

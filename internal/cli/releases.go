@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,22 +20,12 @@ import (
 
 func newReleasesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "releases NAME", Short: "List a service's releases, and why any failed", Args: exactArgs("NAME")}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		releases, err := client.Releases(cmd.Context(), args[0])
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, releases)
-		}
-		var rows [][]string
-		for _, r := range releases {
-			rows = append(rows, []string{fmt.Sprint(r.Number), string(r.State), r.Time.Local().Format(timeLayout), fmt.Sprintf("%.19s", r.Image), r.Reason, r.Failure})
-		}
-		return printTable(cmd, []string{"RELEASE", "STATE", "TIME", "IMAGE", "REASON", ""}, rows)
+	table := tableOf([]string{"RELEASE", "STATE", "TIME", "IMAGE", "REASON", ""}, func(r admin.Release) []string {
+		return []string{fmt.Sprint(r.Number), string(r.State), r.Time.Local().Format(timeLayout), fmt.Sprintf("%.19s", r.Image), r.Reason, r.Failure}
 	})
-	return cmd
+	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, args []string) ([]admin.Release, error) {
+		return client.Releases(ctx, args[0])
+	})
 }
 
 func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {

@@ -95,10 +95,6 @@ func newVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-func printCopies(cmd *cobra.Command, copies []operator.CopyDigest) error {
-	var rows [][]string
-	for _, c := range copies {
-		rows = append(rows, []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)})
-	}
-	return printTable(cmd, []string{"NODE", "SITE", "DIGEST"}, rows)
-}
+var printCopies = tableOf([]string{"NODE", "SITE", "DIGEST"}, func(c operator.CopyDigest) []string {
+	return []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)}
+})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -65,7 +66,7 @@ func newTermsCommand(create bool) *cobra.Command {
 		if create {
 			defer note(cmd, "To let it in: driftwell token create %s --output %[1]s.yaml", name)
 		}
-		return printTenants(cmd, record)
+		return printTenants(cmd, []tenant.Tenant{record})
 	})
 	return cmd
 }
@@ -110,31 +111,20 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 
 func newTenantListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the tenants and their limits", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		tenants, err := client.Tenants(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(cmd, tenants)
-		}
-		return printTenants(cmd, tenants...)
+	return withResult(cmd, printTenants, func(ctx context.Context, client *admin.Client, _ []string) ([]tenant.Tenant, error) {
+		return client.Tenants(ctx)
 	})
-	return cmd
 }
 
-func printTenants(cmd *cobra.Command, tenants ...tenant.Tenant) error {
-	var rows [][]string
-	for _, t := range tenants {
+var printTenants = tableOf(
+	[]string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "PROCESSES", "FILES", "DOMAINS"},
+	func(t tenant.Tenant) []string {
 		r := t.Resources
-		rows = append(rows, []string{
+		return []string{
 			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
 			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
-		})
-	}
-	return printTable(cmd, []string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "PROCESSES", "FILES", "DOMAINS"}, rows)
-}
+		}
+	})
 
 func newTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens", RunE: needsSubcommand}
@@ -191,24 +181,15 @@ func newTokenCreateCommand() *cobra.Command {
 
 func newTokenListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list TENANT", Aliases: []string{"ls"}, Short: "List a tenant's tokens", Args: exactArgs("TENANT")}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		record, err := client.Tenant(cmd.Context(), id.Tenant(args[0]))
-		if err != nil {
-			return err
+	table := tableOf([]string{"ID", "CREATED", "EXPIRES", "NOTE"}, func(token tenant.Token) []string {
+		expires := "never"
+		if !token.Expires.IsZero() {
+			expires = token.Expires.Format(time.RFC3339)
 		}
-		if *asJSON {
-			return printJSON(cmd, append([]tenant.Token{}, record.Tokens...))
-		}
-		var rows [][]string
-		for _, token := range record.Tokens {
-			expires := "never"
-			if !token.Expires.IsZero() {
-				expires = token.Expires.Format(time.RFC3339)
-			}
-			rows = append(rows, []string{token.ID, token.Created.Format(time.RFC3339), expires, cmp.Or(token.Note, "-")})
-		}
-		return printTable(cmd, []string{"ID", "CREATED", "EXPIRES", "NOTE"}, rows)
+		return []string{token.ID, token.Created.Format(time.RFC3339), expires, cmp.Or(token.Note, "-")}
 	})
-	return cmd
+	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, args []string) ([]tenant.Token, error) {
+		record, err := client.Tenant(ctx, id.Tenant(args[0]))
+		return append([]tenant.Token{}, record.Tokens...), err
+	})
 }
