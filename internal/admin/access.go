@@ -43,10 +43,15 @@ func callerOf(ctx context.Context) Caller {
 type audience int
 
 const (
+	// operators have the admin token.
 	operators audience = iota
+	// owners are also the tenant whose service the path's {name} is, or was. To any other tenant that service does not exist.
 	owners
+	// ownTenant is also the tenant that is the path's {tenant}.
 	ownTenant
+	// allTenants is every valid token. The handler must keep to what [callerOf] owns.
 	allTenants
+	// public needs no token. The handler gives nothing away, or checks for itself.
 	public
 )
 
@@ -56,23 +61,6 @@ type route struct {
 	audience audience
 	handler  http.Handler
 }
-
-// forOperator is a route that needs the admin token.
-func forOperator(h http.Handler) route { return route{operators, h} }
-
-// forOwner is also for the tenant whose service the path's {name} is, or was.
-// To any other tenant that service does not exist.
-func forOwner(h http.Handler) route { return route{owners, h} }
-
-// forTenant is also for the tenant that is the path's {tenant}.
-func forTenant(h http.Handler) route { return route{ownTenant, h} }
-
-// forAnyTenant is for every valid token. The handler must keep to what
-// [callerOf] owns.
-func forAnyTenant(h http.Handler) route { return route{allTenants, h} }
-
-// forAnyone needs no token. The handler gives nothing away, or checks for itself.
-func forAnyone(h http.Handler) route { return route{public, h} }
 
 // Identify returns who a bearer token speaks for. It needs only the mirror, so
 // it works with the catalog down.

@@ -47,9 +47,8 @@ func (s *Server) handlePeers() {
 		return event.Merge(q.Limit, s.visible(q.Tenant, s.Events.Recent(q.Service, math.MaxInt))), nil
 	})
 	peer.HandleJSON(s.Peers, methodDeploying, func(_ context.Context, _ id.Node, name string) (bool, error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.deploying[name], nil
+		_, running := s.deploying.Load(name)
+		return running, nil
 	})
 }
 
@@ -58,12 +57,8 @@ func (s *Server) handlePeers() {
 func askAll[T any](ctx context.Context, s *Server, method string, request any) []T {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	var nodes []id.Node
-	for _, node := range s.Catalog.Nodes() {
-		nodes = append(nodes, node.Name)
-	}
 	var answers []T
-	for _, r := range peer.CallAll[T](ctx, s.Peers, nodes, method, request) {
+	for _, r := range peer.CallAll[T](ctx, s.Peers, catalog.Names(s.Catalog.Nodes()), method, request) {
 		if r.Err == nil {
 			answers = append(answers, r.Value)
 		} else if !errors.Is(r.Err, peer.ErrNotSent) {

@@ -12,7 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
 var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
@@ -43,10 +43,10 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if _, err := s.awaitFounder(r.Context(), declared, self.Site); err != nil {
 		return Deployed{}, err
 	}
-	if !s.beginDeploy(declared.Name) {
+	if _, running := s.deploying.LoadOrStore(declared.Name, true); running {
 		return Deployed{}, errDeploying
 	}
-	defer s.endDeploy(declared.Name)
+	defer s.deploying.Delete(declared.Name)
 
 	// If a change to the catalog were cut short, its outcome would be unknown.
 	steady := context.WithoutCancel(r.Context())
@@ -75,7 +75,10 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {
-		s.awaitAbandoned(ctx, service)
+		_ = s.Catalog.Until(ctx, func() bool {
+			now, _ := s.Catalog.Service(service.ID.Name)
+			return now.ID != service.ID || now.State == catalog.Deleted
+		})
 		cancel(errorf(Conflict, "the deploy was ended from elsewhere; `driftwell events %s` says why", service.ID.Name))
 	}()
 
@@ -85,39 +88,12 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.receiveImage(ctx, service, request, payload); err != nil {
 		return err
 	}
-	founding := replica.Founding{First: first}
+	founding := member.Founding{First: first}
 	if request.Import {
 		founding.State, founding.Restored = payload, request.Restore
 	}
 	err := s.Host.Create(ctx, service, founding, progress)
 	return cmp.Or(context.Cause(ctx), err)
-}
-
-func (s *Server) awaitAbandoned(ctx context.Context, service catalog.Service) {
-	for ctx.Err() == nil {
-		changed := s.Catalog.Changed()
-		if now, _ := s.Catalog.Service(service.ID.Name); now.ID != service.ID || now.State == catalog.Deleted {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (s *Server) beginDeploy(name string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	running := s.deploying[name]
-	s.deploying[name] = true
-	return !running
-}
-
-func (s *Server) endDeploy(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.deploying, name)
 }
 
 // abandon undoes a deploy: the tombstone makes every node erase what it has.

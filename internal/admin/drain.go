@@ -6,13 +6,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -37,10 +38,8 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	for err == nil && slices.ContainsFunc(held, canLeave) {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
 		progress(copying)
-		select {
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, drainPoll) {
 			return done, ctx.Err()
-		case <-time.After(drainPoll):
 		}
 		held, copying, err = s.heldBy(ctx, node, held)
 	}
@@ -70,17 +69,16 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 // heldBy returns those of the services that have a member at node, and how
 // far their new copies have come. The error names one whose primary will not leave by itself.
 func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress, err error) {
-	var asking sync.WaitGroup
-	slots := make(chan struct{}, maxStatusCalls)
+	var asking errgroup.Group
+	asking.SetLimit(maxStatusCalls)
 	holds, statuses := make([]bool, len(services)), make([]status.Service, len(services))
 	for i, service := range services {
-		slots <- struct{}{}
-		asking.Go(func() {
+		asking.Go(func() error {
 			holds[i], statuses[i] = s.holds(ctx, node, service.ID.Name)
-			<-slots
+			return nil
 		})
 	}
-	asking.Wait()
+	err = asking.Wait()
 	for i, service := range services {
 		if holds[i] {
 			held = append(held, service)

@@ -17,7 +17,7 @@ func (s *Server) enrol(r *http.Request) (enrol.Grant, error) {
 		return enrol.Grant{}, err
 	}
 	_ = r.Body.Close() // whatever follows would be buffered meanwhile
-	grant, err := s.Desk.Enrol(r.Context(), request)
+	grant, err := s.Registrar.Enrol(r.Context(), request)
 	if errors.Is(err, enrol.ErrRefused) {
 		return grant, errorf(Forbidden, "%v", err)
 	} else if err != nil {
@@ -26,12 +26,8 @@ func (s *Server) enrol(r *http.Request) (enrol.Grant, error) {
 	return grant, nil
 }
 
-func (s *Server) revoke(r *http.Request) (enrol.Reach, error) {
-	revocation, _, err := readJSON[pki.Revocation](r)
-	if err != nil {
-		return enrol.Reach{}, err
-	}
-	reach, err := s.Desk.Revoke(context.WithoutCancel(r.Context()), revocation)
+func (s *Server) revoke(r *http.Request, revocation pki.Revocation) (enrol.Reach, error) {
+	reach, err := s.Registrar.Revoke(context.WithoutCancel(r.Context()), revocation)
 	if err != nil {
 		return reach, errorf(Invalid, "%v", err)
 	}

@@ -13,11 +13,7 @@ func (s *Server) placement(ctx context.Context, name string) (operator.Placement
 }
 
 func (s *Server) orderPlacement(r *http.Request) (operator.Placement, error) {
-	service, err := s.ready(r)
-	if err != nil {
-		return operator.Placement{}, err
-	}
-	order, _, err := readJSON[placement.Order](r)
+	service, order, err := readyWithBody[placement.Order](s, r)
 	if err != nil {
 		return operator.Placement{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -23,11 +24,7 @@ const (
 	settlePoll    = 100 * time.Millisecond
 )
 
-func (s *Server) plan(r *http.Request) (plan, error) {
-	request, _, err := readJSON[Deployment](r)
-	if err != nil {
-		return plan{}, err
-	}
+func (s *Server) plan(r *http.Request, request Deployment) (plan, error) {
 	declared, _, err := s.admit(r.Context(), request)
 	if err != nil {
 		return plan{}, err
@@ -61,14 +58,8 @@ func settle(ctx context.Context, passing error, try func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	for {
-		err := try()
-		if !errors.Is(err, passing) {
+		if err := try(); !errors.Is(err, passing) || !notify.Sleep(ctx, settlePoll) {
 			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(settlePoll):
 		}
 	}
 }

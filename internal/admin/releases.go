@@ -98,11 +98,7 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 }
 
 func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
-	service, err := s.ready(r)
-	if err != nil {
-		return Deployed{}, err
-	}
-	request, _, err := readJSON[Rollback](r)
+	service, request, err := readyWithBody[Rollback](s, r)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -122,11 +118,7 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 }
 
 func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
-	service, err := s.ready(r)
-	if err != nil {
-		return Deployed{}, err
-	}
-	request, _, err := readJSON[SecretsChange](r)
+	service, request, err := readyWithBody[SecretsChange](s, r)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -223,12 +215,7 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 	}) == nil {
 		aware = s.announce(ctx, service)
 	}
-	for _, node := range s.Catalog.Nodes() {
-		if !slices.Contains(aware, node.Name) {
-			unaware = append(unaware, node.Name)
-		}
-	}
-	return service, unaware
+	return service, slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(aware, node) })
 }
 
 func (s *Server) receiveImage(ctx context.Context, service catalog.Service, request Deployment, payload io.Reader) error {

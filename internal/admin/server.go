@@ -26,13 +26,13 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // Host runs services. It is a *[replica.Host] and an *[operator.Client] together.
 type Host interface {
-	Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) error
+	Create(ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress)) error
 	Deploy(ctx context.Context, name string, request release.Request, progress func(operator.Progress)) (operator.Deployed, error)
 	Releases(ctx context.Context, name string) (release.History, error)
 	ImagesInUse() []string
@@ -58,7 +58,7 @@ type Images interface {
 type Config struct {
 	Credentials *credentials.Node
 	Catalog     *catalog.Catalog
-	Desk        *enrol.Desk
+	Registrar   *enrol.Registrar
 	Peers       *peer.Mesh
 	Host        Host
 	Images      Images
@@ -81,15 +81,17 @@ type Server struct {
 	excess    *fair.Lobby
 	shares    shares
 
-	mu        sync.Mutex
-	deploying map[string]bool // by name: the deploys that this node is running
+	// deploying has the name of each first deploy that this node is running.
+	deploying sync.Map
+
+	mu sync.Mutex
 	// heldImages has the digest of each deploy over a ready service that this node is running.
 	heldImages []string
 }
 
 // NewServer returns a server, which at once answers its peers.
 func NewServer(config Config) *Server {
-	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux(), deploying: make(map[string]bool)}
+	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux()}
 	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewLobby(maxExcessCalls)
 	s.handlePeers()
 	for pattern, route := range s.routes() {
@@ -100,51 +102,51 @@ func NewServer(config Config) *Server {
 
 func (s *Server) routes() map[string]route {
 	return map[string]route{
-		"GET /v1/fitness":                    forAnyTenant(answer(s.fitness)),
-		"GET /v1/nodes":                      forOperator(answer(s.nodes)),
-		"POST /v1/nodes/{name}/drain":        forOperator(stream(s.drain)),
-		"DELETE /v1/nodes/{name}/drain":      forOperator(answer(s.undrain)),
-		"GET /v1/overview":                   forAnyTenant(answer(s.overview)),
-		"GET /v1/events":                     forAnyTenant(answer(s.events)),
-		"POST /v1/plans":                     forAnyTenant(answer(s.plan)),
-		"POST /v1/deploys":                   forAnyTenant(stream(s.deploy)),
-		"DELETE /v1/deploys/{name}":          forOwner(answer(s.clearDeploy)),
-		"GET /v1/services":                   forAnyTenant(answer(s.list)),
-		"GET /v1/services/{name}":            forOwner(answer(onReady(s, s.Host.Status))),
-		"DELETE /v1/services/{name}":         forOwner(answer(s.delete)),
-		"GET /v1/services/{name}/logs":       forOwner(answer(s.logs)),
-		"GET /v1/services/{name}/state":      forOwner(s.download(s.Host.Export)),
-		"GET /v1/services/{name}/snapshot":   forOwner(s.download(s.Host.Snapshot)),
-		"GET /v1/services/{name}/comparison": forOwner(answer(onReady(s, s.Host.Verify))),
-		"POST /v1/services/{name}/changes":   forOwner(stream(s.change)),
-		"GET /v1/services/{name}/recovery":   forOwner(answer(onReady(s, s.Host.PlanRecovery))),
-		"POST /v1/services/{name}/recovery":  forOwner(answer(s.recover)),
-		"GET /v1/services/{name}/placement":  forOwner(answer(onReady(s, s.placement))),
-		"PUT /v1/services/{name}/placement":  forOwner(answer(s.orderPlacement)),
-		"GET /v1/permits":                    forOperator(answer(s.permits)),
-		"GET /metrics":                       forAnyTenant(http.HandlerFunc(s.metrics)),
-		"/debug/pprof/":                      forOperator(http.HandlerFunc(pprof.Index)),
-		"/debug/pprof/profile":               forOperator(http.HandlerFunc(pprof.Profile)),
-		"/debug/pprof/symbol":                forOperator(http.HandlerFunc(pprof.Symbol)),
-		"/debug/pprof/trace":                 forOperator(http.HandlerFunc(pprof.Trace)),
+		"GET /v1/fitness":                    {allTenants, answer(s.fitness)},
+		"GET /v1/nodes":                      {operators, answer(s.nodes)},
+		"POST /v1/nodes/{name}/drain":        {operators, stream(s.drain)},
+		"DELETE /v1/nodes/{name}/drain":      {operators, answer(s.undrain)},
+		"GET /v1/overview":                   {allTenants, answer(s.overview)},
+		"GET /v1/events":                     {allTenants, answer(s.events)},
+		"POST /v1/plans":                     {allTenants, answer(withBody(s.plan))},
+		"POST /v1/deploys":                   {allTenants, stream(s.deploy)},
+		"DELETE /v1/deploys/{name}":          {owners, answer(s.clearDeploy)},
+		"GET /v1/services":                   {allTenants, answer(s.list)},
+		"GET /v1/services/{name}":            {owners, answer(onReady(s, s.Host.Status))},
+		"DELETE /v1/services/{name}":         {owners, answer(s.delete)},
+		"GET /v1/services/{name}/logs":       {owners, answer(s.logs)},
+		"GET /v1/services/{name}/state":      {owners, s.download(s.Host.Export)},
+		"GET /v1/services/{name}/snapshot":   {owners, s.download(s.Host.Snapshot)},
+		"GET /v1/services/{name}/comparison": {owners, answer(onReady(s, s.Host.Verify))},
+		"POST /v1/services/{name}/changes":   {owners, stream(s.change)},
+		"GET /v1/services/{name}/recovery":   {owners, answer(onReady(s, s.Host.PlanRecovery))},
+		"POST /v1/services/{name}/recovery":  {owners, answer(s.recover)},
+		"GET /v1/services/{name}/placement":  {owners, answer(onReady(s, s.placement))},
+		"PUT /v1/services/{name}/placement":  {owners, answer(s.orderPlacement)},
+		"GET /v1/permits":                    {operators, answer(s.permits)},
+		"GET /metrics":                       {allTenants, http.HandlerFunc(s.metrics)},
+		"/debug/pprof/":                      {operators, http.HandlerFunc(pprof.Index)},
+		"/debug/pprof/profile":               {operators, http.HandlerFunc(pprof.Profile)},
+		"/debug/pprof/symbol":                {operators, http.HandlerFunc(pprof.Symbol)},
+		"/debug/pprof/trace":                 {operators, http.HandlerFunc(pprof.Trace)},
 
-		"GET /v1/services/{name}/releases":   forOwner(answer(onReady(s, s.releases))),
-		"POST /v1/services/{name}/releases":  forOwner(stream(s.redeploy)),
-		"POST /v1/services/{name}/rollbacks": forOwner(stream(s.rollBack)),
-		"POST /v1/services/{name}/secrets":   forOwner(stream(s.changeSecrets)),
+		"GET /v1/services/{name}/releases":   {owners, answer(onReady(s, s.releases))},
+		"POST /v1/services/{name}/releases":  {owners, stream(s.redeploy)},
+		"POST /v1/services/{name}/rollbacks": {owners, stream(s.rollBack)},
+		"POST /v1/services/{name}/secrets":   {owners, stream(s.changeSecrets)},
 
-		"POST " + enrol.Path:      forAnyone(answer(s.enrol)),
-		"GET /v1/revocations":     forAnyone(answer(s.revocations)),
-		"POST /v1/revocations":    forOperator(answer(s.revoke)),
-		"GET /v1/catalog/members": forOperator(answer(s.catalogMembers)),
+		"POST " + enrol.Path:      {public, answer(s.enrol)},
+		"GET /v1/revocations":     {public, answer(s.revocations)},
+		"POST /v1/revocations":    {operators, answer(withBody(s.revoke))},
+		"GET /v1/catalog/members": {operators, answer(s.catalogMembers)},
 
-		"GET /v1/tenants":                            forAnyTenant(answer(s.tenants)),
-		"GET /v1/tenants/{tenant}":                   forTenant(answer(s.tenant)),
-		"POST /v1/tenants/{tenant}":                  forOperator(answer(s.setTerms)),
-		"PUT /v1/tenants/{tenant}":                   forOperator(answer(s.setTerms)),
-		"DELETE /v1/tenants/{tenant}":                forOperator(answer(s.deleteTenant)),
-		"POST /v1/tenants/{tenant}/tokens":           forOperator(answer(s.createToken)),
-		"DELETE /v1/tenants/{tenant}/tokens/{token}": forTenant(answer(s.revokeToken)),
+		"GET /v1/tenants":                            {allTenants, answer(s.tenants)},
+		"GET /v1/tenants/{tenant}":                   {ownTenant, answer(s.tenant)},
+		"POST /v1/tenants/{tenant}":                  {operators, answer(withBody(s.setTerms))},
+		"PUT /v1/tenants/{tenant}":                   {operators, answer(withBody(s.setTerms))},
+		"DELETE /v1/tenants/{tenant}":                {operators, answer(s.deleteTenant)},
+		"POST /v1/tenants/{tenant}/tokens":           {operators, answer(withBody(s.createToken))},
+		"DELETE /v1/tenants/{tenant}/tokens/{token}": {ownTenant, answer(s.revokeToken)},
 	}
 }
 
@@ -225,6 +227,17 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+}
+
+// withBody gives work the JSON value that a request's body holds.
+func withBody[Body, T any](work func(*http.Request, Body) (T, error)) func(*http.Request) (T, error) {
+	return func(r *http.Request) (result T, err error) {
+		body, _, err := readJSON[Body](r)
+		if err != nil {
+			return result, err
+		}
+		return work(r, body)
+	}
 }
 
 // readJSON reads the value that a body begins with, and returns what follows.

@@ -44,6 +44,14 @@ func (s *Server) ready(r *http.Request) (catalog.Service, error) {
 	return service, err
 }
 
+// readyWithBody returns the ready service that a request's path names, and the JSON value that its body holds.
+func readyWithBody[Body any](s *Server, r *http.Request) (service catalog.Service, body Body, err error) {
+	if service, err = s.ready(r); err == nil {
+		body, _, err = readJSON[Body](r)
+	}
+	return service, body, err
+}
+
 func onReady[T any](s *Server, work func(context.Context, string) (T, error)) func(*http.Request) (T, error) {
 	return func(r *http.Request) (result T, err error) {
 		service, err := s.ready(r)
@@ -128,11 +136,7 @@ func (w *watchedWriter) Write(p []byte) (int, error) {
 }
 
 func (s *Server) change(r *http.Request, progress func(operator.Progress)) (status.Service, error) {
-	service, err := s.ready(r)
-	if err != nil {
-		return status.Service{}, err
-	}
-	request, _, err := readJSON[mover.Request](r)
+	service, request, err := readyWithBody[mover.Request](s, r)
 	if err != nil {
 		return status.Service{}, err
 	}
@@ -149,11 +153,7 @@ func (s *Server) change(r *http.Request, progress func(operator.Progress)) (stat
 }
 
 func (s *Server) recover(r *http.Request) (status.Service, error) {
-	service, err := s.ready(r)
-	if err != nil {
-		return status.Service{}, err
-	}
-	plan, _, err := readJSON[operator.Recovery](r)
+	service, plan, err := readyWithBody[operator.Recovery](s, r)
 	if err != nil {
 		return status.Service{}, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -66,13 +67,9 @@ func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler htt
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {
-		for tick := time.Tick(tokenRecheck); ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-tick:
-				if _, err := s.Identify(token); err != nil {
-					cancel(err)
-				}
+		for notify.Sleep(ctx, tokenRecheck) {
+			if _, err := s.Identify(token); err != nil {
+				cancel(err)
 			}
 		}
 	}()

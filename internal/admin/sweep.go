@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -25,12 +26,7 @@ func (s *Server) Run(ctx context.Context) {
 	var heard map[id.Service]time.Time
 	var changed <-chan struct{}
 	var swept time.Time
-	for tick := time.Tick(sweepInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for notify.Sleep(ctx, sweepInterval) {
 		select {
 		case <-changed:
 			swept = time.Time{}

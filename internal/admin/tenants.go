@@ -60,11 +60,7 @@ func withoutHashes(t tenant.Tenant) tenant.Tenant {
 
 // setTerms creates a tenant on POST, and changes one on PUT. New terms bind a
 // service from its next deploy.
-func (s *Server) setTerms(r *http.Request) (tenant.Tenant, error) {
-	terms, _, err := readJSON[tenant.Terms](r)
-	if err != nil {
-		return tenant.Tenant{}, err
-	}
+func (s *Server) setTerms(r *http.Request, terms tenant.Terms) (tenant.Tenant, error) {
 	if err := terms.Check(); err != nil {
 		return tenant.Tenant{}, errorf(Invalid, "%v", err)
 	}
@@ -94,17 +90,13 @@ func (s *Server) deleteTenant(r *http.Request) (tenant.Tenant, error) {
 	})
 }
 
-func (s *Server) createToken(r *http.Request) (IssuedToken, error) {
-	request, _, err := readJSON[TokenRequest](r)
-	if err != nil {
-		return IssuedToken{}, err
-	}
+func (s *Server) createToken(r *http.Request, request TokenRequest) (IssuedToken, error) {
 	if request.Lifetime < 0 || len(request.Note) > maxNoteBytes {
 		return IssuedToken{}, errorf(Invalid, "a token needs a positive lifetime, and a note of at most %d bytes", maxNoteBytes)
 	}
 	now := time.Now()
 	token, secret := tenant.NewToken(id.Tenant(r.PathValue("tenant")), request.Note, now, request.Lifetime)
-	_, err = s.editTenant(r, "token-created", "created the token "+token.ID, func(t *tenant.Tenant) error {
+	_, err := s.editTenant(r, "token-created", "created the token "+token.ID, func(t *tenant.Tenant) error {
 		if !t.Exists {
 			return unknownTenant(t.Name)
 		}

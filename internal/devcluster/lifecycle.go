@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // SuperviseCommand is the subcommand of `driftwell dev` that must call [Supervise].
@@ -217,14 +218,8 @@ func awaitLock(lock *os.File, timeout time.Duration) bool {
 // poll tries at least once, and until ctx ends. It returns the last try's error.
 func poll(ctx context.Context, try func() error) error {
 	for {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
+		if err := try(); err == nil || !notify.Sleep(ctx, pollInterval) {
 			return err
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -88,10 +89,7 @@ func (l *Log) Record(service, kind, message string) {
 	l.events = newest(append(l.events, Event{time.Now().UTC(), l.node, service, kind, message}), maxEvents)
 	l.unsaved = min(l.unsaved+1, maxEvents)
 	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	notify.Wake(l.wake)
 }
 
 // Recent returns the latest events about a service, at most limit of them and

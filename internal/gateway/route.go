@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/readindex"
 )
 
@@ -107,10 +108,7 @@ func (r *route) setPrimary(node id.Node) {
 }
 
 func (r *route) announce() {
-	select {
-	case r.news <- struct{}{}:
-	default:
-	}
+	notify.Wake(r.news)
 }
 
 // listMembers makes r.members the nodes that any current hint names.

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -22,12 +24,7 @@ const (
 func giveBackMemory(ctx context.Context) {
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var last, freedAt uint64
-	for tick := time.Tick(quietInterval); ; {
-		select {
-		case <-tick:
-		case <-ctx.Done():
-			return
-		}
+	for notify.Sleep(ctx, quietInterval) {
 		runtimemetrics.Read(sample)
 		allocated := sample[0].Value.Uint64()
 		if allocated-last < quietBytes && allocated-freedAt > worthFreeingBytes {

@@ -42,6 +42,7 @@ import (
 	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
 // finishTimeout is how long a stopping node waits for requests in flight.
@@ -104,17 +105,17 @@ type node struct {
 	front         front
 	adminListener net.Listener
 
-	events  *event.Log
-	catalog *catalog.Catalog
-	peers   *peer.Mesh
-	desk    *enrol.Desk
-	spool   *exchange.Spool
-	images  *image.Store
-	host    *replica.Host
-	gateway *gateway.Gateway
-	admin   *admin.Server
-	demand  *telemetry.Demand
-	metrics *metrics
+	events    *event.Log
+	catalog   *catalog.Catalog
+	peers     *peer.Mesh
+	registrar *enrol.Registrar
+	spool     *exchange.Spool
+	images    *image.Store
+	host      *replica.Host
+	gateway   *gateway.Gateway
+	admin     *admin.Server
+	demand    *telemetry.Demand
+	metrics   *metrics
 }
 
 // Run is a node, until ctx ends and it has stopped cleanly, or until it fails.
@@ -176,7 +177,7 @@ func (n *node) join() (err error) {
 		return fmt.Errorf("open the peer port: %w", err)
 	}
 	n.closers = append(n.closers, n.peers.Close)
-	n.desk = enrol.NewDesk(enrol.Config{
+	n.registrar = enrol.NewRegistrar(enrol.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Peers: n.peers, Events: n.events, Logger: n.Logger,
 		Settings: credentials.Settings{Catalog: n.Catalog, Domain: n.Domain}, Lifetime: n.CertificateLifetime,
 	})
@@ -210,7 +211,7 @@ func (n *node) openHost() error {
 	if err != nil {
 		return err
 	}
-	n.host, err = replica.NewHost(replica.Config{
+	n.host, err = replica.NewHost(member.Config{
 		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
 		Spool: n.spool, Vault: vault, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
 	})
@@ -248,7 +249,7 @@ func (n *node) openFrontDoors() {
 		*operator.Client
 	}{n.host, &operator.Client{Self: n.name, Peers: n.peers, Catalog: n.catalog}}
 	n.admin = admin.NewServer(admin.Config{
-		Credentials: n.Credentials, Catalog: n.catalog, Desk: n.desk, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
+		Credentials: n.Credentials, Catalog: n.catalog, Registrar: n.registrar, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
@@ -267,7 +268,7 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
 	parts.Go(func() error { n.watchDisk(cluster); return nil })
-	parts.Go(func() error { n.desk.Run(cluster); return nil })
+	parts.Go(func() error { n.registrar.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
 	parts.Go(func() error { n.demand.Run(members); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })

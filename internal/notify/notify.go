@@ -57,3 +57,11 @@ func Either(ctx, other context.Context) (_ context.Context, stop func()) {
 	unlink := context.AfterFunc(other, func() { cancel(context.Cause(other)) })
 	return ctx, func() { unlink(); cancel(nil) }
 }
+
+// Wake leaves a signal in a channel that has room for one, unless one is there already. It never blocks.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -37,27 +37,20 @@ func (w *Worker) Raise() {
 		w.running = true
 		w.goroutine.Go(w.run)
 	}
-	w.poke()
+	Wake(w.wake)
 }
 
 // Stop returns once no call is running, and none will.
 func (w *Worker) Stop() {
 	w.mu.Lock()
 	w.stopped.Store(true)
-	w.poke()
+	Wake(w.wake)
 	w.mu.Unlock()
 	w.goroutine.Wait()
 }
 
-func (w *Worker) poke() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (w *Worker) run() {
-	linger := time.AfterFunc(workerLinger, func() { w.expired.Store(true); w.poke() })
+	linger := time.AfterFunc(workerLinger, func() { w.expired.Store(true); Wake(w.wake) })
 	defer linger.Stop()
 	for worked := false; ; {
 		if <-w.wake; w.stopped.Load() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -167,10 +168,7 @@ func (p *pulse) hear() error {
 		p.noteLife(expected)
 		p.answered.Store(int64(sent))
 		p.session.remote.doubted.Store(false)
-		select {
-		case p.ponged <- struct{}{}:
-		default:
-		}
+		notify.Wake(p.ponged)
 		samples[n%rttSamples] = max(time.Since(p.start)-sent, time.Microsecond)
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))

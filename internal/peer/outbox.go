@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -53,10 +54,7 @@ func (o *outbox) put(topic string, data []byte) {
 		return
 	}
 	o.queue.Push(topic, m, m.cost())
-	select {
-	case o.filled <- struct{}{}:
-	default:
-	}
+	notify.Wake(o.filled)
 }
 
 // next waits for messages and returns a batch of them, or nil once ctx ends.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -37,10 +38,7 @@ type interest struct {
 // stir is cheap enough for every message.
 func (i *interest) stir() {
 	if !i.stirred.Load() && !i.stirred.Swap(true) {
-		select {
-		case i.hurry <- struct{}{}:
-		default:
-		}
+		notify.Wake(i.hurry)
 	}
 }
 

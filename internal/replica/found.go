@@ -25,7 +25,7 @@ const stallTimeout = time.Minute
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
 // redundancy. After an error the caller deletes the record, which erases the rest.
-func (h *Host) Create(ctx context.Context, record catalog.Service, founding Founding, progress func(operator.Progress)) error {
+func (h *Host) Create(ctx context.Context, record catalog.Service, founding member.Founding, progress func(operator.Progress)) error {
 	m, err := h.found(record.ID.Name, func() (*member.Member, error) {
 		m := member.New(h.Node, record)
 		return m, m.CreateVolume(ctx, founding)

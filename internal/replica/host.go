@@ -34,12 +34,6 @@ const (
 	minScrubGap = 2 * time.Second
 )
 
-// These are package member's, named here so that a caller needs one import.
-type (
-	Config   = member.Config
-	Founding = member.Founding
-)
-
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	*member.Node
@@ -56,7 +50,7 @@ type Host struct {
 }
 
 // NewHost returns a Host that answers its peers. It must then be run.
-func NewHost(cfg Config) (*Host, error) {
+func NewHost(cfg member.Config) (*Host, error) {
 	node, err := member.NewNode(cfg)
 	if err != nil {
 		return nil, err

@@ -41,14 +41,14 @@ func (h *Host) handlePeers() {
 	handle(h, operator.MethodDigest, h.digest)
 	handle(h, operator.MethodSurvey, h.surveyRemains)
 	handle(h, operator.MethodRecover, h.refound)
-	handle(h, operator.MethodCommitted, h.committedVersion)
-	handle(h, readindex.Method, h.readIndex)
+	handleAsLeader(h, operator.MethodCommitted, (*member.Lead).CommittedVersion)
+	handleAsLeader(h, readindex.Method, (*member.Lead).ReadIndex)
 	handle(h, operator.MethodPin, h.pinCopies)
-	handle(h, operator.MethodRetire, h.retire)
+	handleAsLeader(h, operator.MethodRetire, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Retire(ctx) })
 	handle(h, operator.MethodPlan, h.requestPlan)
 	handle(h, operator.MethodPlacement, h.placement)
 	handle(h, operator.MethodRelease, h.acceptRelease)
-	handle(h, operator.MethodHistory, h.releaseHistory)
+	handleAsLeader(h, operator.MethodHistory, releaseHistory)
 	h.Peers.HandleStreamAbout(member.MethodCopy, h.sendCopy)
 	h.Peers.HandleStreamAbout(sandbox.MethodImage, h.sendImage)
 	h.Peers.HandleStreamAbout(operator.MethodExport, h.sendExport)
@@ -57,6 +57,13 @@ func (h *Host) handlePeers() {
 
 func handle[Req, Resp any](h *Host, method string, f func(context.Context, Req) (Resp, error)) {
 	peer.HandleJSON(h.Peers, method, func(ctx context.Context, _ id.Node, req Req) (Resp, error) { return f(ctx, req) })
+}
+
+// handleAsLeader is handle for a request that only names a service, which this node must lead.
+func handleAsLeader[Reply any](h *Host, method string, f func(*member.Lead, context.Context) (Reply, error)) {
+	handle(h, method, func(ctx context.Context, service id.Service) (Reply, error) {
+		return asLeader(h, service, func(l *member.Lead) (Reply, error) { return f(l, ctx) })
+	})
 }
 
 func (h *Host) withStore(service id.Service, f func(*store.Store) error) error {
@@ -148,18 +155,6 @@ func (h *Host) digest(ctx context.Context, r operator.PinRequest) (reply operato
 	return reply, err
 }
 
-func (h *Host) committedVersion(ctx context.Context, service id.Service) (id.Version, error) {
-	return asLeader(h, service, func(l *member.Lead) (id.Version, error) { return l.CommittedVersion(ctx) })
-}
-
-func (h *Host) readIndex(ctx context.Context, service id.Service) (readindex.Index, error) {
-	return asLeader(h, service, func(l *member.Lead) (readindex.Index, error) { return l.ReadIndex(ctx) })
-}
-
-func (h *Host) retire(ctx context.Context, service id.Service) (nothing, error) {
-	return asLeader(h, service, func(l *member.Lead) (nothing, error) { return nothing{}, l.Retire(ctx) })
-}
-
 func (h *Host) requestPlan(ctx context.Context, r operator.PlanRequest) (operator.PlanReply, error) {
 	return asLeader(h, r.Service, func(l *member.Lead) (operator.PlanReply, error) { return l.Reconciler.Request(ctx, r.Request) })
 }
@@ -178,12 +173,10 @@ func (h *Host) acceptRelease(_ context.Context, r operator.ReleaseRequest) (oper
 	})
 }
 
-func (h *Host) releaseHistory(ctx context.Context, service id.Service) (operator.HistoryReply, error) {
+func releaseHistory(l *member.Lead, ctx context.Context) (operator.HistoryReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
 	defer cancel()
-	return asLeader(h, service, func(l *member.Lead) (operator.HistoryReply, error) {
-		return operator.HistoryReply{History: l.Store.Releases().History, Phase: l.Rollout.Phase()}, l.Confirm(ctx)
-	})
+	return operator.HistoryReply{History: l.Store.Releases().History, Phase: l.Rollout.Phase()}, l.Confirm(ctx)
 }
 
 func (h *Host) sendCopy(ctx context.Context, subject string, stream io.ReadWriteCloser) error {

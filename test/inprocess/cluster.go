@@ -31,6 +31,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -139,7 +140,7 @@ func (c *cluster) boot(m *machine) {
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
 	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord}
 	platform := &platform{}
-	host := testkit.Must(replica.NewHost(replica.Config{
+	host := testkit.Must(replica.NewHost(member.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),
 		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock,
 	}))
@@ -210,7 +211,7 @@ func (c *cluster) create(s spec.Spec) {
 		return true
 	})
 	record, _ := c.registry.Service(serviceName)
-	testkit.Check(c.t, founder.host.Create(c.t.Context(), record, replica.Founding{First: release.Request{ID: "first", Code: &code}}, func(operator.Progress) {}))
+	testkit.Check(c.t, founder.host.Create(c.t.Context(), record, member.Founding{First: release.Request{ID: "first", Code: &code}}, func(operator.Progress) {}))
 	c.registry.update(func(record *catalog.Service) bool { record.State = catalog.Ready; return true })
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
 // Host is an admin.Host for one service, whose state is the tar that it was given.
@@ -53,7 +53,7 @@ func (h *Host) State() (state State) {
 }
 
 // Create keeps the tar.
-func (h *Host) Create(ctx context.Context, service catalog.Service, founding replica.Founding, progress func(operator.Progress)) (err error) {
+func (h *Host) Create(ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress)) (err error) {
 	var tar []byte
 	if founding.State != nil {
 		if tar, err = io.ReadAll(founding.State); err != nil {

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -102,10 +103,7 @@ func (c *cache) touch(key string) {
 		c.queued[key] = true
 		c.dirty = append(c.dirty, key)
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	notify.Wake(c.wake)
 }
 
 // flush saves all that was touched. If it fails, the next flush writes it all

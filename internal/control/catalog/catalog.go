@@ -9,9 +9,9 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -59,15 +59,14 @@ type Catalog struct {
 	files          files
 	revocationCame notify.Signal
 
-	sessionMu sync.Mutex
-	session   *session      // nil while etcd is unreachable
-	connected chan struct{} // closed when there is a session
+	session   atomic.Pointer[session] // nil while etcd is unreachable
+	connected notify.Signal
 }
 
 // Open returns a catalog that holds what its cache does. It needs neither etcd
 // nor a sound cache.
 func Open(config Config) *Catalog {
-	c := &Catalog{Mirror: newMirror(config.Domain), config: config, connected: make(chan struct{})}
+	c := &Catalog{Mirror: newMirror(config.Domain), config: config}
 	c.cache = &cache{dir: config.CacheDir, read: c.encode, wake: make(chan struct{}, 1), queued: make(map[string]bool)}
 	var err error
 	c.cacheWhole, err = c.cache.load(func(key string, value []byte) error {
@@ -95,10 +94,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		}
 		if err := c.cache.flush(); err == nil {
 			retry = nil
-			select { // lets the changes of a busy catalog share a sync
-			case <-time.After(cachePause):
-			case <-ctx.Done():
-			}
+			notify.Sleep(ctx, cachePause) // lets the changes of a busy catalog share a sync
 		} else {
 			if retry == nil {
 				c.config.Logger.Warn("the catalog's cache cannot be written", "error", err)
@@ -113,23 +109,15 @@ func (c *Catalog) Run(ctx context.Context) {
 // Learn takes a record that a peer has already written to etcd, ahead of the
 // watch. Unless the disk refuses, it is in the cache when Learn returns.
 func (c *Catalog) Learn(s Service) error {
-	if err := c.remember(s); err != nil {
-		return err
-	}
-	if c.cache.flush() != nil {
-		c.cache.touch(serviceKind + s.ID.Name) // Run reports the failure, and tries again
-	}
-	return nil
+	defer c.Flush()
+	return c.remember(s)
 }
 
 // Flush returns once the cache holds all that the mirror has shown so far,
 // unless the disk refuses.
 func (c *Catalog) Flush() {
 	if c.cache.flush() != nil {
-		select {
-		case c.cache.wake <- struct{}{}: // Run reports the failure, and tries again
-		default:
-		}
+		notify.Wake(c.cache.wake) // Run reports the failure, and tries again
 	}
 }
 
@@ -145,36 +133,26 @@ func (c *Catalog) remember(s Service) error {
 func (c *Catalog) decode(key string, value []byte) (bool, error) {
 	switch {
 	case strings.HasPrefix(key, serviceKind):
-		var s Service
-		if err := json.Unmarshal(value, &s); err != nil {
-			return false, err
-		}
-		return c.putService(s)
+		return decodeFor(c.putService, value)
 	case strings.HasPrefix(key, nodeKind):
-		var n Node
-		if err := json.Unmarshal(value, &n); err != nil {
-			return false, err
-		}
-		return c.putNode(n)
+		return decodeFor(c.putNode, value)
 	case strings.HasPrefix(key, tenantKind):
-		var t tenant.Tenant
-		if err := json.Unmarshal(value, &t); err != nil {
-			return false, err
-		}
-		return c.putTenant(t)
+		return decodeFor(c.putTenant, value)
 	case strings.HasPrefix(key, fileKind):
-		var f file
-		err := json.Unmarshal(value, &f)
-		return err == nil && c.files.put(f), err
+		return decodeFor(func(f file) (bool, error) { return c.files.put(f), nil }, value)
 	case strings.HasPrefix(key, revocationKind):
-		var r pki.Revocation
-		if err := json.Unmarshal(value, &r); err != nil {
-			return false, err
-		}
-		return c.putRevocation(r)
+		return decodeFor(c.putRevocation, value)
 	default:
 		return false, fmt.Errorf("%q is no kind of record", key)
 	}
+}
+
+func decodeFor[Record any](put func(Record) (bool, error), value []byte) (bool, error) {
+	var record Record
+	if err := json.Unmarshal(value, &record); err != nil {
+		return false, err
+	}
+	return put(record)
 }
 
 // encode returns the mirror's record under a key, as it is stored.

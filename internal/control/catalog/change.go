@@ -39,9 +39,7 @@ func (c *Catalog) Fetch(ctx context.Context, name string) (Service, error) {
 // state [Creating]. The owner is empty for a service of the operator's own.
 func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
 	freshKey := make([]byte, tokenKeyBytes)
-	if _, err := rand.Read(freshKey); err != nil {
-		return Service{}, err
-	}
+	_, _ = rand.Read(freshKey) // it never fails
 	return c.update(ctx, declared.Name, func(s *Service) error {
 		if err := s.CheckOwner(owner); err != nil {
 			return err
@@ -170,7 +168,7 @@ func (s *Service) expect(service id.Service) error {
 // hosts, and returns the result, which the mirror then holds too.
 func (c *Catalog) update(ctx context.Context, name string, edit func(*Service) error) (Service, error) {
 	change := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name, edit: edit}
-	err := c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		for {
 			if done, err := change.try(ctx, kv); done || err != nil {
 				return err

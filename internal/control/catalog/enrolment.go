@@ -26,7 +26,7 @@ const (
 // Redeem gives an invitation to a holder. It fails with [ErrConflict] if another has it.
 func (c *Catalog) Redeem(ctx context.Context, invitation, holder string) error {
 	key := invitationsPrefix + invitation
-	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		unused := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 		reply, err := kv.Txn(ctx).If(unused).Then(clientv3.OpPut(key, holder)).Else(clientv3.OpGet(key)).Commit()
 		if err == nil && !reply.Succeeded && string(reply.Responses[0].GetResponseRange().Kvs[0].Value) != holder {
@@ -116,7 +116,7 @@ func (c *Catalog) PublishRevocations(ctx context.Context) error {
 	return c.do(ctx, c.publishRevocations)
 }
 
-func (c *Catalog) publishRevocations(ctx context.Context, kv clientv3.KV) error {
+func (c *Catalog) publishRevocations(ctx context.Context, kv *clientv3.Client) error {
 	known := c.config.Credentials.Revocations()
 	if len(known) == 0 {
 		return nil
@@ -153,7 +153,7 @@ func DecodeRevocation(record *mvccpb.KeyValue) (r pki.Revocation, err error) {
 
 // Members returns the names of etcd's members.
 func (c *Catalog) Members(ctx context.Context) (names []string, err error) {
-	err = c.withClient(ctx, func(ctx context.Context, client *clientv3.Client) error {
+	err = c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		reply, err := client.MemberList(ctx)
 		if err != nil {
 			return err

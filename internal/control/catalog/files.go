@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -78,7 +79,7 @@ func (c *Catalog) Files(prefix string) (paths []string) {
 
 // RefreshFile reads a file from etcd, ahead of the watch.
 func (c *Catalog) RefreshFile(ctx context.Context, path string) error {
-	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		reply, err := kv.Get(ctx, recordsPrefix+fileKey(path))
 		if err == nil && len(reply.Kvs) > 0 {
 			c.take(reply.Kvs[0])
@@ -95,7 +96,7 @@ func (c *Catalog) WriteFile(ctx context.Context, path string, data []byte) error
 	key := fileKey(path)
 	record := file{Path: path, Revision: c.files.get(key).Revision + 1, Data: bytes.Clone(data)}
 	value, _ := json.Marshal(record) // plain data
-	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		_, err := kv.Put(ctx, recordsPrefix+key, string(value))
 		if err == nil && c.files.put(record) {
 			c.cache.touch(key)
@@ -110,7 +111,7 @@ func (c *Catalog) Lock(ctx context.Context, name string) (unlock func(), err err
 	key, holder := locksPrefix+name, rand.Text()
 	for {
 		var lease clientv3.LeaseID
-		err := c.withClient(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		err := c.do(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 			lease, err = tryLock(ctx, client, key, holder)
 			return err
 		})
@@ -120,10 +121,8 @@ func (c *Catalog) Lock(ctx context.Context, name string) (unlock func(), err err
 		if lease != clientv3.NoLease {
 			return c.hold(lease), nil
 		}
-		select {
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, lockPoll) {
 			return nil, ctx.Err()
-		case <-time.After(lockPoll):
 		}
 	}
 }
@@ -163,12 +162,7 @@ func (c *Catalog) hold(lease clientv3.LeaseID) (release func()) {
 	}
 	held, stop := context.WithCancel(context.Background())
 	go func() {
-		for tick := time.Tick(lockTTL / 4); ; {
-			select {
-			case <-held.Done():
-				return
-			case <-tick:
-			}
+		for notify.Sleep(held, lockTTL/4) {
 			tell(held, func(ctx context.Context, client *clientv3.Client) error {
 				_, err := client.KeepAliveOnce(ctx, lease)
 				return err

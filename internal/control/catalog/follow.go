@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	grpcpeer "google.golang.org/grpc/peer"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -54,11 +55,7 @@ type session struct {
 }
 
 // Connected reports whether etcd answered when it was last asked.
-func (c *Catalog) Connected() bool {
-	c.sessionMu.Lock()
-	defer c.sessionMu.Unlock()
-	return c.session != nil
-}
+func (c *Catalog) Connected() bool { return c.session.Load() != nil }
 
 func (c *Catalog) follow(ctx context.Context) {
 	for reported := false; ctx.Err() == nil; {
@@ -75,10 +72,7 @@ func (c *Catalog) follow(ctx context.Context) {
 		if c.cacheWhole {
 			c.setLoaded()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(reconnectPause + rand.N(reconnectPause)):
-		}
+		notify.Sleep(ctx, reconnectPause+rand.N(reconnectPause))
 	}
 }
 
@@ -174,7 +168,8 @@ func (c *Catalog) mirror(s *session) error {
 	if err := c.load(s); err != nil {
 		return err
 	}
-	c.beginSession(s)
+	c.session.Store(s)
+	c.connected.Broadcast()
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
 	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	for changes := range watch {
@@ -200,12 +195,7 @@ func (c *Catalog) probeInterval() time.Duration {
 
 // keepProbing ends the session when its member stops answering.
 func (s *session) keepProbing(interval func() time.Duration) {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-time.After(interval()):
-		}
+	for notify.Sleep(s.ctx, interval()) {
 		if _, err := s.probe(s.ctx); err != nil {
 			s.end(err)
 		}
@@ -288,45 +278,18 @@ func (c *Catalog) take(record *mvccpb.KeyValue) {
 	}
 }
 
-func (c *Catalog) beginSession(s *session) {
-	c.sessionMu.Lock()
-	defer c.sessionMu.Unlock()
-	c.session = s
-	close(c.connected)
-}
-
 func (c *Catalog) endSession(s *session, cause error) {
 	s.end(cause)
-	c.sessionMu.Lock()
-	defer c.sessionMu.Unlock()
-	if c.session == s {
-		c.session, c.connected = nil, make(chan struct{})
-	}
+	c.session.CompareAndSwap(s, nil)
 }
 
-func (c *Catalog) awaitSession(ctx context.Context) (*session, error) {
-	for ctx.Err() == nil {
-		c.sessionMu.Lock()
-		s, connected := c.session, c.connected
-		c.sessionMu.Unlock()
-		if s != nil {
-			return s, nil
-		}
-		select {
-		case <-connected:
-		case <-ctx.Done():
-		}
-	}
-	return nil, ctx.Err()
+func (c *Catalog) awaitSession(ctx context.Context) (s *session, err error) {
+	err = c.connected.Until(ctx, func() bool { s = c.session.Load(); return s != nil })
+	return s, cmp.Or(ctx.Err(), err)
 }
 
 // do runs op on one session after another, until it succeeds or is refused.
-func (c *Catalog) do(caller context.Context, op func(context.Context, clientv3.KV) error) error {
-	return c.withClient(caller, func(ctx context.Context, client *clientv3.Client) error { return op(ctx, client) })
-}
-
-// withClient is [Catalog.do] for an op that needs leases too.
-func (c *Catalog) withClient(caller context.Context, op func(context.Context, *clientv3.Client) error) error {
+func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.Client) error) error {
 	ctx, cancel := context.WithTimeout(caller, changeTimeout)
 	defer cancel()
 	for {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -27,7 +28,7 @@ type Mirror struct {
 
 	mu       sync.RWMutex
 	services map[string]*packed
-	desk     desk
+	unpacked unpackedSet
 	nodes    map[id.Node]Node
 	dropped  map[id.Node]Node // the revoked
 	tenants  map[id.Tenant]tenant.Tenant
@@ -35,7 +36,7 @@ type Mirror struct {
 	// two only for as long as the tombstone of the former holder is on its way.
 	claimants map[string][]string
 	loaded    bool
-	changed   chan struct{}
+	changed   notify.Signal
 
 	// The rest saves a look at every record. recent names the last of all changes to services.
 	changes      uint64
@@ -53,7 +54,6 @@ func newMirror(domain string) *Mirror {
 		dropped:      make(map[id.Node]Node),
 		tenants:      make(map[id.Tenant]tenant.Tenant),
 		claimants:    make(map[string][]string),
-		changed:      make(chan struct{}),
 		primaries:    make(map[id.Node]int),
 	}
 }
@@ -71,7 +71,7 @@ func (m *Mirror) Lookup(host string) (Service, error) {
 	m.mu.RUnlock()
 	switch {
 	case holder != nil && holder.State == Ready:
-		return m.desk.use(holder), nil
+		return m.unpacked.use(holder), nil
 	case holder != nil && holder.State == Creating:
 		return Service{}, ErrCreating
 	case !loaded:
@@ -83,7 +83,7 @@ func (m *Mirror) Lookup(host string) (Service, error) {
 // Service returns the record under a name, which may be a tombstone.
 func (m *Mirror) Service(name string) (Service, bool) {
 	record := m.record(name)
-	return m.desk.use(record), record != nil
+	return m.unpacked.use(record), record != nil
 }
 
 // Owner returns the tenant that has a name, if any, without unpacking its record.
@@ -177,10 +177,11 @@ func (m *Mirror) Loaded() bool {
 
 // Changed returns a channel that is closed at the next change. Take it before
 // reading, so that no change is missed.
-func (m *Mirror) Changed() <-chan struct{} {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.changed
+func (m *Mirror) Changed() <-chan struct{} { return m.changed.Wait() }
+
+// Until returns nil once done is true, which it asks after each change.
+func (m *Mirror) Until(ctx context.Context, done func() bool) error {
+	return m.changed.Until(ctx, done)
 }
 
 // NodesChanged is like [Mirror.Changed], but no change to a service closes it.
@@ -248,14 +249,14 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		}
 	}
 	m.services[name] = record
-	m.desk.keep(record, s)
+	m.unpacked.keep(record, s)
 	m.primaries[known.Primary]--
 	m.primaries[s.Primary]++
 	if m.changes++; len(m.recent) == 2*maxRecent {
 		m.recent = slices.Delete(m.recent, 0, maxRecent)
 	}
 	m.recent = append(m.recent, name)
-	m.wake()
+	m.changed.Broadcast()
 	return true, nil
 }
 
@@ -287,12 +288,7 @@ func (m *Mirror) setLoaded() {
 func (m *Mirror) notify() {
 	m.sortedNodes.Store(nil)
 	m.nodesChanged.Broadcast()
-	m.wake()
-}
-
-func (m *Mirror) wake() {
-	close(m.changed)
-	m.changed = make(chan struct{})
+	m.changed.Broadcast()
 }
 
 // compiled checks a record that came from outside, and gives it its router.

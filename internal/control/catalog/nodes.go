@@ -11,7 +11,7 @@ import (
 
 // SetDraining marks or unmarks a node. The mark outlasts the node's restarts.
 func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) error {
-	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		return updateNode(ctx, kv, name, func(n *Node) error {
 			if n.Name == "" {
 				return conflictf("no node named %q has joined the cluster", name)

@@ -91,14 +91,14 @@ func (p *packed) service() (s Service) {
 	return s
 }
 
-// desk holds the records that are unpacked. It has a timer only while there are any.
-type desk struct {
+// unpackedSet holds the records that are unpacked. It has a timer only while there are any.
+type unpackedSet struct {
 	mu      sync.Mutex
 	records []*packed
 }
 
 // use is like [packed.service], but keeps the record unpacked for the next time.
-func (d *desk) use(p *packed) Service {
+func (u *unpackedSet) use(p *packed) Service {
 	if p == nil {
 		return Service{}
 	}
@@ -109,33 +109,33 @@ func (d *desk) use(p *packed) Service {
 		return *unpacked
 	}
 	s := p.service()
-	d.keep(p, s)
+	u.keep(p, s)
 	return s
 }
 
-func (d *desk) keep(p *packed, s Service) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (u *unpackedSet) keep(p *packed, s Service) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	if !p.unpacked.CompareAndSwap(nil, &s) {
 		return
 	}
-	if d.records = append(d.records, p); len(d.records) == 1 {
-		time.AfterFunc(unpackedFor, d.tidy)
+	if u.records = append(u.records, p); len(u.records) == 1 {
+		time.AfterFunc(unpackedFor, u.repack)
 	}
 }
 
-func (d *desk) tidy() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (u *unpackedSet) repack() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	var inUse []*packed
-	for _, p := range d.records {
+	for _, p := range u.records {
 		if p.used.Swap(false) {
 			inUse = append(inUse, p)
 		} else {
 			p.unpacked.Store(nil)
 		}
 	}
-	if d.records = inUse; len(inUse) > 0 {
-		time.AfterFunc(unpackedFor, d.tidy)
+	if u.records = inUse; len(inUse) > 0 {
+		time.AfterFunc(unpackedFor, u.repack)
 	}
 }

@@ -29,7 +29,7 @@ var ErrNextInLine = conflictf("it is next in line behind other copies")
 // Grant gives a permit to copy, or renews one for the same service and node,
 // whoever holds it. It fails with [ErrConflict] if the permit does not fit (I11).
 func (c *Catalog) Grant(ctx context.Context, p placement.Permit) error {
-	return c.withClient(ctx, func(ctx context.Context, client *clientv3.Client) error {
+	return c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		for {
 			if done, err := tryGrant(ctx, client, p); done || err != nil {
 				return err
@@ -89,7 +89,7 @@ func putPermit(ctx context.Context, client *clientv3.Client, p placement.Permit,
 
 // Release gives a permit back before it runs out.
 func (c *Catalog) Release(ctx context.Context, p placement.Permit) error {
-	return c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		_, err := kv.Delete(ctx, permitKey(p))
 		return err
 	})
@@ -97,7 +97,7 @@ func (c *Catalog) Release(ctx context.Context, p placement.Permit) error {
 
 // Permits returns those that are held now.
 func (c *Catalog) Permits(ctx context.Context) (held []placement.Permit, err error) {
-	err = c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	err = c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		stored, _, err := listPermits(ctx, kv)
 		held = []placement.Permit{}
 		for _, p := range stored {

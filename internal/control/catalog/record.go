@@ -128,6 +128,14 @@ type Node struct {
 	Draining bool `json:"draining"`
 }
 
+// Names returns the names of some nodes.
+func Names(nodes []Node) (names []id.Node) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
 // Weight is the node's capacity, or one if it has declared none.
 func (n Node) Weight() float64 { return cmp.Or(max(n.Capacity, 0), 1) }
 

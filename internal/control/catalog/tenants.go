@@ -74,7 +74,7 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 		sent    []byte // by a try that may not have learnt whether it was stored
 		refusal error
 	)
-	err := c.do(ctx, func(ctx context.Context, kv clientv3.KV) error {
+	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		for {
 			reply, err := kv.Get(ctx, key)
 			if err != nil {

@@ -44,7 +44,7 @@ func newSigner(t *testing.T, etcd *controltest.Cluster, name id.Node) machine {
 
 // node is the parts of a running node that enrolment touches.
 type node struct {
-	*enrol.Desk
+	*enrol.Registrar
 	machine
 	stop func()
 }
@@ -57,20 +57,20 @@ func (m machine) start(t *testing.T, etcd *controltest.Cluster) *node {
 	mirror := catalog.Open(config)
 	mesh := testkit.Must(peer.New(peer.Config{Credentials: held.Credentials, Listen: m.peer, DownAfter: 10 * time.Second}))
 	events := event.Open(t.TempDir(), name, quiet)
-	desk := enrol.NewDesk(enrol.Config{
+	registrar := enrol.NewRegistrar(enrol.Config{
 		Credentials: held, Catalog: mirror, Peers: mesh, Events: events, Lifetime: m.lifetime, Logger: quiet,
 		Settings: credentials.Settings{Catalog: config.Endpoints, Domain: "apps.example"},
 	})
 	https := admin.NewServer(admin.Config{
-		Credentials: held, Catalog: mirror, Desk: desk, Peers: mesh, Host: new(admintest.Host), Events: events,
+		Credentials: held, Catalog: mirror, Registrar: registrar, Peers: mesh, Host: new(admintest.Host), Events: events,
 		Metrics: prometheus.NewRegistry(), Logger: quiet,
 	}).HTTPServer()
 	listener := testkit.Must(net.Listen("tcp", m.admin))
 	go func() { _ = https.ServeTLS(listener, "", "") }()
-	stopMirror, stopDesk := testkit.Run(t, mirror.Run), testkit.Run(t, desk.Run)
-	return &node{desk, m, testkit.Run(t, func(ctx context.Context) {
+	stopMirror, stopRegistrar := testkit.Run(t, mirror.Run), testkit.Run(t, registrar.Run)
+	return &node{registrar, m, testkit.Run(t, func(ctx context.Context) {
 		followNodes(ctx, mirror, mesh)
-		stopDesk()
+		stopRegistrar()
 		stopMirror()
 		_, _ = https.Close(), mesh.Close()
 		events.Close()

@@ -11,7 +11,7 @@
 //   - a revocation reaches every node that hears any node that knows it, whether
 //     or not the catalog is up, and is on that node's disk before it answers.
 //
-// Handlers run on their servers' goroutines. [Desk.Run] and [KeepRenewed] own the rest.
+// Handlers run on their servers' goroutines. [Registrar.Run] and [KeepRenewed] own the rest.
 package enrol
 
 import (
@@ -80,7 +80,7 @@ type verdict struct {
 	Refusal refusal `json:"refusal,omitempty"`
 }
 
-// Config holds the parts of a node that a [Desk] works with.
+// Config holds the parts of a node that a [Registrar] works with.
 type Config struct {
 	Credentials *credentials.Node
 	Catalog     *catalog.Catalog
@@ -94,41 +94,41 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-// Desk is one node's part in enrolment.
-type Desk struct {
+// Registrar is one node's part in enrolment.
+type Registrar struct {
 	Config
 	peersChanged notify.Signal
 }
 
-// NewDesk returns a desk, which at once answers its peers.
-func NewDesk(config Config) *Desk {
-	d := &Desk{Config: config}
-	d.Lifetime = cmp.Or(d.Lifetime, DefaultLifetime)
-	peer.HandleJSON(d.Peers, methodSign, func(ctx context.Context, _ id.Node, request Request) (verdict, error) {
-		grant, err := d.sign(ctx, request)
+// NewRegistrar returns a registrar, which at once answers its peers.
+func NewRegistrar(config Config) *Registrar {
+	g := &Registrar{Config: config}
+	g.Lifetime = cmp.Or(g.Lifetime, DefaultLifetime)
+	peer.HandleJSON(g.Peers, methodSign, func(ctx context.Context, _ id.Node, request Request) (verdict, error) {
+		grant, err := g.sign(ctx, request)
 		if why, refused := errors.AsType[refusal](err); refused {
 			return verdict{Refusal: why}, nil
 		}
 		return verdict{Grant: grant}, err
 	})
-	peer.HandleJSON(d.Peers, methodRevoke, func(_ context.Context, _ id.Node, all []pki.Revocation) (struct{}, error) {
-		return struct{}{}, d.Catalog.LearnRevocations(all)
+	peer.HandleJSON(g.Peers, methodRevoke, func(_ context.Context, _ id.Node, all []pki.Revocation) (struct{}, error) {
+		return struct{}{}, g.Catalog.LearnRevocations(all)
 	})
-	d.Peers.OnChange(func(id.Node) { d.peersChanged.Broadcast() })
-	return d
+	g.Peers.OnChange(func(id.Node) { g.peersChanged.Broadcast() })
+	return g
 }
 
 // Enrol has the nearest signer answer a request, which may come from anyone.
-func (d *Desk) Enrol(ctx context.Context, request Request) (Grant, error) {
-	if _, _, err := d.vet(request); err != nil {
+func (g *Registrar) Enrol(ctx context.Context, request Request) (Grant, error) {
+	if _, _, err := g.vet(request); err != nil {
 		return Grant{}, err
 	}
-	signers := slices.DeleteFunc(d.Catalog.Nodes(), func(n catalog.Node) bool { return !n.Signer || !d.Peers.Alive(n.Name) })
-	slices.SortFunc(signers, func(a, b catalog.Node) int { return cmp.Compare(d.Peers.RTT(a.Name), d.Peers.RTT(b.Name)) })
+	signers := slices.DeleteFunc(g.Catalog.Nodes(), func(n catalog.Node) bool { return !n.Signer || !g.Peers.Alive(n.Name) })
+	slices.SortFunc(signers, func(a, b catalog.Node) int { return cmp.Compare(g.Peers.RTT(a.Name), g.Peers.RTT(b.Name)) })
 	failure := ErrNoSigner
 	for _, signer := range signers {
 		attempt, cancel := context.WithTimeout(ctx, signTimeout)
-		v, err := peer.CallJSON[verdict](attempt, d.Peers, signer.Name, methodSign, request)
+		v, err := peer.CallJSON[verdict](attempt, g.Peers, signer.Name, methodSign, request)
 		cancel()
 		switch {
 		case err != nil:
@@ -143,7 +143,7 @@ func (d *Desk) Enrol(ctx context.Context, request Request) (Grant, error) {
 }
 
 // vet returns the name and key to certify, or a [refusal].
-func (d *Desk) vet(request Request) (name string, key *ecdsa.PublicKey, err error) {
+func (g *Registrar) vet(request Request) (name string, key *ecdsa.PublicKey, err error) {
 	csr, err := x509.ParseCertificateRequest(request.CSR)
 	if err != nil || csr.CheckSignature() != nil {
 		return "", nil, refusal("the request for a certificate is malformed")
@@ -153,9 +153,9 @@ func (d *Desk) vet(request Request) (name string, key *ecdsa.PublicKey, err erro
 		return "", nil, refusal("the key is not an ECDSA key")
 	}
 	if request.Invitation != nil {
-		name, err = d.vetInvitation(*request.Invitation)
+		name, err = g.vetInvitation(*request.Invitation)
 	} else {
-		name, err = d.vetRenewal(request.Certificate, key)
+		name, err = g.vetRenewal(request.Certificate, key)
 	}
 	if err != nil {
 		return "", nil, refusal(err.Error())
@@ -163,34 +163,34 @@ func (d *Desk) vet(request Request) (name string, key *ecdsa.PublicKey, err erro
 	return name, key, nil
 }
 
-func (d *Desk) vetInvitation(i Invitation) (name string, err error) {
-	if i.checkNames() != nil || !d.Credentials.Signed(purposeInvite, []byte(i.statement()), i.Signature) {
+func (g *Registrar) vetInvitation(i Invitation) (name string, err error) {
+	if i.checkNames() != nil || !g.Credentials.Signed(purposeInvite, []byte(i.statement()), i.Signature) {
 		return "", errors.New("the token was not made by this cluster's authority")
 	}
 	if expires := time.Unix(i.ExpiresAt, 0); time.Now().After(expires) {
 		return "", fmt.Errorf("the token expired at %s; `driftwell node invite` makes another", expires.UTC().Format(time.RFC3339))
 	}
-	return string(i.Node), d.Credentials.Refuses(string(i.Node))
+	return string(i.Node), g.Credentials.Refuses(string(i.Node))
 }
 
-func (d *Desk) vetRenewal(der []byte, key *ecdsa.PublicKey) (name string, err error) {
+func (g *Registrar) vetRenewal(der []byte, key *ecdsa.PublicKey) (name string, err error) {
 	cert, err := x509.ParseCertificate(der)
 	if err != nil || !key.Equal(cert.PublicKey) || pki.IdentityOf(cert).Role != pki.Node {
 		return "", errors.New("a renewal needs a node's present certificate, and its key")
 	}
-	return pki.IdentityOf(cert).Name, d.Credentials.Check(cert)
+	return pki.IdentityOf(cert).Name, g.Credentials.Check(cert)
 }
 
 // sign trusts nothing of the node that passed the request on.
-func (d *Desk) sign(ctx context.Context, request Request) (Grant, error) {
-	if d.Credentials.Signer == nil {
+func (g *Registrar) sign(ctx context.Context, request Request) (Grant, error) {
+	if g.Credentials.Signer == nil {
 		return Grant{}, errors.New("it does not hold the authority's key")
 	}
-	name, key, err := d.vet(request)
+	name, key, err := g.vet(request)
 	if err != nil {
 		return Grant{}, err
 	}
-	cert, err := d.Credentials.Signer.Certify(pki.Identity{Role: pki.Node, Name: name}, key, d.Lifetime, credentials.ClusterName)
+	cert, err := g.Credentials.Signer.Certify(pki.Identity{Role: pki.Node, Name: name}, key, g.Lifetime, credentials.ClusterName)
 	if err != nil {
 		return Grant{}, err
 	}
@@ -198,16 +198,16 @@ func (d *Desk) sign(ctx context.Context, request Request) (Grant, error) {
 	if invitation == nil {
 		return Grant{Certificate: cert.Raw}, nil
 	}
-	shared, err := d.Credentials.Shared()
+	shared, err := g.Credentials.Shared()
 	if err != nil {
 		return Grant{}, err
 	}
-	err = d.Catalog.Redeem(ctx, invitation.statement(), fmt.Sprintf("%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo)))
+	err = g.Catalog.Redeem(ctx, invitation.statement(), fmt.Sprintf("%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo)))
 	if errors.Is(err, catalog.ErrConflict) {
 		return Grant{}, refusal("another machine has used the token; if it was not yours, run `driftwell node revoke " + name + "`")
 	} else if err != nil {
 		return Grant{}, err
 	}
-	d.Events.Record("", "node-joined", fmt.Sprintf("%s, at %s, showed an invitation", name, invitation.Site))
-	return Grant{Certificate: cert.Raw, Shared: shared, Settings: d.Settings}, nil
+	g.Events.Record("", "node-joined", fmt.Sprintf("%s, at %s, showed an invitation", name, invitation.Site))
+	return Grant{Certificate: cert.Raw, Shared: shared, Settings: g.Settings}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -30,10 +31,8 @@ func KeepRenewed(ctx context.Context, held *credentials.Node, ask func(context.C
 	for {
 		issued, expires := held.Term()
 		life := expires.Sub(issued)
-		select {
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, min(max(life/checksPerLife, minCheckInterval), maxCheckInterval)) {
 			return
-		case <-time.After(min(max(life/checksPerLife, minCheckInterval), maxCheckInterval)):
 		}
 		if err := renewIfDue(ctx, held, ask, logger); err != nil && ctx.Err() == nil {
 			// A cluster without signers is fine for as long as its first certificates are young.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -28,52 +28,40 @@ type Reach struct {
 }
 
 // Revoke puts a node out of the cluster, and returns once all who can be told have been.
-func (d *Desk) Revoke(ctx context.Context, revocation pki.Revocation) (Reach, error) {
-	if err := d.Catalog.LearnRevocations([]pki.Revocation{revocation}); err != nil {
+func (g *Registrar) Revoke(ctx context.Context, revocation pki.Revocation) (Reach, error) {
+	if err := g.Catalog.LearnRevocations([]pki.Revocation{revocation}); err != nil {
 		return Reach{}, err
 	}
-	d.Events.Record("", "node-revoked", fmt.Sprintf("an operator revoked %s", revocation.Name))
+	g.Events.Record("", "node-revoked", fmt.Sprintf("an operator revoked %s", revocation.Name))
 	reach := Reach{Untold: []id.Node{}}
 	var publishing sync.WaitGroup
-	publishing.Go(func() { reach.Catalog = d.Catalog.Connected() && d.Catalog.PublishRevocations(ctx) == nil })
-	var nodes []id.Node
-	for _, node := range d.Catalog.Nodes() {
-		nodes = append(nodes, node.Name)
-	}
-	told := d.tell(ctx, nodes, []pki.Revocation{revocation})
+	publishing.Go(func() { reach.Catalog = g.Catalog.Connected() && g.Catalog.PublishRevocations(ctx) == nil })
+	reach.Untold = append(reach.Untold, g.tell(ctx, catalog.Names(g.Catalog.Nodes()), []pki.Revocation{revocation})...)
 	publishing.Wait()
-	for i, node := range nodes {
-		if !told[i] {
-			reach.Untold = append(reach.Untold, node)
-		}
-	}
 	return reach, nil
 }
 
-// tell reports which of the nodes now hold the revocations.
-func (d *Desk) tell(ctx context.Context, nodes []id.Node, revocations []pki.Revocation) []bool {
+// tell gives revocations to some nodes, and returns those that may not have them.
+func (g *Registrar) tell(ctx context.Context, nodes []id.Node, revocations []pki.Revocation) (untold []id.Node) {
 	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
 	defer cancel()
-	told := make([]bool, len(nodes))
-	var telling sync.WaitGroup
-	for i, node := range nodes {
-		telling.Go(func() {
-			_, err := peer.CallJSON[struct{}](ctx, d.Peers, node, methodRevoke, revocations)
-			if told[i] = err == nil; err != nil && !errors.Is(err, peer.ErrNotSent) {
-				d.Logger.Warn("a node could not be told of revocations", "peer", node, "error", err)
-			}
-		})
+	for _, r := range peer.CallAll[struct{}](ctx, g.Peers, nodes, methodRevoke, revocations) {
+		if r.Err != nil {
+			untold = append(untold, r.Node)
+		}
+		if r.Err != nil && !errors.Is(r.Err, peer.ErrNotSent) {
+			g.Logger.Warn("a node could not be told of revocations", "peer", r.Node, "error", r.Err)
+		}
 	}
-	telling.Wait()
-	return told
+	return untold
 }
 
 // Run keeps the node's certificate renewed and its peers told, until ctx ends.
-func (d *Desk) Run(ctx context.Context) {
+func (g *Registrar) Run(ctx context.Context) {
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
-	renewing.Go(func() { KeepRenewed(ctx, d.Credentials, d.Enrol, d.Logger) })
-	d.spread(ctx)
+	renewing.Go(func() { KeepRenewed(ctx, g.Credentials, g.Enrol, g.Logger) })
+	g.spread(ctx)
 }
 
 // telling is what one process of a peer has been told. Revocations only ever
@@ -85,12 +73,12 @@ type telling struct {
 
 // spread gives every revocation to each process of each peer, which may have
 // been away or have lost its disk.
-func (d *Desk) spread(ctx context.Context) {
+func (g *Registrar) spread(ctx context.Context) {
 	told := map[id.Node]telling{}
 	for ctx.Err() == nil {
-		peersChanged, catalogChanged := d.peersChanged.Wait(), d.Catalog.Changed()
+		peersChanged, catalogChanged := g.peersChanged.Wait(), g.Catalog.Changed()
 		var retry <-chan time.Time
-		if !d.catchUp(ctx, told) {
+		if !g.catchUp(ctx, told) {
 			retry = time.After(time.Second)
 		}
 		select {
@@ -103,23 +91,20 @@ func (d *Desk) spread(ctx context.Context) {
 }
 
 // catchUp reports whether every live peer is up to date.
-func (d *Desk) catchUp(ctx context.Context, told map[id.Node]telling) bool {
-	revocations := d.Credentials.Revocations()
+func (g *Registrar) catchUp(ctx context.Context, told map[id.Node]telling) bool {
+	revocations := g.Credentials.Revocations()
 	if len(revocations) == 0 {
 		return true
 	}
 	var behind []id.Node
-	var due []telling
-	for _, node := range d.Catalog.Nodes() {
-		if now := (telling{d.Peers.Boot(node.Name), len(revocations)}); d.Peers.Alive(node.Name) && told[node.Name] != now {
-			behind, due = append(behind, node.Name), append(due, now)
+	for _, node := range g.Catalog.Nodes() {
+		if now := (telling{g.Peers.Boot(node.Name), len(revocations)}); g.Peers.Alive(node.Name) && told[node.Name] != now {
+			behind, told[node.Name] = append(behind, node.Name), now
 		}
 	}
-	heard := d.tell(ctx, behind, revocations)
-	for i, node := range behind {
-		if heard[i] {
-			told[node] = due[i]
-		}
+	untold := g.tell(ctx, behind, revocations)
+	for _, node := range untold {
+		delete(told, node)
 	}
-	return !slices.Contains(heard, false)
+	return len(untold) == 0
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -41,10 +42,7 @@ func (c Config) enter(ctx context.Context) error {
 			return nil
 		}
 		c.Logger.Warn("the catalog has not taken this member yet; the others need a quorum, and the same --cluster", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(enterPause):
-		}
+		notify.Sleep(ctx, enterPause)
 	}
 	return nil
 }

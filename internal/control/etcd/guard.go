@@ -79,10 +79,7 @@ func (g *guard) follow(ctx context.Context, store *clientv3.Client) {
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(rewatchPause):
-		}
+		notify.Sleep(ctx, rewatchPause)
 	}
 }
 

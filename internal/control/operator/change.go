@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -30,11 +29,7 @@ type PlanReply struct {
 // Change records a request in the service's log, and waits until it is carried
 // out. The group goes on with it even if the caller or this node does not.
 func (cl *Client) Change(ctx context.Context, name string, request mover.Request, progress func(Progress)) error {
-	var reply PlanReply
-	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		reply, err = peer.CallJSON[PlanReply](ctx, cl.Peers, primary, MethodPlan, PlanRequest{c.Record.ID, request})
-		return err
-	})
+	reply, err := askPrimary[PlanReply](ctx, cl, name, MethodPlan, func(s id.Service) any { return PlanRequest{s, request} })
 	if err != nil {
 		return err
 	}
@@ -42,7 +37,7 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 		return errors.New(reply.Refusal)
 	}
 	for {
-		c, err := cl.takeCensus(ctx, name)
+		c, err := cl.collect(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -101,9 +96,5 @@ func (cl *Client) Placement(ctx context.Context, name string, order placement.Or
 	if record, _ := cl.Catalog.Service(name); order != (placement.Order{}) && record.Spec.Placement != spec.PlacementAuto {
 		return seen, fmt.Errorf("the spec of %s says `placement: %s`, so there is no planner to take the order", name, spec.PlacementManual)
 	}
-	_, err = cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		seen, err = peer.CallJSON[Placement](ctx, cl.Peers, primary, MethodPlacement, PlacementRequest{c.Record.ID, order})
-		return err
-	})
-	return seen, err
+	return askPrimary[Placement](ctx, cl, name, MethodPlacement, func(s id.Service) any { return PlacementRequest{s, order} })
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
 )
 
 const phaseStaging = "sending the image to the members"
@@ -57,18 +55,14 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	if request.Code != nil {
 		progress(Progress{Phase: phaseStaging})
 	}
-	var accepted ReleaseReply
-	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{c.Record.ID, request, cl.Self})
-		return err
-	})
+	accepted, err := askPrimary[ReleaseReply](ctx, cl, name, MethodRelease, func(s id.Service) any { return ReleaseRequest{s, request, cl.Self} })
 	if err != nil {
 		return Deployed{}, fmt.Errorf("%w: %w; `driftwell releases %s` shows whether it was recorded", ErrUnsettled, err, name)
 	} else if accepted.Refusal != "" {
 		return Deployed{}, accepted.Refusal
 	}
 	for {
-		now, err := cl.askBook(ctx, name)
+		now, err := cl.askHistory(ctx, name)
 		if err != nil {
 			return Deployed{}, fmt.Errorf("%w: %w; release %d is recorded, and `driftwell releases %s` will show how it ends", ErrUnsettled, err, accepted.Number, name)
 		}
@@ -90,14 +84,10 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 
 // Releases returns a service's committed history.
 func (cl *Client) Releases(ctx context.Context, name string) (release.History, error) {
-	reply, err := cl.askBook(ctx, name)
+	reply, err := cl.askHistory(ctx, name)
 	return reply.History, err
 }
 
-func (cl *Client) askBook(ctx context.Context, name string) (reply HistoryReply, err error) {
-	_, err = cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		reply, err = peer.CallJSON[HistoryReply](ctx, cl.Peers, primary, MethodHistory, c.Record.ID)
-		return err
-	})
-	return reply, err
+func (cl *Client) askHistory(ctx context.Context, name string) (HistoryReply, error) {
+	return askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { return s })
 }

@@ -51,7 +51,7 @@ type LogsRequest struct {
 // Logs returns the recent output of all of a service's containers that comes
 // after a cursor, oldest first. Each node's lines are in the order of printing.
 func (cl *Client) Logs(ctx context.Context, name string, after LogCursor) ([]LogLine, error) {
-	c, err := cl.takeCensus(ctx, name)
+	c, err := cl.collect(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (e *AppError) Unwrap() error { return e.Err }
 
 // Status describes the service of that name. It works on any node.
 func (cl *Client) Status(ctx context.Context, name string) (status.Service, error) {
-	c, err := cl.takeCensus(ctx, name)
+	c, err := cl.collect(ctx, name)
 	if err != nil {
 		return status.Service{}, err
 	}
@@ -71,14 +71,11 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 
 // Retire commits a service's tombstone, after which its group answers nothing.
 func (cl *Client) Retire(ctx context.Context, name string) error {
-	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
-		_, err := peer.CallJSON[struct{}](ctx, cl.Peers, primary, MethodRetire, c.Record.ID)
-		return err
-	})
+	_, err := askPrimary[struct{}](ctx, cl, name, MethodRetire, func(s id.Service) any { return s })
 	return err
 }
 
-func (cl *Client) takeCensus(ctx context.Context, name string) (*status.Reports, error) {
+func (cl *Client) collect(ctx context.Context, name string) (*status.Reports, error) {
 	return status.Collect(ctx, cl.Peers, cl.Catalog, cl.Self, name)
 }
 
@@ -86,7 +83,7 @@ func (cl *Client) takeCensus(ctx context.Context, name string) (*status.Reports,
 // wait is over. f must be safe to repeat.
 func (cl *Client) atPrimary(ctx context.Context, name string, f func(c *status.Reports, primary id.Node) error) (*status.Reports, error) {
 	for deadline := time.Now().Add(primaryWait); ; {
-		c, err := cl.takeCensus(ctx, name)
+		c, err := cl.collect(ctx, name)
 		if err != nil {
 			return nil, err
 		}
@@ -98,4 +95,13 @@ func (cl *Client) atPrimary(ctx context.Context, name string, f func(c *status.R
 			return c, err
 		}
 	}
+}
+
+// askPrimary makes a call to a service's primary, as [Client.atPrimary] would. request is given the service's incarnation.
+func askPrimary[Reply any](ctx context.Context, cl *Client, name, method string, request func(id.Service) any) (reply Reply, err error) {
+	_, err = cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
+		reply, err = peer.CallJSON[Reply](ctx, cl.Peers, primary, method, request(c.Record.ID))
+		return err
+	})
+	return reply, err
 }

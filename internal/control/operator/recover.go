@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -47,7 +48,7 @@ func (r Remains) compare(other Remains) int {
 // PlanRecovery says how the service could go on, and changes nothing. It refuses
 // while the group might still go on by itself.
 func (cl *Client) PlanRecovery(ctx context.Context, name string) (Recovery, error) {
-	c, err := cl.takeCensus(ctx, name)
+	c, err := cl.collect(ctx, name)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -57,10 +58,7 @@ func (cl *Client) PlanRecovery(ctx context.Context, name string) (Recovery, erro
 	if best := c.Reports[c.Best]; c.Best != "" && !best.Group.Stuck {
 		return Recovery{}, fmt.Errorf("%s may yet recover by itself (%s); try again in a few seconds", name, c.WhyNoPrimary())
 	}
-	var nodes []id.Node
-	for _, node := range cl.Catalog.Nodes() {
-		nodes = append(nodes, node.Name)
-	}
+	nodes := catalog.Names(cl.Catalog.Nodes())
 	found := slices.DeleteFunc(peer.CallAll[Remains](ctx, cl.Peers, nodes, MethodSurvey, c.Record.ID), func(r peer.Result[Remains]) bool { return r.Err != nil })
 	if len(found) == 0 {
 		return Recovery{}, fmt.Errorf("no reachable node holds a sound copy of %s; bring one back, or delete the service and deploy it again", name)

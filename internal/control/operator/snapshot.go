@@ -42,31 +42,28 @@ type SnapshotRequest struct {
 // Export writes a service's state as a tar archive. It is one committed version,
 // with every write that was acknowledged before the call.
 func (cl *Client) Export(ctx context.Context, name string, tar io.Writer) error {
-	var stream io.ReadCloser
-	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		stream, err = cl.download(ctx, primary, MethodExport, c.Record.ID.String())
-		return err
+	return cl.copyFrom(ctx, name, tar, func(c *status.Reports, primary id.Node) (io.ReadCloser, error) {
+		return cl.download(ctx, primary, MethodExport, c.Record.ID.String())
 	})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = stream.Close() }()
-	_, err = io.Copy(tar, stream)
-	return err
 }
 
 // Snapshot writes all that it takes to run a service again elsewhere, with every
 // write that was acknowledged before the call. Writes go on meanwhile.
 func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error {
-	var stream io.ReadCloser
-	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
+	return cl.copyFrom(ctx, name, w, func(c *status.Reports, primary id.Node) (io.ReadCloser, error) {
 		version, err := peer.CallJSON[id.Version](ctx, cl.Peers, primary, MethodCommitted, c.Record.ID)
-		if err == nil {
-			subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version}) // a string and numbers
-			stream, err = cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
+		if err != nil {
+			return nil, err
 		}
-		return err
+		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version}) // a string and numbers
+		return cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
 	})
+}
+
+// copyFrom calls open until it succeeds, as [Client.atPrimary] does, and copies its stream to w.
+func (cl *Client) copyFrom(ctx context.Context, name string, w io.Writer, open func(*status.Reports, id.Node) (io.ReadCloser, error)) error {
+	var stream io.ReadCloser
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) { stream, err = open(c, primary); return err })
 	if err != nil {
 		return err
 	}

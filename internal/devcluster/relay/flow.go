@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
@@ -144,10 +145,7 @@ func (f *flow) push(p piece) {
 	f.mu.Lock()
 	f.inFlight = append(f.inFlight, p)
 	f.mu.Unlock()
-	select {
-	case f.added <- struct{}{}:
-	default:
-	}
+	notify.Wake(f.added)
 }
 
 func (f *flow) deliver(ctx context.Context) {

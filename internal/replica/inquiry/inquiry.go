@@ -155,11 +155,7 @@ func (s *Service) mirrored(service id.Service) sighting {
 
 // knownNodes includes those that have called this node, which a mirror on an old disk may not list.
 func (s *Service) knownNodes() []id.Node {
-	nodes := s.peers.Callers()
-	for _, node := range s.catalog.Nodes() {
-		nodes = append(nodes, node.Name)
-	}
-	return nodes
+	return append(s.peers.Callers(), catalog.Names(s.catalog.Nodes())...)
 }
 
 func (s *Service) runRound() {

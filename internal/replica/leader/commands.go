@@ -60,7 +60,7 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 
 // HandOver makes another full copy the primary. If it succeeds, the term is about to end.
 func (l *Leader) HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
-	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.transfer(ctx, to, swap, why, drainTimeout) })
+	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, to, swap, why, drainTimeout) })
 }
 
 // StepDown hands over to the nearest full copy that can lead now, and that fits unless that is nil.
@@ -74,7 +74,9 @@ func (l *Leader) StepDown(ctx context.Context, why error, fits func(id.Node) boo
 
 func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 	members := l.cfg.Group.Status().Members
-	slices.SortFunc(members, func(a, b driver.MemberStatus) int { return cmp.Compare(l.cfg.RTT(a.Node), l.cfg.RTT(b.Node)) })
+	slices.SortFunc(members, func(a, b driver.MemberStatus) int {
+		return cmp.Compare(l.cfg.Sandbox.Peers.RTT(a.Node), l.cfg.Sandbox.Peers.RTT(b.Node))
+	})
 	for _, m := range members {
 		if m.Node != l.cfg.Self && m.Voter && m.Up && m.HasCopy && m.CaughtUp && (fits == nil || fits(m.Node)) {
 			return m.Node, nil
@@ -83,9 +85,9 @@ func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 	return "", errors.New("no other full copy is ready to lead")
 }
 
-// transfer is the body of a handover. The log is the fence (I10): the group asks the
+// handOver is the body of a handover. The log is the fence (I10): the group asks the
 // transferee to lead only once the last cut that was made here is committed.
-func (l *Leader) transfer(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+func (l *Leader) handOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
 	if p := l.Primary(); p != nil {
 		resume, err := drain(ctx, p, drainTimeout)

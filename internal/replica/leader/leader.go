@@ -31,30 +31,26 @@ import (
 // ErrNotPrimary refuses what only a leader can do.
 var ErrNotPrimary = errors.New("this node is not the primary")
 
-// Group is the service's group. See [driver.Driver].
-type Group interface {
-	Propose(term id.Term, data []byte) error
-	Confirm(ctx context.Context, term id.Term) error
-	AwaitApplied(ctx context.Context) error
-	Handover(ctx context.Context, to id.Node, swap driver.Swap) error
-	Status() driver.Status
+// Parts are what a member lends to everything that runs while it leads: the Leader, a reconciler and a rollout.
+type Parts struct {
+	Self    id.Node
+	Group   *driver.Driver
+	Store   *store.Store
+	Sandbox *sandbox.Sandbox
+	Space   *diskspace.Budget
+	// Awake reports whether the service is in use.
+	Awake func() bool
+	// Changed is broadcast when Awake, the group, the primary, the plan or the release history may have changed.
+	Changed *notify.Signal
 }
 
 // Config is what a Leader works with. The caller keeps ownership of all of it.
 type Config struct {
-	Self    id.Node
-	Term    id.Term
-	Group   Group
-	Store   *store.Store
-	Sandbox *sandbox.Sandbox
-	Space   *diskspace.Budget
-	Flood   *fair.FloodLimit
-	Clock   func() time.Duration
-	RTT     func(id.Node) time.Duration
+	Parts
+	Term  id.Term
+	Flood *fair.FloodLimit
+	Clock func() time.Duration
 
-	// Changed is broadcast when Awake changes. The Leader broadcasts it when its primary does.
-	Changed *notify.Signal
-	Awake   func() bool
 	// KeepAwake counts as a use of the service.
 	KeepAwake func()
 	// TakeTurn waits until the node can start another container.
@@ -170,7 +166,7 @@ func (l *Leader) perform(action lifecycle.Action) {
 	case lifecycle.StepDown:
 		var to id.Node
 		if to, err = l.nearestCopy(nil); err == nil {
-			err = l.transfer(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", action.Err), longestDrain)
+			err = l.handOver(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", action.Err), longestDrain)
 		}
 	}
 	l.step(func() { l.life.Done(l.cfg.Clock(), action.Kind, err) })

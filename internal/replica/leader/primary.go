@@ -45,10 +45,8 @@ func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
 		return nil, l.endTrial(err)
 	}
 	l.cfg.Store.Volume.SetQuota(code.Spec.Resources.DiskBytes)
-	if err := l.cfg.Store.Lead(launcher.Spec, l.cfg.Imported, func(head store.Head) (store.Primary, error) {
-		p, err = l.launch(launcher, head)
-		return p, err
-	}); err != nil {
+	p, err = l.cfg.Store.Lead(launcher.Spec, l.cfg.Imported, func(head store.Head) (*primary.Primary, error) { return l.launch(launcher, head) })
+	if err != nil {
 		l.cfg.Store.RollBack()
 		return nil, l.endTrial(err)
 	}

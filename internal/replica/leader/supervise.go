@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -55,10 +56,7 @@ func (l *Leader) supervise() {
 // report records an event of the primary's.
 func (l *Leader) report(kind, message string) {
 	l.cfg.Sandbox.Record(kind, message)
-	select {
-	case l.appFailed <- struct{}{}:
-	default:
-	}
+	notify.Wake(l.appFailed)
 }
 
 // watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.

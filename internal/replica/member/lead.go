@@ -26,7 +26,7 @@ type Lead struct {
 
 	successors *standby.Successors
 	cancel     context.CancelCauseFunc
-	parts      sync.WaitGroup
+	running    sync.WaitGroup
 }
 
 func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
@@ -37,33 +37,31 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l := &Lead{Store: s, cancel: cancel}
 	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
+	parts := leader.Parts{Self: n.Self, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Awake: m.awake, Changed: &m.changed}
 	l.Leader = leader.New(ctx, leader.Config{
-		Self: n.Self, Term: term, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Flood: &m.flood, Clock: n.Clock, RTT: n.Peers.RTT,
-		Changed: &m.changed, Awake: m.awake, KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
+		Parts: parts, Term: term, Flood: &m.flood, Clock: n.Clock,
+		KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
 		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
 		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },
 	})
-	l.Rollout = rollout.New(ctx, rollout.Config{
-		Leader: l.Leader, Store: s, Sandbox: m.Sandbox, Catalog: n.Catalog, Crowded: r.space.Crowded, Engage: m.Engage, Changed: &m.changed,
-		Busy: l.successors.Busy, Members: func() []id.Node { return r.driver.Status().Nodes() },
-	})
+	l.Rollout = rollout.New(ctx, rollout.Config{Parts: parts, Leader: l.Leader, Catalog: n.Catalog, Engage: m.Engage, Busy: l.successors.Busy})
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
-		Service: m.ID, Self: n.Self, Site: n.Site, Group: r.driver, Leader: l.Leader, Store: s, Catalog: n.Catalog, Peers: n.Peers, Space: r.space,
+		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: n.Catalog, Peers: n.Peers,
 		Topology: n.surveyor.Topology, Demand: &m.demand, DownSince: r.downSince, Warm: l.successors.Ready,
-		Changed: &m.changed, Spec: m.Spec, Awake: m.awake, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
+		Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false
-	l.parts.Go(l.Run)
-	l.parts.Go(l.Rollout.Run)
-	l.parts.Go(l.Reconciler.Run)
-	l.parts.Go(l.successors.Wait)
+	l.running.Go(l.Run)
+	l.running.Go(l.Rollout.Run)
+	l.running.Go(l.Reconciler.Run)
+	l.running.Go(l.successors.Wait)
 	return l
 }
 
 // stop returns when the app is dead and the volume is back at its committed version.
 func (l *Lead) stop() {
 	l.cancel(leader.ErrNotPrimary)
-	l.parts.Wait()
+	l.running.Wait()
 }
 
 // stopIfIdle stops only if the next Lead could begin in the same term (I6), and would have nothing to do.

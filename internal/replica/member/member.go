@@ -309,11 +309,7 @@ func (m *Member) announceAbsence() {
 }
 
 func (m *Member) imageSources() []id.Node {
-	sources := m.contacts()
-	for _, node := range m.node.Catalog.Nodes() {
-		sources = append(sources, node.Name)
-	}
-	return sources
+	return append(m.contacts(), catalog.Names(m.node.Catalog.Nodes())...)
 }
 
 // StageImage fetches the image of a release that is about to be deployed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -268,10 +269,5 @@ func (v *view) unavailable() bool {
 }
 
 func (r *run) allUp() bool {
-	for _, m := range r.driver.Status().Members {
-		if !m.Up {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(r.driver.Status().Members, func(m driver.MemberStatus) bool { return !m.Up })
 }

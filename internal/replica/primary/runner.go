@@ -81,12 +81,7 @@ func (p *Primary) ringTick() {
 
 func (p *Primary) ringTask() { p.update(func(time.Duration) { p.task.at = pipeline.Never }) }
 
-func (p *Primary) wakeCutLoop() {
-	select {
-	case p.taskDue <- struct{}{}:
-	default:
-	}
-}
+func (p *Primary) wakeCutLoop() { notify.Wake(p.taskDue) }
 
 // attempt is a [pipeline.Attempt] that one goroutine takes from step to step.
 type attempt struct {

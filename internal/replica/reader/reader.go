@@ -41,6 +41,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -240,9 +241,4 @@ func (r *Reader) kind(now time.Time) spec.Readers {
 }
 
 // wakeSupervisor makes the supervisor look again.
-func (r *Reader) wakeSupervisor() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
-}
+func (r *Reader) wakeSupervisor() { notify.Wake(r.wake) }

@@ -32,9 +32,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/leader"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
@@ -48,33 +46,6 @@ const (
 	// undrainableFor is the pause after running writes have defeated every attempt at a handover.
 	undrainableFor = 30 * time.Second
 )
-
-// Group is the service's group. See [driver.Driver].
-type Group interface {
-	Status() driver.Status
-	Recorded(voters []id.Node)
-	Add(ctx context.Context, node id.Node, site id.Site, kind driver.Kind) error
-	Promote(ctx context.Context, node id.Node) error
-	Demote(ctx context.Context, node id.Node) error
-	Remove(ctx context.Context, node id.Node) error
-}
-
-// Leader is the service's leader. See [leader.Leader].
-type Leader interface {
-	Propose(data []byte) error
-	Confirm(ctx context.Context) error
-	HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error
-	OutsideState() statecheck.Finding
-	StepDown(ctx context.Context, why error, fits func(id.Node) bool) error
-}
-
-// Store is the leader's committed state.
-type Store interface {
-	Plan() mover.Plan
-	Placement() []byte
-	Stats() volume.Stats
-	Retired() bool
-}
 
 // Catalog is the node's mirror of the catalog. Its reads never block.
 type Catalog interface {
@@ -90,15 +61,12 @@ type Catalog interface {
 
 // Config is what a Reconciler works with.
 type Config struct {
+	leader.Parts
 	Service  id.Service
-	Self     id.Node
 	Site     id.Site
-	Group    Group
-	Leader   Leader
-	Store    Store
+	Leader   *leader.Leader
 	Catalog  Catalog
 	Peers    *peer.Mesh
-	Space    *diskspace.Budget
 	Topology func(context.Context) telemetry.Topology
 	Demand   *Demand
 	// DownSince is [Surveyor.DownSince].
@@ -106,10 +74,7 @@ type Config struct {
 	// Warm is [Facts.Warm].
 	Warm func(id.Node) bool
 
-	// Changed is broadcast when the group, the spec, the plan or Awake may have changed.
-	Changed *notify.Signal
-	Spec    func() *spec.Spec
-	Awake   func() bool
+	Spec func() *spec.Spec
 	// PublishRelease brings the catalog's record of the release up to date.
 	PublishRelease func(context.Context) error
 	Record         func(kind, message string)

@@ -111,7 +111,7 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	}
 	view := v.View()
 	defer view.Close()
-	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{Crowded: r.cfg.Crowded})
+	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{Crowded: r.cfg.Space.Crowded})
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 		return nil
 	}
 	box := r.cfg.Sandbox
-	for _, reply := range peer.CallAll[status.Report](r.ctx, box.Peers, r.cfg.Members(), status.Method, box.Service) {
+	for _, reply := range peer.CallAll[status.Report](r.ctx, box.Peers, r.cfg.Group.Status().Nodes(), status.Method, box.Service) {
 		needed := diskspace.ForLargeCut(cutBytes, reply.Value.Group.HasCopy && reply.Node != box.Peers.Self())
 		if reply.Err == nil && reply.Value.FreeBytes < needed {
 			return fmt.Errorf("it wrote %d MiB before it was healthy, which must commit as a whole; for that %s needs %d MiB of free disk, and has %d MiB "+

@@ -21,12 +21,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/leader"
-	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
-	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -48,14 +44,6 @@ type StageRequest struct {
 	From    id.Node
 }
 
-// Leader is the service's leader. See [leader.Leader].
-type Leader interface {
-	Confirm(ctx context.Context) error
-	Amend(ctx context.Context, edit func(head *volume.View) error) error
-	Succession(pending release.Release) statecheck.Succession
-	Replace(ctx context.Context, next *leader.Trial, drainTimeout time.Duration) error
-}
-
 // Catalog is the node's mirror of the catalog.
 type Catalog interface {
 	Service(name string) (catalog.Service, bool)
@@ -64,20 +52,13 @@ type Catalog interface {
 
 // Config is what a Rollout works with.
 type Config struct {
-	Leader  Leader
-	Store   *store.Store
-	Sandbox *sandbox.Sandbox
+	leader.Parts
+	Leader  *leader.Leader
 	Catalog Catalog
-	// Members returns the nodes of the group.
-	Members func() []id.Node
-	// Crowded reports whether a state of that size must stop growing, for the node's sake.
-	Crowded func(stateBytes int64) bool
 	// Busy reports whether the service has enough requests for a cold start to matter.
 	Busy func() bool
 	// Engage keeps the member awake until done is called.
 	Engage func() (done func())
-	// Changed is broadcast when the release history changes. The Rollout broadcasts it when Publish has work.
-	Changed *notify.Signal
 }
 
 // Rollout carries out one leader's deploys. It is safe for concurrent use.
@@ -185,7 +166,7 @@ func newest(h release.History) id.Release { return h[len(h)-1].Number }
 func (r *Rollout) stage(next release.Release, from id.Node) error {
 	ctx, cancel := context.WithTimeout(r.ctx, stageTimeout)
 	defer cancel()
-	members, box := r.cfg.Members(), r.cfg.Sandbox
+	members, box := r.cfg.Group.Status().Nodes(), r.cfg.Sandbox
 	var failures []error
 	for _, reply := range peer.CallAll[struct{}](ctx, box.Peers, members, MethodStage, StageRequest{box.Service, next.ImageDigest, from}) {
 		if reply.Err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -77,18 +78,16 @@ type Head struct {
 // Lead gives the volume's writable view to a new primary, mounted as its spec asks. imported
 // says that nothing is known yet of which parts the app uses. No entry is applied while start
 // runs. If start succeeds, the caller must close the mount. In any case it must call RollBack in the end.
-func (s *Store) Lead(declared spec.Spec, imported bool, start func(Head) (Primary, error)) error {
+func (s *Store) Lead(declared spec.Spec, imported bool, start func(Head) (*primary.Primary, error)) (*primary.Primary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follower.Lead()
 	mount, view, err := s.mountHead(declared, imported)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	p, err := start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet})
-	if err != nil {
-		return errors.Join(err, mount.Close())
+	if s.primary, err = start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet}); err != nil {
+		return nil, errors.Join(err, mount.Close())
 	}
-	s.primary = p
-	return nil
+	return s.primary, nil
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
@@ -63,11 +64,6 @@ type Config struct {
 	Fail func(error)
 }
 
-// Primary is told of the entries that it proposed, as they commit.
-type Primary interface {
-	Committed(entryBytes int, version id.Version)
-}
-
 // Store is an open copy. It is safe for concurrent use.
 type Store struct {
 	Volume  *volume.Volume
@@ -83,7 +79,7 @@ type Store struct {
 	mu       sync.Mutex
 	follower *follow.Follower
 	applied  id.Index
-	primary  Primary
+	primary  *primary.Primary
 	pins     map[string]*volume.View
 
 	// version is the committed one, and quietVersion the last at which no write request was running.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -185,12 +186,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) raise() { notify.Wake(s) }
 
 func (s signal) clear() {
 	select {

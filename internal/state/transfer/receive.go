@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -319,10 +320,7 @@ func (r *receiver) stored(bytes, wireBytes int) {
 		r.wireShare = float64(wireBytes) / float64(bytes)
 		if r.unsyncedBytes += bytes; r.unsyncedBytes >= syncEveryBytes {
 			r.unsyncedBytes = 0
-			select {
-			case r.syncDue <- struct{}{}:
-			default:
-			}
+			notify.Wake(r.syncDue)
 		}
 	})
 }
