@@ -32,7 +32,7 @@ type outcome struct {
 }
 
 // nextOutcome makes attempts until one of them ends. It returns false if no more
-// may be made, and for a write only once none is pending.
+// may be made and none is pending, or if ctx ends, when some may be.
 //
 // A probe does not wait for its own attempt, which a member may hold for a long
 // time. It also tries the others, and the primary as soon as that is known. The

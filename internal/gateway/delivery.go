@@ -200,7 +200,7 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 
 func (d *delivery) giveUp(ctx context.Context) *problem {
 	switch {
-	case d.unknown:
+	case d.unknown, d.req.Write && len(d.choice.pending) > 0:
 		return outcomeUnknown(d.req.Key, d.obstacle)
 	case ctx.Err() != nil:
 		return refusal(codeClientLeft, "The client closed its connection before the request was answered.")

@@ -375,6 +375,24 @@ func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 	})
 }
 
+// A client that has closed only its sending half seems to have hung up, and still reads the answer.
+func TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		client, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		w.down["a"] = true
+		w.set("b", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			hangUp()
+			time.Sleep(2 * hangUpGrace)
+			return primaryAt("b", 2)(ctx, req)
+		})
+		answer := w.do(request("POST", "/", "body").WithContext(client))
+		time.Sleep(2 * hangUpGrace) // for the attempt to end
+		expect(t, answer, 504, codeOutcomeUnknown)
+	})
+}
+
 func TestNoRefusalWhileAProbeIsPending(t *testing.T) {
 	for _, code := range []exchange.Code{exchange.NotPrimary, exchange.Overloaded, exchange.StaleKey} {
 		synctest.Test(t, func(t *testing.T) {
