@@ -108,7 +108,12 @@ func (p *Planner) Look(situation Situation) Outlook {
 	}
 	rates, window := s.History.present(s.Now, s.Network, 0)
 	present := newModel(s, rates)
-	p.Memory.noteCentre(s, present)
+	// A quiet service's window would hide a swing, so its centre is judged on fewer requests.
+	if window == 0 {
+		p.Memory.noteCentre(s, present)
+	} else {
+		p.Memory.noteCentre(s, newModel(s, s.History.average(s.Now, s.Network, window-1)))
+	}
 	soon := newModel(s, s.History.forecast(s.Now, s.Network, window, shortestStay/2))
 	if patience := p.Memory.patience(s.Now); patience > window {
 		rates, window = s.History.present(s.Now, s.Network, patience)

@@ -34,11 +34,15 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 
 // pace says why no copy may begin at a site yet, however much it would save. From when demand
 // shifts until it has settled, it gets one copy in each calm spell. The first copy
-// of a region is exempt, unless demand has already shifted again.
+// of the region that it has gone to is exempt, unless it has already shifted again.
 func (p *Planner) pace(s *survey, site int) string {
 	m := &p.Memory
 	left := min(calm-s.Now.Sub(m.LastCopy), settled-s.Now.Sub(m.CentreSince))
-	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay || m.CentreSince.Equal(m.Unsettled) && s.opens(site) {
+	// A shift takes some seconds to show, so a copy from just before it counts.
+	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay {
+		return ""
+	}
+	if m.CentreSince.Equal(m.Unsettled) && s.opens(site) && s.Network.RTT(m.Centre, s.Network.sites[site]).Seconds() <= regionRTT {
 		return ""
 	}
 	return fmt.Sprintf("demand may be swinging, so the next copy waits at least %v", max(left.Round(time.Second), time.Second))
