@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -34,21 +33,7 @@ func Locate(location string) (Place, error) {
 type file string
 
 func (f file) Save(_ context.Context, write func(io.Writer) error) error {
-	dir := filepath.Dir(string(f))
-	temporary, err := os.CreateTemp(dir, "."+filepath.Base(string(f))+"-")
-	if err != nil {
-		return err
-	}
-	if err = write(temporary); err == nil {
-		err = temporary.Sync()
-	}
-	if err = errors.Join(err, temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), string(f))
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return disk.OS{}.SyncDir(dir)
+	return disk.Replace(string(f), func(out *os.File) error { return write(out) })
 }
 
 func (f file) Open(context.Context) (io.ReadCloser, int64, error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/trial"
 )
 
@@ -104,7 +105,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []trial.Sam
 		return nil, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
 	}
 	if f.importDir != "" {
-		tar, stop := packDir(ctx, f.importDir)
+		tar, stop := archive.Packed(ctx, f.importDir)
 		defer stop()
 		config.State = tar
 	}
@@ -120,18 +121,15 @@ func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, 
 	if err != nil {
 		return nil, err
 	}
-	packed, err := os.Create(filepath.Join(dir, "pack"))
+	var digest string
+	packed, discard, err := setAside(func(w io.Writer) (err error) {
+		digest, err = image.Pack(ctx, ref, w)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = packed.Close() }() // it has been read back by then
-	digest, err := image.Pack(ctx, ref, packed)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := packed.Seek(0, io.SeekStart); err != nil {
-		return nil, err
-	}
+	defer discard()
 	if err := store.Put(digest, packed); err != nil {
 		return nil, err
 	}

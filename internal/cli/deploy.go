@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -166,7 +164,7 @@ func deploy(ctx context.Context, client *admin.Client, file specFile, request ad
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
-		tar, stop := packDir(ctx, importDir)
+		tar, stop := archive.Packed(ctx, importDir)
 		defer stop()
 		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}
@@ -192,22 +190,4 @@ func setAside(write func(io.Writer) error) (content *io.SectionReader, discard f
 		return nil, nil, err
 	}
 	return io.NewSectionReader(file, 0, size), discard, nil
-}
-
-// packDir returns a tar of dir that is made as it is read.
-func packDir(ctx context.Context, dir string) (tar io.Reader, stop func()) {
-	reader, writer := io.Pipe()
-	var packing sync.WaitGroup
-	packing.Go(func() {
-		buffered := bufio.NewWriterSize(writer, streamBufferBytes)
-		if err := archive.PackDir(ctx, dir, buffered); err != nil {
-			writer.CloseWithError(fmt.Errorf("read %s: %w", dir, err))
-		} else {
-			writer.CloseWithError(buffered.Flush())
-		}
-	})
-	return reader, func() {
-		reader.CloseWithError(context.Canceled)
-		packing.Wait()
-	}
 }

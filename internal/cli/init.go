@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -93,7 +94,9 @@ func newInitCommand() *cobra.Command {
 			_, err := io.WriteString(cmd.OutOrStdout(), text)
 			return err
 		}
-		if err := createFile(*output, text); err != nil {
+		if err := disk.WriteFile(*output, os.O_EXCL, 0o644, strings.NewReader(text)); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s exists already: remove it, or name another file with --output", *output)
+		} else if err != nil {
 			return err
 		}
 		note(cmd, "Wrote %[1]s. Say in it which requests are reads, and then run `driftwell deploy %[1]s`.", *output)
@@ -173,17 +176,6 @@ func imageFrom(dir, ref string) string {
 		return "./" + relative
 	}
 	return relative
-}
-
-func createFile(path, text string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists already: remove it, or name another file with --output", path)
-	} else if err != nil {
-		return err
-	}
-	_, err = file.WriteString(text)
-	return errors.Join(err, file.Close())
 }
 
 func newSchemaCommand() *cobra.Command {

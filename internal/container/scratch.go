@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
@@ -86,15 +87,9 @@ func (d *scratchDisks) format(image *os.File, sizeBytes int64) error {
 // readExtents returns all of a sparse file but its holes, if that is little.
 func readExtents(file *os.File) (extents []extent, err error) {
 	const maxBytes = 4 << 20
-	for end, total := int64(0), int64(0); ; {
-		start, err := file.Seek(end, unix.SEEK_DATA)
-		if errors.Is(err, unix.ENXIO) {
-			return extents, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if end, err = file.Seek(start, unix.SEEK_HOLE); err != nil {
-			return nil, err
+	for start, end, total := int64(0), int64(0), int64(0); ; {
+		if start, end, err = disk.NextData(file, end); err != nil || start == end {
+			return extents, err
 		}
 		if total += end - start; total > maxBytes {
 			return nil, fmt.Errorf("more than %d bytes are not holes", maxBytes)

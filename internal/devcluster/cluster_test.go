@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 )
@@ -314,4 +315,13 @@ func TestAFailedUpSaysWhyAndLeavesNothing(t *testing.T) {
 		t.Errorf("Up gave %v", err)
 	}
 	testCluster{Cluster: &Cluster{layout(options.Dir)}, t: t}.wantNothingLeft()
+}
+
+// poll tries at least once, and until ctx ends. It returns the last try's error.
+func poll(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || !notify.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
 }

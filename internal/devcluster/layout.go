@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 const supervisorName = "supervisor"
@@ -48,14 +50,7 @@ func (l layout) openLog(name string) (*os.File, error) {
 
 // savePlan is atomic, because Down must be able to read whatever it finds.
 func (l layout) savePlan(p plan) error {
-	data, err := json.Marshal(p)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(l.plan()+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(l.plan()+".new", l.plan())
+	return disk.Replace(l.plan(), func(file *os.File) error { return json.NewEncoder(file).Encode(p) })
 }
 
 func (l layout) loadPlan() (plan, error) {

@@ -20,7 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
-	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // SuperviseCommand is the subcommand of `driftwell dev` that must call [Supervise].
@@ -209,20 +209,7 @@ func (c *Cluster) endSupervisor(lock *os.File) bool {
 	return awaitLock(lock, killTimeout)
 }
 
-func awaitLock(lock *os.File, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	return poll(ctx, func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }) == nil
-}
-
-// poll tries at least once, and until ctx ends. It returns the last try's error.
-func poll(ctx context.Context, try func() error) error {
-	for {
-		if err := try(); err == nil || !notify.Sleep(ctx, pollInterval) {
-			return err
-		}
-	}
-}
+func awaitLock(lock *os.File, timeout time.Duration) bool { return disk.Lock(lock, timeout) == nil }
 
 // teardown works from the files alone. The caller holds the lock.
 func teardown(dir layout) error {

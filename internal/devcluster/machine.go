@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -252,18 +253,17 @@ func (m *machine) spawn(extra Extra) error {
 
 // await polls ready until it succeeds, the process ends or ctx does.
 func (m *machine) await(ctx context.Context, ready func() error) error {
-	var failure error
-	err := poll(ctx, func() error {
-		if m.running() == nil {
-			failure = errors.New("its process ended")
-			return nil
+	for {
+		err := errors.New("its process ended")
+		if m.running() != nil {
+			if err = ready(); err == nil {
+				return nil
+			} else if notify.Sleep(ctx, pollInterval) {
+				continue
+			}
 		}
-		return ready()
-	})
-	if err = errors.Join(err, failure); err != nil {
 		return fmt.Errorf("%s did not become ready: %w%s", m.name, err, lastLines(m.layout.log(m.name)))
 	}
-	return nil
 }
 
 // halt ends every process and removes the machine's control groups, frozen or not.

@@ -5,7 +5,7 @@
 // outlive a crash of the process. Memory and disk are both bounded. A damaged
 // file costs only the events on its damaged lines.
 //
-// A [Log] owns one goroutine, which writes the file until [Log.Close].
+// A [Log] has one worker, which writes the file until [Log.Close].
 package event
 
 import (
@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -49,9 +50,9 @@ type Log struct {
 	path   string
 	node   id.Node
 	logger *slog.Logger
-	wake   chan struct{}
-	stop   chan struct{}
-	done   chan struct{}
+	saver  *notify.Worker
+	// appended counts the events that the file has gained since it was last replaced. Only flush uses it.
+	appended int
 
 	mu      sync.Mutex
 	events  []Event // oldest first
@@ -61,20 +62,13 @@ type Log struct {
 // Open returns the log that is kept in dir, which must exist. Each event is
 // also told to logger.
 func Open(dir string, node id.Node, logger *slog.Logger) *Log {
-	l := &Log{
-		path:   filepath.Join(dir, "events.jsonl"),
-		node:   node,
-		logger: logger,
-		wake:   make(chan struct{}, 1),
-		stop:   make(chan struct{}),
-		done:   make(chan struct{}),
-	}
+	l := &Log{path: filepath.Join(dir, "events.jsonl"), node: node, logger: logger, appended: maxEvents}
+	l.saver = notify.NewWorker(l.flush)
 	data, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("earlier events cannot be read", "error", err)
 	}
 	l.events = decode(data)
-	go l.write()
 	return l
 }
 
@@ -89,7 +83,7 @@ func (l *Log) Record(service, kind, message string) {
 	l.events = newest(append(l.events, Event{time.Now().UTC(), l.node, service, kind, message}), maxEvents)
 	l.unsaved = min(l.unsaved+1, maxEvents)
 	l.mu.Unlock()
-	notify.Wake(l.wake)
+	l.saver.Raise()
 }
 
 // Recent returns the latest events about a service, at most limit of them and
@@ -117,38 +111,29 @@ func Merge(limit int, lists ...[]Event) []Event {
 
 // Close saves what is unsaved. Later events are kept in memory only.
 func (l *Log) Close() {
-	close(l.stop)
-	<-l.done
+	l.saver.Stop()
+	l.flush()
 }
 
-// write appends to the file, and replaces it when it has grown to twice the
+// flush appends to the file, and replaces it when it has grown to twice the
 // bound, or when it may end in a torn line: at first, and after a failure.
-func (l *Log) write() {
-	defer close(l.done)
-	appended := maxEvents
-	for stopping := false; !stopping; {
-		select {
-		case <-l.wake:
-		case <-l.stop:
-			stopping = true
-		}
-		l.mu.Lock()
-		all, unsaved := l.events, l.unsaved // elements are never changed in place
-		l.unsaved = 0
-		l.mu.Unlock()
-		if unsaved == 0 {
-			continue
-		}
-		var err error
-		if appended += unsaved; appended > maxEvents {
-			appended, err = 0, l.replace(all)
-		} else {
-			err = save(l.path, os.O_APPEND, newest(all, unsaved))
-		}
-		if err != nil {
-			appended = maxEvents
-			l.logger.Warn("events cannot be saved", "error", err)
-		}
+func (l *Log) flush() {
+	l.mu.Lock()
+	all, unsaved := l.events, l.unsaved // elements are never changed in place
+	l.unsaved = 0
+	l.mu.Unlock()
+	if unsaved == 0 {
+		return
+	}
+	var err error
+	if l.appended += unsaved; l.appended > maxEvents {
+		l.appended, err = 0, l.replace(all)
+	} else {
+		err = save(l.path, os.O_APPEND, newest(all, unsaved))
+	}
+	if err != nil {
+		l.appended = maxEvents
+		l.logger.Warn("events cannot be saved", "error", err)
 	}
 }
 
@@ -167,12 +152,7 @@ func save(path string, flag int, events []Event) error {
 			return err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = lines.WriteTo(file)
-	return errors.Join(err, file.Close())
+	return disk.WriteFile(path, flag, 0o600, &lines)
 }
 
 func decode(data []byte) []Event {

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -236,27 +237,19 @@ func (s *successor) recovered() (bool, error) {
 
 // listFiles returns the regular files of a view, by path.
 func listFiles(view *volume.View) (map[string]volume.Inode, error) {
-	const page = 1024
 	files := map[string]volume.Inode{}
 	var walk func(dir volume.Inode, prefix string) error
 	walk = func(dir volume.Inode, prefix string) error {
-		for after := ""; ; {
-			entries, err := view.ReadDir(dir, after, page)
-			if err != nil || len(entries) == 0 {
-				return err
-			}
-			for _, e := range entries {
-				switch attr := (volume.Attr{Mode: e.Mode}); {
-				case attr.IsRegular():
-					files[path.Join(prefix, e.Name)] = e.Inode
-				case attr.IsDir():
-					if err := walk(e.Inode, path.Join(prefix, e.Name)); err != nil {
-						return err
-					}
-				}
-				after = e.Name
+		entries, err := view.ReadDir(dir, "", 0)
+		for _, e := range entries {
+			switch attr := (volume.Attr{Mode: e.Mode}); {
+			case attr.IsRegular():
+				files[path.Join(prefix, e.Name)] = e.Inode
+			case attr.IsDir():
+				err = cmp.Or(err, walk(e.Inode, path.Join(prefix, e.Name)))
 			}
 		}
+		return err
 	}
 	return files, walk(volume.RootInode, "")
 }

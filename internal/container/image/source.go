@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -170,10 +171,5 @@ func extractLayout(path, dir string) error {
 
 // createFile fails if anything, even a dangling link, is already at path.
 func createFile(path string, content io.Reader) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close())
+	return disk.WriteFile(path, os.O_EXCL, 0o600, content)
 }

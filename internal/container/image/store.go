@@ -2,6 +2,7 @@ package image
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -55,12 +57,7 @@ func OpenStore(dir string, limits Limits) (*Store, error) {
 	if err := errors.Join(os.RemoveAll(staging), os.MkdirAll(staging, 0o700), os.Chmod(dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("open image store: %w", err)
 	}
-	if limits.MaxBytes == 0 {
-		limits.MaxBytes = defaultMaxBytes
-	}
-	if limits.MaxFiles == 0 {
-		limits.MaxFiles = defaultMaxFiles
-	}
+	limits.MaxBytes, limits.MaxFiles = cmp.Or(limits.MaxBytes, defaultMaxBytes), cmp.Or(limits.MaxFiles, defaultMaxFiles)
 	return &Store{dir: dir, limits: limits, slots: map[string]*slot{}}, nil
 }
 
@@ -86,6 +83,18 @@ func (s *Store) release(slot *slot) {
 	if slot.users--; slot.users == 0 && slot.verified == nil {
 		delete(s.slots, slot.digest)
 	}
+}
+
+// withSlot calls work with an image's slot locked.
+func (s *Store) withSlot(digest string, work func(*slot) error) error {
+	slot, err := s.slot(digest)
+	if err != nil {
+		return err
+	}
+	defer s.release(slot)
+	slot.Lock()
+	defer slot.Unlock()
+	return work(slot)
 }
 
 // Put verifies and unpacks the pack in r. The image is durable when it returns.
@@ -156,16 +165,12 @@ func (s *Store) Get(digest string) (*Image, error) {
 // Doubt reads an image's files again, and reports whether they are damaged. If
 // so, the next [Store.Get] repairs or drops it.
 func (s *Store) Doubt(digest string) (damaged bool) {
-	slot, err := s.slot(digest)
-	if err != nil {
-		return false
-	}
-	defer s.release(slot)
-	slot.Lock()
-	defer slot.Unlock()
-	if damaged = !slot.intact(); damaged {
-		slot.verified = nil
-	}
+	_ = s.withSlot(digest, func(slot *slot) error { // a malformed digest names no files
+		if damaged = !slot.intact(); damaged {
+			slot.verified = nil
+		}
+		return nil
+	})
 	return damaged
 }
 
@@ -185,16 +190,7 @@ func (s *Store) Open(digest string) (*os.File, error) {
 }
 
 // Remove deletes an image, if it is there. No container may be using it.
-func (s *Store) Remove(digest string) error {
-	slot, err := s.slot(digest)
-	if err != nil {
-		return err
-	}
-	defer s.release(slot)
-	slot.Lock()
-	defer slot.Unlock()
-	return s.discard(slot)
-}
+func (s *Store) Remove(digest string) error { return s.withSlot(digest, s.discard) }
 
 // Prune removes every image for which keep returns false.
 func (s *Store) Prune(keep func(digest string) bool) error {
@@ -256,11 +252,7 @@ func (s *Store) install(slot *slot, staged string) error {
 	if err := os.Rename(staged, slot.dir); err != nil {
 		return err
 	}
-	dir, err := os.Open(s.dir)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+	if err := (disk.OS{}).SyncDir(s.dir); err != nil {
 		return err
 	}
 	return slot.load()

@@ -2,12 +2,9 @@ package telemetry
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -131,23 +129,15 @@ func (a *Surveyor) vitals(context.Context, id.Node, struct{}) (vitals, error) {
 
 // freeOfMachine leaves at zero whatever the kernel will not say.
 func freeOfMachine() (free placement.Resources) {
-	var availableKiB int64
-	if scanAfter("/proc/meminfo", "MemAvailable:", &availableKiB) {
-		free.MemoryBytes = availableKiB << 10
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return free
 	}
-	var load float64
-	if scanAfter("/proc/loadavg", "", &load) {
-		free.CPUs = max(0, float64(runtime.NumCPU())-load)
+	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+		free.MemoryBytes = int64(*memory.MemAvailableBytes)
+	}
+	if load, err := proc.LoadAvg(); err == nil {
+		free.CPUs = max(0, float64(runtime.NumCPU())-load.Load1)
 	}
 	return free
-}
-
-// scanAfter reads the number that follows label in a file.
-func scanAfter(path, label string, number any) bool {
-	text, err := os.ReadFile(path)
-	_, rest, found := strings.Cut(string(text), label)
-	if err == nil && found {
-		_, err = fmt.Sscan(rest, number)
-	}
-	return err == nil && found
 }

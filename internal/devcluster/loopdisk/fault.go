@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
@@ -155,15 +156,9 @@ func copyData(target, source *os.File) error {
 	if err != nil {
 		return err
 	}
-	for end := int64(0); ; {
-		start, err := source.Seek(end, unix.SEEK_DATA)
-		if errors.Is(err, unix.ENXIO) {
-			return target.Truncate(size)
-		} else if err != nil {
-			return err
-		}
-		if end, err = source.Seek(start, unix.SEEK_HOLE); err != nil {
-			return err
+	for start, end := int64(0), int64(0); ; {
+		if start, end, err = disk.NextData(source, end); err != nil || start == end {
+			return errors.Join(err, target.Truncate(size))
 		}
 		if _, err := io.Copy(io.NewOffsetWriter(target, start), io.NewSectionReader(source, start, end-start)); err != nil {
 			return err

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
@@ -69,22 +70,6 @@ func (d Disk) mount() error {
 	return loop.Mount(image, d.Root(), 0)
 }
 
-// retry repeats try, within releaseTimeout, while it fails in a passing way.
-func retry(try func() error, passing ...error) error {
-	deadline := time.Now().Add(releaseTimeout)
-	for {
-		err := try()
-		again := false
-		for _, p := range passing {
-			again = again || errors.Is(err, p)
-		}
-		if !again || time.Now().After(deadline) {
-			return err
-		}
-		time.Sleep(2 * time.Millisecond)
-	}
-}
-
 // Unmount returns once neither a mount nor a loop device refers to the image.
 // The disk need not be mounted or even exist.
 func (d Disk) Unmount() error {
@@ -100,8 +85,7 @@ func (d Disk) Unmount() error {
 	// was mounted has a copy of it; removing the mount point detaches those too.
 	_ = unix.Unmount(d.Root(), unix.MNT_DETACH)
 	_ = os.Remove(d.Root())
-	err = retry(func() error { return unix.Flock(int(image.Fd()), unix.LOCK_EX|unix.LOCK_NB) }, unix.EWOULDBLOCK)
-	if err != nil {
+	if err := disk.Lock(image, releaseTimeout); err != nil {
 		return fmt.Errorf("some process still has files open in %s: %w", d.Root(), err)
 	}
 	// Only now, or unmounting would write out what a failed disk must lose.

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/caddyserver/certmagic"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/mholt/acmez/v3"
 )
 
@@ -73,20 +74,12 @@ func (s *Source) Run(ctx context.Context) {
 	if s.cache != nil {
 		defer s.cache.Stop()
 	}
-	var tick <-chan time.Time
-	if s.config.Dir != "" {
-		tick = time.Tick(reloadInterval)
-	}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for s.config.Dir != "" && notify.Sleep(ctx, reloadInterval) {
 		if err := s.own.reload(); err != nil {
 			s.config.Logger.Warn("a certificate for HTTPS is unusable, so its predecessor stays", "error", err)
 		}
 	}
+	<-ctx.Done()
 }
 
 // Expiries returns when each of the operator's certificates expires, by file.

@@ -10,15 +10,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"golang.org/x/sys/unix"
 )
 
 // A process that was killed holds its lock until the kernel has torn it down,
 // which a supervisor that restarts it at once may not wait for.
-const (
-	lockPatience = 3 * time.Second
-	lockPoll     = 20 * time.Millisecond
-)
+const lockPatience = 3 * time.Second
 
 // Lock makes dir this process's alone. The lock is on the directory itself,
 // so it needs no room on the disk and cannot be left behind.
@@ -30,17 +28,12 @@ func Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(lockPatience); ; time.Sleep(lockPoll) {
-		err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		switch {
-		case err == nil:
-			return file, nil
-		case !errors.Is(err, unix.EWOULDBLOCK):
-			return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), file.Close())
-		case time.Now().After(deadline):
-			return nil, errors.Join(fmt.Errorf("another node is running in %s; each needs a directory of its own", dir), file.Close())
-		}
+	if err := disk.Lock(file, lockPatience); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another node is running in %s; each needs a directory of its own", dir), file.Close())
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), file.Close())
 	}
+	return file, nil
 }
 
 // IsHeld reports whether a node holds dir. One that is starting waits for this to let go.

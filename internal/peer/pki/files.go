@@ -113,22 +113,10 @@ func savePEM(path, kind string, der []byte) error {
 // WriteSecret replaces a file, atomically and durably, with one that only its
 // owner can read.
 func WriteSecret(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, ".secret-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return disk.OS{}.SyncDir(dir)
+	return disk.Replace(path, func(file *os.File) error { _, err := file.Write(data); return err })
 }
 
 func loadPair(dir, certFile, keyFile string) (*x509.Certificate, *ecdsa.PrivateKey, error) {

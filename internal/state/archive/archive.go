@@ -28,6 +28,8 @@ const (
 const (
 	rootPath    = "."
 	bufferBytes = 256 << 10
+	// pipeBytes batches the small writes of a tar that another goroutine reads.
+	pipeBytes = 1 << 20
 )
 
 // pathBudget bounds the whole paths that a stream makes us remember. A quota counts

@@ -1,7 +1,10 @@
 package archive
 
 import (
+	"archive/tar"
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +13,12 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -38,6 +43,20 @@ func PackDir(ctx context.Context, dir string, w io.Writer) error {
 		return fmt.Errorf("pack %s: %w", dir, err)
 	}
 	return nil
+}
+
+// Packed returns the stream that [PackDir] would write, which is made as it is read. The caller must call stop.
+func Packed(ctx context.Context, dir string) (stream io.Reader, stop func()) {
+	r, w := io.Pipe()
+	var packing sync.WaitGroup
+	packing.Go(func() {
+		buffered := bufio.NewWriterSize(w, pipeBytes)
+		w.CloseWithError(cmp.Or(PackDir(ctx, dir, buffered), buffered.Flush()))
+	})
+	return r, func() {
+		r.CloseWithError(context.Canceled)
+		packing.Wait()
+	}
 }
 
 // DirBytes estimates the length of the stream that [PackDir] would write.
@@ -118,14 +137,7 @@ func diskEntry(root *os.Root, name string) (entry, error) {
 type diskFile struct{ *os.File }
 
 func (f diskFile) nextData(offset int64) (start, end int64, err error) {
-	start, err = f.Seek(offset, unix.SEEK_DATA)
-	if errors.Is(err, syscall.ENXIO) {
-		return 0, 0, nil
-	}
-	if err == nil {
-		end, err = f.Seek(start, unix.SEEK_HOLE)
-	}
-	return start, end, err
+	return disk.NextData(f.File, offset)
 }
 
 // UnpackDir writes a stream's files into a directory, which it makes if need be.
@@ -235,20 +247,6 @@ func (t *diskTree) setAttrs(e entry) error {
 		if err != nil || e.is(syscall.S_IFLNK) {
 			return err
 		}
-		return t.root.Chmod(e.path, fileMode(e.mode))
+		return t.root.Chmod(e.path, (&tar.Header{Mode: int64(e.mode & 0o7777)}).FileInfo().Mode())
 	})
-}
-
-func fileMode(mode uint32) fs.FileMode {
-	m := fs.FileMode(mode) & fs.ModePerm
-	if mode&syscall.S_ISUID != 0 {
-		m |= fs.ModeSetuid
-	}
-	if mode&syscall.S_ISGID != 0 {
-		m |= fs.ModeSetgid
-	}
-	if mode&syscall.S_ISVTX != 0 {
-		m |= fs.ModeSticky
-	}
-	return m
 }

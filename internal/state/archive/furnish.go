@@ -55,16 +55,9 @@ func importImage(ctx context.Context, head *volume.View, f Furniture, options Op
 	case !info.IsDir():
 		return syscall.ENOTDIR
 	}
-	r, w := io.Pipe()
-	packed := make(chan struct{})
-	go func() {
-		defer close(packed)
-		w.CloseWithError(PackDir(ctx, dir, w))
-	}()
-	err = Import(ctx, head, r, options)
-	_ = r.Close()
-	<-packed
-	return err
+	stream, stop := Packed(ctx, dir)
+	defer stop()
+	return Import(ctx, head, stream, options)
 }
 
 func handOver(head *volume.View, scratch []string, uid, gid uint32, now int64) error {

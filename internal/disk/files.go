@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Replace puts what write writes at path, atomically and durably, in a file that only its
+// owner can read. If write fails, whatever was there before stays.
+func Replace(path string, write func(*os.File) error) error {
+	dir := filepath.Dir(path)
+	temporary, err := os.CreateTemp(dir, "."+filepath.Base(path)+"-")
+	if err != nil {
+		return err
+	}
+	if err = write(temporary); err == nil {
+		err = temporary.Sync()
+	}
+	if err = errors.Join(err, temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	return OS{}.SyncDir(dir)
+}
+
+// WriteFile opens a file for writing with further flags, such as [os.O_EXCL], and copies content to it. It does not sync.
+func WriteFile(path string, flags int, mode fs.FileMode, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, mode)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close())
+}
+
+// NextData returns the first stretch of a sparse file, at or after offset, that is not a hole. It is empty if there is none.
+func NextData(file *os.File, offset int64) (start, end int64, err error) {
+	start, err = file.Seek(offset, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return 0, 0, nil
+	}
+	if err == nil {
+		end, err = file.Seek(start, unix.SEEK_HOLE)
+	}
+	return start, end, err
+}
+
+// Lock takes an exclusive lock on a file, until that is closed. If another still
+// holds it when the timeout has passed, the error is [unix.EWOULDBLOCK].
+func Lock(file *os.File, timeout time.Duration) error {
+	const poll = 2 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(poll) {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
