@@ -192,7 +192,7 @@ func (g *Gateway) Server() *http.Server {
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if isHealthCheck(r) {
-		g.serveHealth(w)
+		g.serveHealth(w, r)
 		return
 	}
 	start := time.Now()
@@ -203,14 +203,14 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	svc, err := g.cfg.Directory.Lookup(r.Host)
 	if err != nil {
 		echoToken(w.Header(), r)
-		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w)
+		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w, r)
 		linger(w, r)
 		return
 	}
 	v := visit{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
 	if p := v.serve(); p != nil {
 		v.session.write(w.Header())
-		p.write(w)
+		p.write(w, r)
 		linger(w, r)
 		v.seen.Status, v.seen.Code = p.Status, p.Code
 	}

@@ -19,14 +19,14 @@ func isHealthCheck(r *http.Request) bool {
 // SetDiskHung makes the health check fail, or lets it pass again.
 func (g *Gateway) SetDiskHung(hung bool) { g.diskHung.Store(hung) }
 
-func (g *Gateway) serveHealth(w http.ResponseWriter) {
+func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.draining.Load() || g.cfg.Directory.Draining():
-		refusal(codeDraining, "This node is draining.").write(w)
+		refusal(codeDraining, "This node is draining.").write(w, r)
 	case g.diskHung.Load():
-		refusal(codeDiskHung, "This node's disk has stopped taking writes.").write(w)
+		refusal(codeDiskHung, "This node's disk has stopped taking writes.").write(w, r)
 	case !g.inTouch():
-		refusal(codeIsolated, "This node is not in touch with any other site.").write(w)
+		refusal(codeIsolated, "This node is not in touch with any other site.").write(w, r)
 	default:
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")

@@ -89,10 +89,9 @@ func lookupProblem(host string, err error) *problem {
 	return refusal(codeUnavailable, fmt.Sprintf("The service cannot take requests yet: %v.", err))
 }
 
-func (p *problem) write(w http.ResponseWriter) {
+func (p *problem) write(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
 	h.Set(headerError, string(p.Code))
-	h.Set("Content-Type", "application/problem+json")
 	h.Set("Cache-Control", "no-store")
 	if p.Status == http.StatusServiceUnavailable {
 		h.Set("Retry-After", strconv.Itoa(max(p.retrySeconds, 1)))
@@ -100,6 +99,13 @@ func (p *problem) write(w http.ResponseWriter) {
 	if p.Key != "" {
 		h.Set(headerKey, p.Key)
 	}
+	if prefersPage(r) {
+		h.Set("Content-Type", "text/html; charset=utf-8")
+		w.WriteHeader(p.Status)
+		_ = problemPage.Execute(w, p) // fails only if the client has gone
+		return
+	}
+	h.Set("Content-Type", problemType)
 	w.WriteHeader(p.Status)
 	_ = json.NewEncoder(w).Encode(p) // fails only if the client has gone
 }
