@@ -183,13 +183,23 @@ func (p *Pipeline) settledAt() time.Duration {
 		return 0 // A write that an earlier cut has listed holds up no other.
 	}
 	patience := patience + 2*p.slack()
-	slow := running[len(running)-1].AdmittedAt + patience
-	if p.firstAnswer >= patience {
-		return slow
+	if p.firstAnswer >= p.quickAnswer() {
+		return running[len(running)-1].AdmittedAt + patience
 	}
+	patience += 2 * p.firstAnswer
+	slow := running[len(running)-1].AdmittedAt + patience
 	// A stall of the whole app is likelier than that several writes are slow.
 	stall := p.finishedAt + patience*time.Duration(min(len(running), 2))
 	return max(slow, min(stall, p.shutAt+maxSettle+patience))
+}
+
+// quickAnswer returns how soon an app must answer to count as quick. A quiet cut is worth more to one
+// with readers: without it their reads come to the primary, and make its writes slower still.
+func (p *Pipeline) quickAnswer() time.Duration {
+	if p.hasReaders {
+		return 3*patience + 2*p.slack()
+	}
+	return patience + 2*p.slack()
 }
 
 func (p *Pipeline) beganWrite(now time.Duration) {
@@ -207,7 +217,7 @@ func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 		p.slowest, p.slowestAt = took, now
 	}
 	if p.finishedAt = now; !p.sampled {
-		p.firstAnswer += (min(now-p.idleUntil, 2*(patience+2*p.slack())) - p.firstAnswer) / 4
+		p.firstAnswer += (min(now-p.idleUntil, 2*p.quickAnswer()) - p.firstAnswer) / 4
 		p.sampled = true
 	}
 }

@@ -167,14 +167,14 @@ func TestOverlappingWritesArePausedForAQuietCut(t *testing.T) {
 		absent b   -> run b
 		wait 400ms
 		finish a   -> record a
-		wait 20ms  -> record b as running, seal
+		wait 200ms -> record b as running, seal
 		sealed
-		wait 600ms
+		wait 400ms
 		write c    -> look up c
 		absent c   -> run c
 		wait 400ms
 		finish b   -> record b
-		wait 20ms  -> record c as running, seal
+		wait 200ms -> record c as running, seal
 		sealed
 		write d    -> look up d
 		absent d
