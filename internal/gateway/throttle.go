@@ -18,9 +18,9 @@ const (
 	minWindow                            = 4
 	// calmAfter is how long after its last refusal a service is taken to have room again.
 	calmAfter = 500 * time.Millisecond
-	// refusalDelay is about how long the gateway holds a refusal of its own, which slows a client that
+	// The gateway sends its own refusals together, at this interval, which slows a client that
 	// retries at once. It must be well below any client's patience.
-	refusalDelay = 100 * time.Millisecond
+	refusalInterval = 100 * time.Millisecond
 	// Retry-After is drawn from one second up to a bound between these, which grows with the share
 	// that is refused. That spreads out the retries, and keeps them from adding much to the excess.
 	minRetrySeconds, maxRetrySeconds = 3, 10
@@ -50,7 +50,7 @@ func (t *throttle) refuse(ctx context.Context) *problem {
 	if !full {
 		return nil
 	}
-	notify.Sleep(ctx, refusalDelay/2+rand.N(refusalDelay))
+	notify.Sleep(ctx, time.Until(time.Now().Truncate(refusalInterval).Add(refusalInterval)))
 	p := refusal(exchange.Overloaded, "The service has more requests than it can serve.")
 	p.retrySeconds = 1 + rand.N(int(min(minRetrySeconds/(1-share), maxRetrySeconds)))
 	return p
