@@ -41,18 +41,3 @@ func (c *Client) roll(ctx context.Context, path string, request any, image func(
 		return follow[Deployed](ctx, c, address, path, io.MultiReader(bytes.NewReader(header), image()), progress)
 	})
 }
-
-// imageSender reads a packed image, and reports how far it has come.
-type imageSender struct {
-	image    *io.SectionReader
-	sent     int64
-	progress func(operator.Progress)
-}
-
-func (s *imageSender) Read(p []byte) (int, error) {
-	n, err := s.image.Read(p)
-	if s.sent += int64(n); n > 0 {
-		s.progress(operator.Progress{Phase: "sending the image", Done: s.sent, Total: s.image.Size()})
-	}
-	return n, err
-}

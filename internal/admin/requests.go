@@ -160,7 +160,8 @@ func (c *Client) Deploy(ctx context.Context, name string, request Deployment, im
 		request.ImageBytes = 0
 	}
 	sendImage := func() io.Reader {
-		return &imageSender{image: io.NewSectionReader(image, 0, request.ImageBytes), progress: progress}
+		meter := &operator.Meter{Progress: operator.Progress{Phase: "sending the image", Total: request.ImageBytes}, Report: progress}
+		return io.TeeReader(io.NewSectionReader(image, 0, request.ImageBytes), meter)
 	}
 	if planned.Existing != nil {
 		return c.roll(ctx, servicePath(name)+"/releases", request, sendImage, progress)

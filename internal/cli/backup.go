@@ -80,7 +80,7 @@ func newBackupCommand() *cobra.Command {
 
 // take writes a backup of a service, and describes it in b.
 func (b *backupSummary) take(ctx context.Context, client *admin.Client, name string, out io.Writer, progress *display) error {
-	w := backup.NewWriter(io.MultiWriter(out, byteCounter{&b.Bytes}))
+	w := backup.NewWriter(io.MultiWriter(out, &operator.Meter{Report: func(p operator.Progress) { b.Bytes = p.Done }}))
 	if err := client.Snapshot(ctx, name, func(snapshot io.Reader) (err error) {
 		var rest io.Reader
 		if b.Manifest, rest, err = readManifest(io.TeeReader(snapshot, w)); err == nil {
@@ -91,13 +91,6 @@ func (b *backupSummary) take(ctx context.Context, client *admin.Client, name str
 		return err
 	}
 	return w.Finish()
-}
-
-type byteCounter struct{ bytes *int64 }
-
-func (c byteCounter) Write(p []byte) (int, error) {
-	*c.bytes += int64(len(p))
-	return len(p), nil
 }
 
 // restoration is a backup that is being read, and what is to be made of it.

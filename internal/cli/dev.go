@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -123,12 +124,8 @@ func printDevStatus(cmd *cobra.Command, cluster *devcluster.Cluster, asJSON bool
 }
 
 func newDevDownCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "down",
-		Short: "End the cluster and delete all of it but the logs",
-		Args:  exactArgs(),
-		RunE:  withDevCluster(func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Down() }),
-	}
+	return newDevActionCommand("down", "End the cluster and delete all of it but the logs",
+		func(_ context.Context, cluster *devCluster, _ []string) error { return cluster.Down() })
 }
 
 func newDevSuperviseCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,12 +14,19 @@ type devCluster = devcluster.Cluster
 
 // newFaultCommand makes a command that does one thing to one node.
 func newFaultCommand(name, short string, fault func(*devCluster, context.Context, string) error) *cobra.Command {
+	return newDevActionCommand(name+" NODE", short, func(ctx context.Context, cluster *devCluster, args []string) error {
+		return fault(cluster, ctx, args[0])
+	})
+}
+
+// newDevActionCommand makes a command that prints nothing, and takes the arguments that use names.
+func newDevActionCommand(use, short string, act func(context.Context, *devCluster, []string) error) *cobra.Command {
 	return &cobra.Command{
-		Use:   name + " NODE",
+		Use:   use,
 		Short: short,
-		Args:  exactArgs("NODE"),
+		Args:  exactArgs(strings.Fields(use)[1:]...),
 		RunE: withDevCluster(func(cmd *cobra.Command, cluster *devCluster, args []string) error {
-			return fault(cluster, cmd.Context(), args[0])
+			return act(cmd.Context(), cluster, args)
 		}),
 	}
 }
@@ -68,40 +76,27 @@ func newDevDiskCommands() []*cobra.Command {
 func newDevNetworkCommands() []*cobra.Command {
 	var outbound, oneWay bool
 	var slowness devcluster.Slowness
-	isolate := newFaultCommand("isolate", "Cut a node or site off from the others; clients still reach it",
-		func(cluster *devCluster, ctx context.Context, target string) error {
-			return cluster.Isolate(ctx, target, outbound)
+	isolate := newDevActionCommand("isolate NODE|SITE", "Cut a node or site off from the others; clients still reach it",
+		func(ctx context.Context, cluster *devCluster, args []string) error {
+			return cluster.Isolate(ctx, args[0], outbound)
 		})
-	isolate.Use, isolate.Args = "isolate NODE|SITE", exactArgs("NODE|SITE")
 	isolate.Flags().BoolVar(&outbound, "outbound", false, "cut only what it sends")
 
-	cut := &cobra.Command{
-		Use:   "cut FROM TO",
-		Short: "Cut the link between two nodes or sites, or between one and the catalog",
-		Args:  exactArgs("FROM", "TO"),
-		RunE: withDevCluster(func(cmd *cobra.Command, cluster *devCluster, args []string) error {
-			return cluster.Cut(cmd.Context(), args[0], args[1], oneWay)
-		}),
-	}
+	cut := newDevActionCommand("cut FROM TO", "Cut the link between two nodes or sites, or between one and the catalog",
+		func(ctx context.Context, cluster *devCluster, args []string) error {
+			return cluster.Cut(ctx, args[0], args[1], oneWay)
+		})
 	cut.Flags().BoolVar(&oneWay, "one-way", false, "cut only what FROM sends")
 
-	slow := &cobra.Command{
-		Use:   "slow A B",
-		Short: "Slow the link between two nodes or sites",
-		Args:  exactArgs("A", "B"),
-		RunE: withDevCluster(func(cmd *cobra.Command, cluster *devCluster, args []string) error {
-			return cluster.Slow(cmd.Context(), args[0], args[1], slowness)
-		}),
-	}
+	slow := newDevActionCommand("slow A B", "Slow the link between two nodes or sites",
+		func(ctx context.Context, cluster *devCluster, args []string) error {
+			return cluster.Slow(ctx, args[0], args[1], slowness)
+		})
 	slow.Flags().DurationVar(&slowness.Delay, "delay", 0, "how much to add in each direction")
 	slow.Flags().DurationVar(&slowness.Jitter, "jitter", 0, "the most to add at random, in each direction")
 	slow.Flags().Float64Var(&slowness.Mbit, "mbit", 0, "the `rate` to allow in each direction, in Mbit/s")
 
-	heal := &cobra.Command{
-		Use:   "heal",
-		Short: "Undo every isolate, cut and slow",
-		Args:  exactArgs(),
-		RunE:  withDevCluster(func(cmd *cobra.Command, cluster *devCluster, _ []string) error { return cluster.Heal(cmd.Context()) }),
-	}
+	heal := newDevActionCommand("heal", "Undo every isolate, cut and slow",
+		func(ctx context.Context, cluster *devCluster, _ []string) error { return cluster.Heal(ctx) })
 	return []*cobra.Command{isolate, cut, slow, heal}
 }

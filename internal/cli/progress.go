@@ -166,16 +166,5 @@ func (d *display) close() {
 
 // meter returns a writer that shows the bytes written to it as a phase's progress.
 func (d *display) meter(phase string, total int64) io.Writer {
-	return &meter{d, operator.Progress{Phase: phase, Total: total}}
-}
-
-type meter struct {
-	display  *display
-	progress operator.Progress
-}
-
-func (m *meter) Write(p []byte) (int, error) {
-	m.progress.Done += int64(len(p))
-	m.display.show(m.progress)
-	return len(p), nil
+	return &operator.Meter{Progress: operator.Progress{Phase: phase, Total: total}, Report: d.show}
 }

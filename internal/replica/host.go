@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -158,11 +158,11 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 		return
 	}
 	m := h.member(service)
-	if m == nil && driver.Opens(msg) {
+	if m == nil && group.Opens(msg) {
 		m = h.join(service)
 	}
-	if (m == nil || !m.Receive(from, msg)) && driver.Opens(msg) {
-		h.Peers.Send(from, topic, driver.Absence())
+	if (m == nil || !m.Receive(from, msg)) && group.Opens(msg) {
+		h.Peers.Send(from, topic, group.Absence())
 	}
 }
 

@@ -128,15 +128,16 @@ type Driver struct {
 
 	inputs, syncs, tasks *notify.Worker
 
-	mu           sync.Mutex
-	group        *group.Group
-	err          error
-	summary      group.Summary
-	timerAt      time.Duration
-	speculation  speculation
-	cancelFetch  context.CancelFunc // of the Fetch in progress
-	stepped      broadcast
-	leaseChanged broadcast
+	mu          sync.Mutex
+	group       *group.Group
+	err         error
+	summary     group.Summary
+	timerAt     time.Duration
+	speculation speculation
+	cancelFetch context.CancelFunc // of the Fetch in progress
+
+	// stepped is broadcast after each input, and leaseChanged after each change of the lease.
+	stepped, leaseChanged notify.Signal
 }
 
 // FoundingMark is the mark with which a state must be durable before [Found].
@@ -154,16 +155,6 @@ func Found(config Config) (*Driver, error) {
 func Start(config Config) (*Driver, error) {
 	return start(config, group.Start)
 }
-
-// Opens reports whether a message deserves a Driver on a node that runs none.
-func Opens(msg []byte) bool { return group.Opens(msg) }
-
-// Appends reports whether a message would add to its receiver's log.
-func Appends(msg []byte) bool { return group.Appends(msg) }
-
-// Absence returns a message that says that no member runs on the sending node.
-// It may be sent at any time while there is no Driver.
-func Absence() []byte { return group.Absence() }
 
 func start(config Config, open func(group.Options, time.Duration) (*group.Group, error)) (*Driver, error) {
 	if config.Clock == nil {
@@ -202,7 +193,7 @@ func (d *Driver) with(input func(now time.Duration)) {
 	if d.ctx.Err() == nil {
 		input(d.config.Clock())
 		d.flush()
-		d.stepped.wake()
+		d.stepped.Broadcast()
 	}
 }
 
@@ -245,7 +236,7 @@ func (d *Driver) flush() {
 func (d *Driver) publish(lease group.Lease, summary group.Summary) {
 	if lease != *d.lease.Load() {
 		d.lease.Store(new(lease))
-		d.leaseChanged.wake()
+		d.leaseChanged.Broadcast()
 	}
 	if summary != d.summary {
 		d.summary = summary

@@ -59,21 +59,3 @@ func (b *inbox) take() []input {
 	b.queue, b.bytes, b.changed = nil, 0, nil
 	return queue
 }
-
-// broadcast wakes all that are waiting, and costs nothing when none is. Its user
-// holds a lock.
-type broadcast struct{ waiting chan struct{} }
-
-func (b *broadcast) next() <-chan struct{} {
-	if b.waiting == nil {
-		b.waiting = make(chan struct{})
-	}
-	return b.waiting
-}
-
-func (b *broadcast) wake() {
-	if b.waiting != nil {
-		close(b.waiting)
-		b.waiting = nil
-	}
-}

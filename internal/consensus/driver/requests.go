@@ -25,7 +25,7 @@ func (d *Driver) await(ctx context.Context, request func(now time.Duration) (don
 			d.mu.Unlock()
 			return err
 		}
-		stepped := d.stepped.next()
+		stepped := d.stepped.Wait()
 		d.mu.Unlock()
 		if err := d.wait(ctx, stepped); err != nil {
 			return err
@@ -70,9 +70,8 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 	}
 	d.renewLease()
 	for {
-		d.mu.Lock()
-		lease, changed := d.lease.Load(), d.leaseChanged.next()
-		d.mu.Unlock()
+		changed := d.leaseChanged.Wait()
+		lease := d.lease.Load()
 		if lease.Term != term || term == 0 {
 			return ErrNotLeader
 		}

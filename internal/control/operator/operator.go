@@ -105,3 +105,15 @@ func askPrimary[Reply any](ctx context.Context, cl *Client, name, method string,
 	})
 	return reply, err
 }
+
+// Meter is a writer that reports the bytes that it is given as the progress of one phase.
+type Meter struct {
+	Progress
+	Report func(Progress)
+}
+
+func (m *Meter) Write(p []byte) (int, error) {
+	m.Done += int64(len(p))
+	m.Report(m.Progress)
+	return len(p), nil
+}

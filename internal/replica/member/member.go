@@ -26,7 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -303,7 +303,7 @@ func (m *Member) contacts() []id.Node {
 func (m *Member) announceAbsence() {
 	for _, node := range m.contacts() {
 		if node != m.node.Self {
-			m.node.Peers.Send(node, m.ID.String(), driver.Absence())
+			m.node.Peers.Send(node, m.ID.String(), group.Absence())
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -162,7 +163,7 @@ func (m *Member) Receive(from id.Node, msg []byte) (running bool) {
 	if v.standing.witness {
 		m.Use(1) // it has no other sign of its group's life
 	}
-	appends := driver.Appends(msg)
+	appends := group.Appends(msg)
 	if appends && len(msg) <= smallCommitBytes {
 		m.flood.Work()
 	}
