@@ -99,7 +99,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 				Hold(b, stay)
 				moved.from = d.clients.Elapsed()
 				crowd.Store(int32(continent))
-				for status := (status.Service{}); ContinentOf(string(status.Primary.Site)) != continent; Hold(b, censusEvery/4) {
+				for status := (status.Service{}); ContinentOf(string(status.Primary.Site)) != continent; Hold(b, statusEvery/4) {
 					if _ = d.Cluster.TryJSON(&status, "status", d.Name); d.clients.Elapsed()-moved.from > fullDay/2 {
 						b.Fatalf("the primary never followed the crowd: %+v", status)
 					}

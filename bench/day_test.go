@@ -19,8 +19,8 @@ import (
 var loadShare = flag.Float64("load", 1, "the share of the full load that a day, swing or flash crowd sends")
 
 const (
-	// censusEvery is how often a day asks where the members are.
-	censusEvery = 2 * time.Second
+	// statusEvery is how often a day asks where the members are.
+	statusEvery = 2 * time.Second
 	// faultGrace is the time after a fault that is left to the failover target.
 	faultGrace = 5 * time.Second
 	// givenUpWait is what a request without an answer counts for in a mean.
@@ -56,13 +56,13 @@ type day struct {
 	began   time.Time
 	stop    func()
 
-	length   time.Duration
-	record   *load.Record
-	report   *check.Report
-	waits    []check.Wait
-	censuses []roster
-	faults   []mark
-	events   []event.Event
+	length      time.Duration
+	record      *load.Record
+	report      *check.Report
+	waits       []check.Wait
+	memberships []membership
+	faults      []mark
+	events      []event.Event
 }
 
 // mark is a moment worth drawing.
@@ -71,8 +71,8 @@ type mark struct {
 	Text string
 }
 
-// roster is the members at one moment.
-type roster struct {
+// membership is the members at one moment.
+type membership struct {
 	At      time.Duration
 	Members []status.MemberStatus
 }
@@ -100,10 +100,10 @@ func (d *day) begin(curve demandCurve) {
 // watch notes the members now and then, and reports each change as it happens.
 func (d *day) watch(done <-chan struct{}) {
 	var last string
-	for tick := time.Tick(censusEvery); ; {
+	for tick := time.Tick(statusEvery); ; {
 		var status status.Service
 		if d.Cluster.TryJSON(&status, "status", d.Name) == nil && status.Primary.Node != "" {
-			d.censuses = append(d.censuses, roster{d.clients.Elapsed(), status.Members})
+			d.memberships = append(d.memberships, membership{d.clients.Elapsed(), status.Members})
 			var shape string
 			for _, m := range status.Members {
 				shape += fmt.Sprintf(" %s:%s", m.Node, m.Role)
@@ -188,7 +188,7 @@ func (d *day) marks(kind string) (marks []mark) {
 
 // mostCopies counts those in transit, and those on a dead machine that the group still lists.
 func (d *day) mostCopies() (most int) {
-	for _, c := range d.censuses {
+	for _, c := range d.memberships {
 		most = max(most, len(slices.DeleteFunc(slices.Clone(c.Members), func(m status.MemberStatus) bool { return m.Role == status.RoleWitness })))
 	}
 	return most

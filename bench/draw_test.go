@@ -24,7 +24,7 @@ type picture struct {
 	Length time.Duration
 	// The curves are by continent, and then by bucket. Negative points are missing.
 	Demand, Mean, Excess [][]float64
-	Censuses             []roster
+	Memberships          []membership
 	Faults, Moves        []mark
 }
 
@@ -51,7 +51,7 @@ func newPicture(title, level string, length time.Duration, waits []check.Wait) p
 
 func (d *day) picture() picture {
 	p := newPicture(d.level, d.level, d.length, d.waits)
-	p.Censuses, p.Faults, p.Moves = d.censuses, d.faults, d.marks("handover-started")
+	p.Memberships, p.Faults, p.Moves = d.memberships, d.faults, d.marks("handover-started")
 	return p
 }
 
@@ -99,8 +99,8 @@ func (c *canvas) picture(p picture) {
 	logarithmic := func(v float64) float64 { return math.Log10(max(v, 1)) / 4 }
 	c.plot("mean wait, ms", p.Mean, decades, logarithmic)
 	c.plot("p99 excess over the network's floor, ms", p.Excess, decades, logarithmic)
-	if len(p.Censuses) > 0 {
-		c.lanes(p.Censuses)
+	if len(p.Memberships) > 0 {
+		c.lanes(p.Memberships)
 	}
 	for _, move := range p.Moves {
 		c.line(c.x(move.At), top, c.x(move.At), c.y, "#777777")
@@ -140,7 +140,7 @@ func (c *canvas) plot(title string, curves [][]float64, ticks []float64, scale f
 }
 
 // lanes draws what each site held.
-func (c *canvas) lanes(censuses []roster) {
+func (c *canvas) lanes(memberships []membership) {
 	c.text(plotLeft, c.y+22, "start", ink, 12, "members: thick is the primary, medium a backup, grey a copy in transit, thin a witness")
 	c.y += 30
 	thickness := map[status.Role]float64{status.RolePrimary: 14, status.RoleBackup: 6, status.RoleCopying: 6, status.RoleWitness: 1.5}
@@ -148,27 +148,27 @@ func (c *canvas) lanes(censuses []roster) {
 		middle := c.y + laneHeight/2
 		c.text(plotLeft-6, middle+4, "end", ink, 11, site)
 		role := func(i int) (best status.Role) {
-			for _, m := range censuses[i].Members {
+			for _, m := range memberships[i].Members {
 				if string(m.Site) == site && m.Up && thickness[m.Role] > thickness[best] {
 					best = m.Role
 				}
 			}
 			return best
 		}
-		for from, to := 0, 0; from < len(censuses); from = to {
-			for to < len(censuses) && role(to) == role(from) {
+		for from, to := 0, 0; from < len(memberships); from = to {
+			for to < len(memberships) && role(to) == role(from) {
 				to++
 			}
 			end, colour := c.length, continentColours[ContinentOf(site)]
-			if to < len(censuses) {
-				end = censuses[to].At
+			if to < len(memberships) {
+				end = memberships[to].At
 			}
 			if role(from) == status.RoleCopying {
 				colour = "#bbbbbb"
 			}
 			if height := thickness[role(from)]; height > 0 {
 				fmt.Fprintf(c, `<rect x="%.1f" y="%.1f" width="%.1f" height="%.1f" fill="%s"/>`+"\n",
-					c.x(censuses[from].At), middle-height/2, c.x(end)-c.x(censuses[from].At), height, colour)
+					c.x(memberships[from].At), middle-height/2, c.x(end)-c.x(memberships[from].At), height, colour)
 			}
 		}
 		c.y += laneHeight

@@ -92,7 +92,7 @@ func simulatePeers(b *testing.B) {
 		Hold(b, 50*time.Millisecond)
 	}
 	table.Notef("simulated: a node meets its peers", "%d in %.1f s", len(others), time.Since(began).Seconds())
-	Hold(b, 4*peer.HeedFor)
+	Hold(b, 4*peer.MonitorFor)
 	table.Notef("simulated: its sessions", "%d connections, %.0f MB", descriptors(b)-open, (liveBytes()-memory)/1e6)
 	cpu := processCPU(b)
 	Hold(b, idleWindow)

@@ -30,7 +30,7 @@ for each command, and two seconds when most of the endpoints are silent.
 **What a second review found.** Each has a test that failed first.
 
 - The call that asks for revocations has no token, so strangers at seven addresses could fill the pool for such calls and stop every command.
-  A fair share by address does not stand up to many addresses. A call past its share now gets in, and ends the oldest such call (`fair.Lobby`).
+  A fair share by address does not stand up to many addresses. A call past its share now gets in, and ends the oldest such call (`fair.WaitList`).
 - After a handler has returned, the server still waits for its client, and no share counted that. Stalled bodies for an unknown host filled
   the gateway's listener, HTTP/2 streams with a closed window stayed for ever, and each at the admin port could buffer 16 MiB.
 - Python's `http.server` answers a stray line with no head, or not at all, which the tests' stand-in did not. So the sign that an app misreads

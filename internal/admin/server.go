@@ -78,7 +78,7 @@ type Server struct {
 	mux  *http.ServeMux
 
 	strangers *fair.Pool
-	excess    *fair.Lobby
+	excess    *fair.WaitList
 	shares    shares
 
 	// deploying has the name of each first deploy that this node is running.
@@ -92,7 +92,7 @@ type Server struct {
 // NewServer returns a server, which at once answers its peers.
 func NewServer(config Config) *Server {
 	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux()}
-	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewLobby(maxExcessCalls)
+	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewWaitList(maxExcessCalls)
 	s.handlePeers()
 	for pattern, route := range s.routes() {
 		s.mux.Handle(pattern, s.guard(route))

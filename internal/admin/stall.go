@@ -19,7 +19,7 @@ var (
 )
 
 const (
-	// minBytesPerSecond is the slowest pace that a caller can keep up for ever.
+	// minBytesPerSecond is the lowest rate that a caller can keep up for ever.
 	minBytesPerSecond = 8 << 10
 	// farewellTimeout is for telling a caller why its call was ended.
 	farewellTimeout = 2 * time.Second

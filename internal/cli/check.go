@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftwell/driftwell/internal/appcheck"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/state/archive"
-	"github.com/driftwell/driftwell/internal/trial"
 )
 
 const reportColumns = 100
@@ -76,31 +76,31 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	return f.conclude(cmd, file.Name, report)
 }
 
-func (f *checkFlags) samples(file specFile) (samples []trial.Sample, advice []string, err error) {
+func (f *checkFlags) samples(file specFile) (samples []appcheck.Sample, advice []string, err error) {
 	path := f.requests
 	if path == "" {
 		path = strings.TrimSuffix(file.path, filepath.Ext(file.path)) + ".requests.yaml"
 	}
 	text, err := os.ReadFile(path)
 	if f.requests == "" && errors.Is(err, fs.ErrNotExist) {
-		return trial.Derive(file.Spec), []string{fmt.Sprintf(
+		return appcheck.Derive(file.Spec), []string{fmt.Sprintf(
 			"The requests were guessed from the spec. List real ones in %s, as `driftwell check --help` shows.", path)}, nil
 	} else if err != nil {
 		return nil, nil, err
 	}
-	if samples, err = trial.ParseSamples(text); err != nil {
+	if samples, err = appcheck.ParseSamples(text); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return samples, nil, nil
 }
 
-func (f *checkFlags) try(ctx context.Context, file specFile, samples []trial.Sample) (_ *trial.Report, err error) {
+func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.Sample) (_ *appcheck.Report, err error) {
 	dir, err := os.MkdirTemp("", "driftwell-check-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	config := trial.Config{Spec: file.Spec, Samples: samples, Dir: filepath.Join(dir, "trial")}
+	config := appcheck.Config{Spec: file.Spec, Samples: samples, Dir: filepath.Join(dir, "trial")}
 	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
 		return nil, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
 	}
@@ -109,7 +109,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []trial.Sam
 		defer stop()
 		config.State = tar
 	}
-	return trial.Run(ctx, config)
+	return appcheck.Run(ctx, config)
 }
 
 func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, error) {
@@ -136,12 +136,12 @@ func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, 
 	return store.Get(digest)
 }
 
-func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *trial.Report) (verdict error) {
+func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.Report) (verdict error) {
 	summary := name + " is safe to replicate as its spec says, as far as the samples reach."
 	switch {
-	case report.Any(trial.Failed):
+	case report.Any(appcheck.Failed):
 		verdict = fmt.Errorf("%s is not safe to replicate as its spec says", name)
-	case !report.Any(trial.Untested) && !report.Any(trial.Warned):
+	case !report.Any(appcheck.Untested) && !report.Any(appcheck.Warned):
 	case f.strict:
 		verdict = fmt.Errorf("%s has not passed all that its spec relies on", name)
 	default:
@@ -152,7 +152,7 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *trial.Rep
 	}
 	var text strings.Builder
 	for _, finding := range report.Findings {
-		answer := map[trial.Outcome]string{trial.Passed: "Yes.", trial.Failed: "NO.", trial.Warned: "Not quite.", trial.Untested: "Untested."}
+		answer := map[appcheck.Outcome]string{appcheck.Passed: "Yes.", appcheck.Failed: "NO.", appcheck.Warned: "Not quite.", appcheck.Untested: "Untested."}
 		fmt.Fprintf(&text, "%s %s", finding.Title, answer[finding.Outcome])
 		if !finding.Required {
 			text.WriteString(" The spec does not ask for that.")

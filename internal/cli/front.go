@@ -71,7 +71,7 @@ func (f *frontFlags) complete(config *node.Config) (err error) {
 			return usagef("--acme-roots: %v", err)
 		}
 	}
-	if config.DNS.Atlas, err = geodns.LoadAtlas(f.networksPath, f.geoIPPath); err != nil {
+	if config.DNS.Locator, err = geodns.LoadLocator(f.networksPath, f.geoIPPath); err != nil {
 		return usageError{err}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/opencontainers/cgroups/fscommon"
 )
 
-// An app's output is read in gulps, with a pause after each, so that the node does
+// An app's output is read in batches, with a pause after each, so that the node does
 // not wake for every line. An app that prints faster than this waits for its pipe,
 // and so spends its own time and not the node's.
 const (

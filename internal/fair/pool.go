@@ -6,13 +6,13 @@ package fair
 
 import "sync"
 
-// greed is how many times what is still free one holder may have. So one takes at
+// shareFactor is how many times what is still free one holder may have. So one takes at
 // most 4/5 of a pool, and n that all want more leave 1/(4n+1) of it to newcomers.
 // The rule is the "dynamic threshold" by which switches share their buffers.
-const greed = 4
+const shareFactor = 4
 
 // Allows reports whether a holder may have held, if that leaves free to all.
-func Allows(held, free int64) bool { return free >= 0 && held <= greed*free }
+func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*free }
 
 // Pool counts what each holder has of something bounded. It is safe for concurrent use.
 type Pool struct {

@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 )
 
-func TestATurnstileLetsTheBusiestThroughFirst(t *testing.T) {
+func TestAPrioritySemaphoreLetsTheBusiestThroughFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewTurnstile(1)
+		gate := NewPrioritySemaphore(1)
 		leave := gate.Enter(t.Context(), func() int64 { return 0 })
 		busyness := []int64{1, 5, 0, 3}
 		var order []int

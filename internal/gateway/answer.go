@@ -14,7 +14,7 @@ import (
 const downloadChunkBytes = 32 << 10
 
 // relay sends the client the app's answer, with Driftwell's fields added.
-func (v *visit) relay(a *exchange.Answer, took time.Duration) {
+func (v *clientRequest) relay(a *exchange.Answer, took time.Duration) {
 	h := v.w.Header()
 	h[headerTiming] = []string{formatTiming(a.Timing, took)}
 	copyAppHeader(h, a.Header)

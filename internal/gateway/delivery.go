@@ -24,13 +24,13 @@ var reroute = new(problem)
 
 // delivery is all the attempts at one request, and what their outcomes add up to.
 type delivery struct {
-	cfg     *Config
-	svc     Service
-	route   *route
-	lessons *lessons
-	req     *exchange.Request
-	choice  choice
-	start   time.Time
+	cfg         *Config
+	svc         Service
+	route       *route
+	newestRules *newestRules
+	req         *exchange.Request
+	choice      choice
+	start       time.Time
 
 	outcomes     chan outcome // of the attempts that choice.pending lists
 	attempts     int
@@ -50,7 +50,7 @@ type delivery struct {
 
 func newDelivery(cfg *Config, svc Service, t *tenant, req *exchange.Request) *delivery {
 	d := &delivery{
-		cfg: cfg, svc: svc, route: t.route, lessons: &t.lessons, req: req, start: time.Now(),
+		cfg: cfg, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: !req.Need.Linearizable && svc.Spec.Readers != spec.ReadersNone},
 		obstacle: "no working primary was found",
 	}
@@ -157,7 +157,7 @@ func (d *delivery) catchUp(refused *exchange.Refused) *problem {
 	if d.req.Write {
 		d.req.Release = max(d.req.Release, refused.Release)
 	}
-	if err := d.lessons.learn(refused); err != nil {
+	if err := d.newestRules.learn(refused); err != nil {
 		d.obstacle = fmt.Sprintf("the spec of release %d cannot be read: %v", refused.Release, err)
 	} else if !d.req.Write {
 		return reroute

@@ -53,7 +53,7 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 	}
 }
 
-// asInCGI makes a hyphen of all punctuation, which CGI and its heirs do not tell apart.
+// asInCGI makes a hyphen of all punctuation, which CGI and the interfaces derived from it do not tell apart.
 func asInCGI(r rune) rune {
 	if unicode.IsLetter(r) || unicode.IsDigit(r) {
 		return r

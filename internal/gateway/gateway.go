@@ -160,7 +160,7 @@ type tenant struct {
 	incarnation id.Incarnation
 	route       *route
 	load        load
-	lessons     lessons
+	newestRules newestRules
 	// Reads and writes are throttled apart, since a service may have room for one kind only.
 	reads, writes throttle
 }
@@ -207,7 +207,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := visit{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
+	v := clientRequest{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
 	if p := v.serve(); p != nil {
 		v.session.write(w.Header())
 		p.write(w, r)
@@ -236,8 +236,8 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	return t
 }
 
-// visit is one client's request for a known service, from its head to its answer.
-type visit struct {
+// clientRequest is one client's request for a known service, from its head to its answer.
+type clientRequest struct {
 	cfg     *Config
 	w       http.ResponseWriter
 	r       *http.Request
@@ -248,8 +248,8 @@ type visit struct {
 }
 
 // serve relays the app's answer, or returns the problem to give instead.
-func (v *visit) serve() *problem {
-	v.svc = v.tenant.lessons.update(v.svc)
+func (v *clientRequest) serve() *problem {
+	v.svc = v.tenant.newestRules.update(v.svc)
 	route := v.svc.Router.Route(v.r)
 	v.seen.Write = route.Write
 	v.session = readSession(v.svc, v.r)
@@ -296,7 +296,7 @@ func (v *visit) serve() *problem {
 }
 
 // newRequest returns all of the request but its body.
-func (v *visit) newRequest(route spec.Route) (*exchange.Request, *problem) {
+func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
 	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
 	if p == nil {
 		policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
@@ -307,7 +307,7 @@ func (v *visit) newRequest(route spec.Route) (*exchange.Request, *problem) {
 
 // deliver routes a read anew each time that it meets a later release, by whose
 // spec it may need more, or be a write.
-func (v *visit) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
+func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 	for body := req.Body; ; req.Body = body {
 		d := newDelivery(v.cfg, v.svc, v.tenant, req)
 		answer, p := d.run(v.r.Context())
@@ -320,7 +320,7 @@ func (v *visit) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 		if p != reroute {
 			return answer, p
 		}
-		v.svc = v.tenant.lessons.update(v.svc)
+		v.svc = v.tenant.newestRules.update(v.svc)
 		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
 			return nil, p
 		}

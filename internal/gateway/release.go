@@ -16,12 +16,12 @@ type rules struct {
 	router  *spec.Router
 }
 
-// lessons holds the latest rules that a member has told. With them a gateway
+// newestRules holds the latest rules that a member has told. With them a gateway
 // serves a new release before the catalog names it, or with the catalog gone.
-type lessons struct{ latest atomic.Pointer[rules] }
+type newestRules struct{ latest atomic.Pointer[rules] }
 
 // update returns svc with the later of its own spec and the one that was learned.
-func (l *lessons) update(svc Service) Service {
+func (l *newestRules) update(svc Service) Service {
 	if r := l.latest.Load(); r != nil && r.release > svc.Release {
 		svc.Release, svc.Spec, svc.Router = r.release, r.spec, r.router
 	}
@@ -29,7 +29,7 @@ func (l *lessons) update(svc Service) Service {
 }
 
 // learn takes the spec from an [exchange.Outdated] refusal.
-func (l *lessons) learn(refused *exchange.Refused) (err error) {
+func (l *newestRules) learn(refused *exchange.Refused) (err error) {
 	for {
 		known := l.latest.Load()
 		if known != nil && known.release >= refused.Release {

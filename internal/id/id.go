@@ -55,6 +55,6 @@ type Term uint64
 // Index is a position in a group's log.
 type Index uint64
 
-// Member identifies one stay of a node in a group. A node that crashes comes
+// Member identifies one run of a node in a group. A node that crashes comes
 // back under a new one, and none is ever reused.
 type Member uint64

@@ -31,9 +31,9 @@ type HTTPS struct {
 // DNS configures the node's name server.
 type DNS struct {
 	// Listen is empty for none.
-	Listen string
-	TTL    time.Duration
-	Atlas  *geodns.Atlas
+	Listen  string
+	TTL     time.Duration
+	Locator *geodns.Locator
 }
 
 // front is all that faces clients. The sockets that were not asked for are nil.
@@ -147,7 +147,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{
-			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Atlas: n.DNS.Atlas, Nodes: n.directory().gateways, Lookup: n.directory().resolve,
+			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Locator: n.DNS.Locator, Nodes: n.directory().gateways, Lookup: n.directory().resolve,
 			RTT: n.peers.RTT, Observe: n.metrics.observeDNS, Logger: n.Logger,
 		})
 		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })

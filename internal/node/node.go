@@ -135,7 +135,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	n.openFrontDoors()
+	n.openServers()
 	return n.serve(ctx)
 }
 
@@ -222,7 +222,7 @@ func (n *node) openHost() error {
 	return nil
 }
 
-func (n *node) openFrontDoors() {
+func (n *node) openServers() {
 	n.metrics = newMetrics(n)
 	n.demand = &telemetry.Demand{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
 	meter := new(traffic.Meter)

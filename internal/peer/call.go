@@ -62,7 +62,7 @@ func (m *Mesh) sessionWith(node id.Node) (*session, error) {
 	if s == nil {
 		return nil, notSent(node, errors.New("it is down"))
 	}
-	r.interest.stir()
+	r.interest.markActive()
 	return s, nil
 }
 

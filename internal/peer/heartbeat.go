@@ -39,8 +39,8 @@ const (
 
 var errSilent = errors.New("heartbeats went unanswered")
 
-// pulse is the state of one session's heartbeats.
-type pulse struct {
+// heartbeats is the state of one session's heartbeats.
+type heartbeats struct {
 	session *session
 	conn    net.Conn
 	start   time.Time
@@ -61,13 +61,13 @@ type pulse struct {
 func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	context.AfterFunc(s.ctx, func() { _ = h.conn.NetConn().Close() })
 	interval := s.remote.mesh.downAfter / beatsUntilDown
-	p := &pulse{session: s, conn: h.conn, start: time.Now(), ponged: make(chan struct{}, 1)}
+	p := &heartbeats{session: s, conn: h.conn, start: time.Now(), ponged: make(chan struct{}, 1)}
 	// Only the first pong has to wait out a round trip. Later ones come a beat
 	// apart at any distance.
 	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
 
-	s.pulse = p
-	s.remote.mesh.Heed(s.remote.node) // to learn its distance
+	s.heartbeats = p
+	s.remote.mesh.Monitor(s.remote.node) // to learn its distance
 
 	var wg sync.WaitGroup
 	wg.Go(func() { end(fmt.Errorf("heartbeats: %w", p.hear())) })
@@ -75,7 +75,7 @@ func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	wg.Wait()
 }
 
-func (p *pulse) beat(interval time.Duration) error {
+func (p *heartbeats) beat(interval time.Duration) error {
 	for {
 		if err := p.beatQuickly(interval); err != nil {
 			return err
@@ -89,7 +89,7 @@ func (p *pulse) beat(interval time.Duration) error {
 }
 
 // beatQuickly returns nil when the peer has answered all heartbeats that were wanted.
-func (p *pulse) beatQuickly(interval time.Duration) error {
+func (p *heartbeats) beatQuickly(interval time.Duration) error {
 	r := p.session.remote
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -128,7 +128,7 @@ func (p *pulse) beatQuickly(interval time.Duration) error {
 // spendBeat returns how many are left. Once a pong is overdue, a beat is excused if
 // the pong could be waiting for a core here: a timer's goroutine runs at once,
 // while one that the network wakes waits in the queue that Gosched joins.
-func (p *pulse) spendBeat(interval time.Duration) int64 {
+func (p *heartbeats) spendBeat(interval time.Duration) int64 {
 	if p.beatsLeft.Load() < beatsUntilDown-1 && p.excused.Load() < maxExcused {
 		yielded := time.Now()
 		if runtime.Gosched(); time.Since(yielded) > interval/4 {
@@ -140,7 +140,7 @@ func (p *pulse) spendBeat(interval time.Duration) int64 {
 }
 
 // ping cannot block: far fewer go unanswered than the socket holds.
-func (p *pulse) ping() (sent time.Duration, err error) {
+func (p *heartbeats) ping() (sent time.Duration, err error) {
 	sent = time.Since(p.start)
 	ping := uint64(sent)
 	if at := time.Duration(p.pongedAt.Load()); at > 0 && sent-at < p.interval()*3/2 {
@@ -152,9 +152,11 @@ func (p *pulse) ping() (sent time.Duration, err error) {
 	return sent, nil
 }
 
-func (p *pulse) hasAnswered(sent time.Duration) bool { return time.Duration(p.answered.Load()) >= sent }
+func (p *heartbeats) hasAnswered(sent time.Duration) bool {
+	return time.Duration(p.answered.Load()) >= sent
+}
 
-func (p *pulse) hear() error {
+func (p *heartbeats) hear() error {
 	var samples [rttSamples]time.Duration
 	pong := make([]byte, pongBytes)
 	for n := 0; ; n++ {
@@ -179,16 +181,18 @@ func (p *pulse) hear() error {
 	}
 }
 
-func (p *pulse) interval() time.Duration { return p.session.remote.mesh.downAfter / beatsUntilDown }
+func (p *heartbeats) interval() time.Duration {
+	return p.session.remote.mesh.downAfter / beatsUntilDown
+}
 
-func (p *pulse) noteLife(expected time.Duration) {
+func (p *heartbeats) noteLife(expected time.Duration) {
 	p.beatsLeft.Store(beatsUntilDown)
 	p.excused.Store(0)
 	p.noteSilence("all", &p.heardAt, expected)
 }
 
 // noteSilence sets last to now, and logs the gaps by which an operator can choose a timeout.
-func (p *pulse) noteSilence(of string, last *atomic.Int64, expected time.Duration) {
+func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Duration) {
 	now := time.Since(p.start)
 	if silence := now - max(time.Duration(last.Swap(int64(now))), expected); silence > 2*p.interval() {
 		p.session.remote.mesh.log.Debug("a peer was silent", "peer", p.session.remote.node, "of", of, "ms", silence.Milliseconds())
@@ -219,10 +223,10 @@ func (m *Mesh) vouchFor(node id.Node) {
 		return
 	}
 	s := r.session.Load()
-	if s == nil || s.pulse == nil {
+	if s == nil || s.heartbeats == nil {
 		return
 	}
-	p := s.pulse
+	p := s.heartbeats
 	if overdue := time.Since(p.start) - time.Duration(p.pongedAt.Load()); overdue > p.interval() && overdue < stalledAfter/2 &&
 		p.beatsLeft.Load() < beatsUntilDown {
 		p.noteLife(0)

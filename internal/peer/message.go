@@ -30,7 +30,7 @@ var errSuperseded = errors.New("a later session has taken over")
 func (m *Mesh) Send(to id.Node, topic string, msg []byte) {
 	if r := m.remote(to); r != nil {
 		r.outbox.put(topic, msg)
-		r.interest.stir()
+		r.interest.markActive()
 	}
 }
 

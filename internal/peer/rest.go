@@ -2,7 +2,7 @@ package peer
 
 // Quick heartbeats between all pairs would be most of what an idle node does, and
 // would grow with the cluster. So they are quick only while a peer matters: while
-// messages or calls go to it, while someone heeds it, and when any heartbeat is
+// messages or calls go to it, while someone monitors it, and when any heartbeat is
 // overdue. Otherwise they rest, for longer the more peers there are.
 
 import (
@@ -20,40 +20,40 @@ const (
 	restPerPeer = 50 * time.Millisecond
 	// A rest of fewer than minRestBeats saves too little to be worth the delay.
 	minRestBeats = 3
-	// HeedFor is how long [Mesh.Heed] lasts.
-	HeedFor = 3 * time.Second
+	// MonitorFor is how long [Mesh.Monitor] lasts.
+	MonitorFor = 3 * time.Second
 	// minAlarmGap bounds what a node spends on alarms if its links are bad.
 	minAlarmGap = time.Second
 )
 
 // interest is whether a peer's heartbeats are wanted.
 type interest struct {
-	// stirred asks for one heartbeat, and hurry ends a rest for it.
-	stirred atomic.Bool
-	hurry   chan struct{}
-	// heededUntil is on the mesh's clock.
-	heededUntil atomic.Int64
+	// active asks for one heartbeat, and hurry ends a rest for it.
+	active atomic.Bool
+	hurry  chan struct{}
+	// monitoredUntil is on the mesh's clock.
+	monitoredUntil atomic.Int64
 }
 
-// stir is cheap enough for every message.
-func (i *interest) stir() {
-	if !i.stirred.Load() && !i.stirred.Swap(true) {
+// markActive is cheap enough for every message.
+func (i *interest) markActive() {
+	if !i.active.Load() && !i.active.Swap(true) {
 		notify.Wake(i.hurry)
 	}
 }
 
 // take reports whether a heartbeat is wanted now.
 func (i *interest) take(now time.Duration) bool {
-	return i.stirred.Swap(false) || now < time.Duration(i.heededUntil.Load())
+	return i.active.Swap(false) || now < time.Duration(i.monitoredUntil.Load())
 }
 
-// Heed has the loss of node noticed within [Config.DownAfter], for the next
-// [HeedFor]. Sending to a node does the same for that moment. Otherwise a loss
+// Monitor has the loss of node noticed within [Config.DownAfter], for the next
+// [MonitorFor]. Sending to a node does the same for that moment. Otherwise a loss
 // can take 50 ms longer for each node in the cluster.
-func (m *Mesh) Heed(node id.Node) {
+func (m *Mesh) Monitor(node id.Node) {
 	if r := m.remote(node); r != nil {
-		r.interest.heededUntil.Store(int64(m.clock() + HeedFor))
-		r.interest.stir()
+		r.interest.monitoredUntil.Store(int64(m.clock() + MonitorFor))
+		r.interest.markActive()
 	}
 }
 
@@ -86,13 +86,13 @@ func (m *Mesh) alarm() {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, r := range m.remotes {
-		r.interest.stir()
+		r.interest.markActive()
 	}
 }
 
 // rest sends a heartbeat now and then, until the peer matters again or one is
 // overdue. It returns how many beats the peer then has left to answer.
-func (p *pulse) rest(interval time.Duration) (beatsLeft int64, err error) {
+func (p *heartbeats) rest(interval time.Duration) (beatsLeft int64, err error) {
 	r := p.session.remote
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -116,7 +116,7 @@ func (p *pulse) rest(interval time.Duration) (beatsLeft int64, err error) {
 }
 
 // await reports whether the timer came before the other signal and the session's end.
-func (p *pulse) await(timer *time.Timer, other <-chan struct{}) bool {
+func (p *heartbeats) await(timer *time.Timer, other <-chan struct{}) bool {
 	select {
 	case <-timer.C:
 		return true

@@ -18,16 +18,16 @@ func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
 	c := peertest.New(t, nodes...)
 	self := c.Mesh(nodes[0])
 	sent := func(peerIndex int) uint64 { return self.Stats()[peerIndex].SentBytes }
-	// Heartbeats to a peer that is heeded are the clock by which those to another are counted.
-	var heeded, other uint64
+	// Heartbeats to a peer that is monitored are the clock by which those to another are counted.
+	var monitored, other uint64
 	peertest.Until(t, "heartbeats to rest", func() bool {
-		self.Heed(nodes[1])
+		self.Monitor(nodes[1])
 		const span = 600 // bytes, or some twenty heartbeats
-		if sent(0)-heeded < span {
+		if sent(0)-monitored < span {
 			return false
 		}
 		rested := sent(1)-other < span/3
-		heeded, other = sent(0), sent(1)
+		monitored, other = sent(0), sent(1)
 		return rested
 	})
 	return c, nodes
@@ -63,10 +63,10 @@ func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
 	self, far := c.Mesh(nodes[0]), nodes[2]
 	_ = c.Mesh(far).Close()
 	c.Await(nodes[0], far, false)
-	c.SetRTT(nodes[0], far, peer.HeedFor/3) // longer than the timeout
+	c.SetRTT(nodes[0], far, peer.MonitorFor/3) // longer than the timeout
 	c.Start(far).Handle("echo", echo)
 	c.Await(nodes[0], far, true)
-	for range 8 { // which outlasts the heed of a new session
+	for range 8 { // which outlasts the monitoring of a new session
 		if _, err := self.Call(t.Context(), far, "echo", nil); err != nil {
 			t.Fatal(err)
 		}

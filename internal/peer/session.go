@@ -12,9 +12,9 @@ const bulkLanes = 8
 // session is the connections to one process of one peer, from the time that it
 // is reached until it is down. They all end with ctx.
 type session struct {
-	ctx    context.Context
-	remote *remote
-	pulse  *pulse // set before the peer is up; nil for a node's session with itself
+	ctx        context.Context
+	remote     *remote
+	heartbeats *heartbeats // set before the peer is up; nil for a node's session with itself
 
 	mu                sync.Mutex
 	calls, largeCalls lane

@@ -68,10 +68,10 @@ func NewHost(cfg member.Config) (*Host, error) {
 
 // Run follows the catalog until ctx ends, and then stops every member cleanly.
 func (h *Host) Run(ctx context.Context) error {
-	var chores sync.WaitGroup
-	chores.Go(func() { h.keepTime(ctx) })
-	chores.Go(func() { h.keepScrubbing(ctx) })
-	chores.Go(func() { h.followNodes(ctx) })
+	var background sync.WaitGroup
+	background.Go(func() { h.keepTime(ctx) })
+	background.Go(func() { h.keepScrubbing(ctx) })
+	background.Go(func() { h.followNodes(ctx) })
 	h.followServices(ctx)
 
 	h.mu.Lock()
@@ -84,7 +84,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, m := range members {
 		<-m.Done()
 	}
-	chores.Wait()
+	background.Wait()
 	h.Inquiries.Stop()
 	return h.Logs.Close()
 }

@@ -251,7 +251,7 @@ func (c *checker) checkConfiguration(n *node, s group.Status) {
 			c.w.failf("I10: %s is promoted before it has joined and copied", m.Node)
 		}
 	}
-	voters, _ := census(next)
+	voters, _ := countVoters(next)
 	if changes > 1 || voters > len(sites) && (voters != 2*c.w.f+2 || len(sites) != voters-1) {
 		c.w.failf("I11: %s knows of a change from %+v to %+v", n.name, old, next)
 	}

@@ -187,7 +187,7 @@ func (m *member) perform(a lifecycle.Action) {
 		done()
 		n.attach(group.Start(n.config(), n.now()))
 		return
-	case lifecycle.HandOff:
+	case lifecycle.HandOverToStop:
 		m.stepDown()
 		m.later(w.upTo(time.Second), done)
 		return

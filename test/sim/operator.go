@@ -81,8 +81,8 @@ func (w *world) expectRefusal(err error) {
 	}
 }
 
-// census counts a configuration's voters, and the sites that have a full one.
-func census(r *group.Configuration) (voters, fullSites int) {
+// countVoters counts a configuration's voters, and the sites that have a full one.
+func countVoters(r *group.Configuration) (voters, fullSites int) {
 	var sites []string
 	for _, m := range r.Members {
 		if m.Voter {
@@ -98,7 +98,7 @@ func census(r *group.Configuration) (voters, fullSites int) {
 // repair completes c if its node can bring the configuration nearer to 2f+1 voters, f+1
 // of them full.
 func (w *world) repair(r *group.Configuration, c *group.Change) bool {
-	voters, fullSites := census(r)
+	voters, fullSites := countVoters(r)
 	switch m := r.On(c.Node); {
 	case m == nil:
 		c.Op = group.Add
@@ -125,7 +125,7 @@ func (w *world) staffed() bool {
 		return false
 	}
 	status := leader.group.Status()
-	voters, fullSites := census(status.Configuration)
+	voters, fullSites := countVoters(status.Configuration)
 	return voters == 2*w.f+1 && fullSites > w.f && !slices.ContainsFunc(status.Members, func(m group.MemberStatus) bool {
 		return m.Returning || !m.Up || !m.CaughtUp || m.Kind == group.Full && !m.HasCopy
 	})

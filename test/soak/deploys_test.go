@@ -25,7 +25,7 @@ func roundWithDeploys(t *testing.T, seed uint64) (map[string]faults.Tally, *chec
 	for spec["image"].(images.App).Name != images.Hostile.Name {
 		spec = drawSpec(random)
 	}
-	// A release that is frozen on probation holds up writes for as long as it may take to start.
+	// A release that is frozen during its trial start holds up writes for as long as it may take to start.
 	spec["limits"] = spec["limits"].(rig.Spec).With(rig.Spec{"start_timeout": "15s"})
 	topology := drawTopology(random, spec["f"].(int))
 	t.Logf("spec %v\ntopology %+v", spec, topology)

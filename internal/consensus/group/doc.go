@@ -18,7 +18,7 @@
 //   - A [Configuration] lists the members. A voter counts towards a quorum, and a
 //     learner does not.
 //   - Every member keeps the log. A full member also keeps a copy of the state, which
-//     follows the log at its own pace, so Raft's snapshots carry no data. A witness
+//     follows the log at its own speed, so Raft's snapshots carry no data. A witness
 //     keeps no copy.
 //   - The floor is the entry up to which logs may be truncated.
 //   - A handover is Raft's transfer of leadership, to a member called the transferee.

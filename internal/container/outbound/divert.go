@@ -21,9 +21,9 @@ const dnsPort = 53
 const ResolvConf = "nameserver 127.0.0.53\noptions edns0\n"
 
 var (
-	// door is where the relay listens, inside the container: for DNS, and for
+	// relayAddress is where the relay listens, inside the container: for DNS, and for
 	// every connection that was meant for somewhere else.
-	door = netip.MustParseAddrPort("127.0.0.53:53")
+	relayAddress = netip.MustParseAddrPort("127.0.0.53:53")
 	// self is the container's address. A C library looks up no IPv4 addresses on a
 	// machine that has only 127.0.0.1. It is of the range that RFC 7335 keeps for
 	// addresses that never leave a host.
@@ -31,7 +31,7 @@ var (
 )
 
 // divert sends all TCP that leaves the calling thread's network namespace to the
-// door. The namespace still has only its loopback, so nothing else gets anywhere.
+// relay. The namespace still has only its loopback, so nothing else gets anywhere.
 // Closing what it returns takes the kernel milliseconds, so that is left for later.
 func divert() (*nftables.Conn, error) {
 	const loopback = 1
@@ -58,8 +58,8 @@ func divert() (*nftables.Conn, error) {
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: 4},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{127}},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: self.AsSlice()},
-		&expr.Immediate{Register: 1, Data: door.Addr().AsSlice()},
-		&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, door.Port())},
+		&expr.Immediate{Register: 1, Data: relayAddress.Addr().AsSlice()},
+		&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, relayAddress.Port())},
 		&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2},
 	}})
 	if err := tables.Flush(); err != nil {
@@ -68,7 +68,7 @@ func divert() (*nftables.Conn, error) {
 	return tables, nil
 }
 
-// destination returns where a connection that came to the door was meant to go.
+// destination returns where a connection that came to the relay was meant to go.
 func destination(conn *net.TCPConn) (netip.AddrPort, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {

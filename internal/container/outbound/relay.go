@@ -53,10 +53,10 @@ type Relay struct {
 // since the app sees only a reset.
 func Open(policy *Policy, report io.Writer) (_ *Relay, err error) {
 	r := &Relay{policy: policy, report: report}
-	if r.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(door)); err != nil {
+	if r.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
 		return nil, err
 	}
-	if r.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(door)); err != nil {
+	if r.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
 		return nil, errors.Join(err, r.streams.Close())
 	}
 	if r.tables, err = divert(); err != nil {
@@ -145,7 +145,7 @@ func (r *Relay) connect(app *net.TCPConn) (*net.TCPConn, error) {
 		return nil, err
 	}
 	targets := []netip.AddrPort{wanted}
-	if wanted == door {
+	if wanted == relayAddress {
 		targets = r.policy.resolvers()
 	} else if err := r.policy.Check(wanted.Addr()); err != nil {
 		return nil, fmt.Errorf("%s is forbidden: %w", wanted, err)

@@ -70,16 +70,16 @@ func (c *Catalog) Activate(ctx context.Context, service id.Service) (Service, er
 // Abandon leaves a tombstone in place of a service that is still [Creating]. It
 // fails if the service is ready, so of Abandon and Activate at most one wins.
 func (c *Catalog) Abandon(ctx context.Context, service id.Service) (Service, error) {
-	return c.bury(ctx, service, Creating)
+	return c.leaveTombstone(ctx, service, Creating)
 }
 
 // Delete leaves a tombstone in place of a ready service, and frees its name and
 // hosts.
 func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, error) {
-	return c.bury(ctx, service, Ready)
+	return c.leaveTombstone(ctx, service, Ready)
 }
 
-func (c *Catalog) bury(ctx context.Context, service id.Service, from State) (Service, error) {
+func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State) (Service, error) {
 	return c.update(ctx, service.Name, func(s *Service) error {
 		if s.State == Deleted {
 			return errUnchanged

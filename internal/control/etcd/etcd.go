@@ -107,12 +107,12 @@ func (c Config) serve(ctx context.Context, g *guard) error {
 	store := v3client.New(member.Server)
 	defer func() { _ = store.Close() }()
 
-	var chores sync.WaitGroup
-	defer chores.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chores.Go(func() { g.follow(ctx, store) })
-	chores.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
+	background.Go(func() { g.follow(ctx, store) })
+	background.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
 	for {
 		revoked := g.revoked.Wait()
 		if len(g.trustedMembers()) < len(trusted) {

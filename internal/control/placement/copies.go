@@ -55,7 +55,7 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 	if p.refusal.verdict == Refused {
 		left = max(left, seconds(s.copyPrice()/w.gain)-s.Now.Sub(p.refusal.at))
 	}
-	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: cmp.Or(p.pace(s, to), whyUnpaid(left))})
+	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left))})
 }
 
 // wishForCopies renews the wishes for copies. It returns the site that gains most, and what its wish must save.

@@ -48,7 +48,7 @@ func (p *Planner) awaited(s *survey, add Step) map[int]time.Duration {
 		}
 	}
 	p.began = began
-	if site := s.Network.index[add.Copy.To]; add.Kind != "" && p.refusal.verdict == Granted && p.pace(s, site) == "" {
+	if site := s.Network.index[add.Copy.To]; add.Kind != "" && p.refusal.verdict == Granted && p.whyTooSoon(s, site) == "" {
 		within[site] = s.copyTime()
 	}
 	return within

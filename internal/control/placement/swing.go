@@ -32,10 +32,10 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 	m.Centre, m.CentreSince = s.Network.sites[centre], s.Now
 }
 
-// pace says why no copy may begin at a site yet, however much it would save. From when demand
+// whyTooSoon says why no copy may begin at a site yet, however much it would save. From when demand
 // shifts until it has settled, it gets one copy in each calm spell. The first copy
 // of the region that it has gone to is exempt, unless it has already shifted again.
-func (p *Planner) pace(s *survey, site int) string {
+func (p *Planner) whyTooSoon(s *survey, site int) string {
 	m := &p.Memory
 	left := min(calm-s.Now.Sub(m.LastCopy), settled-s.Now.Sub(m.CentreSince))
 	// A shift takes some seconds to show, so a copy from just before it counts.

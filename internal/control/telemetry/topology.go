@@ -42,8 +42,8 @@ type Topology struct {
 	Free    map[id.Node]placement.Resources
 }
 
-// SurveyorConfig is what a Surveyor works with.
-type SurveyorConfig struct {
+// TopologyCacheConfig is what a TopologyCache works with.
+type TopologyCacheConfig struct {
 	Site  id.Site
 	Peers *peer.Mesh
 	// Nodes lists the cluster, and FreeDiskBytes asks this node's disk.
@@ -52,10 +52,10 @@ type SurveyorConfig struct {
 	Limits        *Limits
 }
 
-// Surveyor measures the topology that all of a node's planners share. It asks other nodes
+// TopologyCache measures the topology that all of a node's planners share. It asks other nodes
 // only when a planner asks it. It is safe for concurrent use.
-type Surveyor struct {
-	config SurveyorConfig
+type TopologyCache struct {
+	config TopologyCacheConfig
 
 	mu         sync.Mutex
 	measuredAt time.Time
@@ -64,29 +64,29 @@ type Surveyor struct {
 	rtts map[[2]id.Site]time.Duration
 }
 
-// NewSurveyor returns a Surveyor, which from then on answers those of other nodes.
-func NewSurveyor(config SurveyorConfig) *Surveyor {
-	a := &Surveyor{config: config, rtts: map[[2]id.Site]time.Duration{}}
-	peer.HandleJSON(config.Peers, methodVitals, a.vitals)
-	return a
+// NewTopologyCache returns a TopologyCache, which from then on answers those of other nodes.
+func NewTopologyCache(config TopologyCacheConfig) *TopologyCache {
+	c := &TopologyCache{config: config, rtts: map[[2]id.Site]time.Duration{}}
+	peer.HandleJSON(config.Peers, methodVitals, c.vitals)
+	return c
 }
 
 // Topology returns a recent topology, for which it may have to ask every node.
-func (a *Surveyor) Topology(ctx context.Context) Topology {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if time.Since(a.measuredAt) < max(topologyTTL, time.Duration(len(a.topology.Free))*topologyTTLPerNode) {
-		return a.topology
+func (c *TopologyCache) Topology(ctx context.Context) Topology {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.measuredAt) < max(topologyTTL, time.Duration(len(c.topology.Free))*topologyTTLPerNode) {
+		return c.topology
 	}
 	siteOf := map[id.Node]id.Site{}
-	for _, n := range a.config.Nodes() {
+	for _, n := range c.config.Nodes() {
 		siteOf[n.Name] = n.Site
 	}
 	// Other planners will use this topology, even if the caller's term ends meanwhile.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), topologyTimeout)
 	defer cancel()
 	free, measured := map[id.Node]placement.Resources{}, map[[2]id.Site]time.Duration{}
-	for _, r := range peer.CallAll[vitals](ctx, a.config.Peers, slices.Collect(maps.Keys(siteOf)), methodVitals, struct{}{}) {
+	for _, r := range peer.CallAll[vitals](ctx, c.config.Peers, slices.Collect(maps.Keys(siteOf)), methodVitals, struct{}{}) {
 		if r.Err == nil {
 			free[r.Node] = r.Value.Free
 		}
@@ -94,15 +94,15 @@ func (a *Surveyor) Topology(ctx context.Context) Topology {
 			keepLeast(measured, sitePair(siteOf[r.Node], site), rtt)
 		}
 	}
-	maps.Copy(a.rtts, measured)
+	maps.Copy(c.rtts, measured)
 	network := placement.NewNetwork(slices.Compact(slices.Sorted(maps.Values(siteOf))), func(from, to id.Site) time.Duration {
-		if rtt, known := a.rtts[sitePair(from, to)]; known {
+		if rtt, known := c.rtts[sitePair(from, to)]; known {
 			return rtt
 		}
 		return unmeasuredRTT
 	})
-	a.topology, a.measuredAt = Topology{network, free}, time.Now()
-	return a.topology
+	c.topology, c.measuredAt = Topology{network, free}, time.Now()
+	return c.topology
 }
 
 func sitePair(a, b id.Site) [2]id.Site { return [2]id.Site{min(a, b), max(a, b)} }
@@ -113,14 +113,14 @@ func keepLeast[K comparable](least map[K]time.Duration, key K, rtt time.Duration
 	}
 }
 
-func (a *Surveyor) vitals(context.Context, id.Node, struct{}) (vitals, error) {
+func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, error) {
 	v := vitals{Free: freeOfMachine(), RTT: map[id.Site]time.Duration{}}
-	if v.LimitReached = a.config.Limits.Reached(); v.LimitReached != "" {
+	if v.LimitReached = c.config.Limits.Reached(); v.LimitReached != "" {
 		v.Free.MemoryBytes = 0 // so that no copy is planned here
 	}
-	v.Free.DiskBytes = a.config.FreeDiskBytes()
-	for _, n := range a.config.Nodes() {
-		if rtt := a.config.Peers.RTT(n.Name); n.Site != a.config.Site && rtt > 0 && a.config.Peers.Alive(n.Name) {
+	v.Free.DiskBytes = c.config.FreeDiskBytes()
+	for _, n := range c.config.Nodes() {
+		if rtt := c.config.Peers.RTT(n.Name); n.Site != c.config.Site && rtt > 0 && c.config.Peers.Alive(n.Name) {
 			keepLeast(v.RTT, n.Site, rtt)
 		}
 	}

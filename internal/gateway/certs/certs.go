@@ -44,7 +44,7 @@ type Config struct {
 // Source is one node's certificates. It is safe for concurrent use.
 type Source struct {
 	config Config
-	own    shelf
+	own    directory
 
 	// These are nil without ACME.
 	cache  *certmagic.Cache
@@ -54,7 +54,7 @@ type Source struct {
 
 // Open fails if the operator's files are unusable. The source must then be run.
 func Open(config Config) (*Source, error) {
-	s := &Source{config: config, own: shelf{dir: config.Dir}}
+	s := &Source{config: config, own: directory{dir: config.Dir}}
 	if config.Dir != "" {
 		if err := s.own.reload(); err != nil {
 			return nil, fmt.Errorf("read the certificates for HTTPS: %w", err)

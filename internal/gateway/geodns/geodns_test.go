@@ -62,11 +62,11 @@ func write(t testing.TB, content []byte) string {
 func inLondon(t testing.TB, down ...string) *Responder {
 	const table = "# Korea\n10.1.0.0/16 seoul\n10.1.2.0/24 paris tokyo # an office\n2001:db8:f::/48 tokyo\n203.0.113.0/24 paris\n"
 	osaka := Point{34.7, 135.5}
-	atlas, err := LoadAtlas(write(t, []byte(table)), write(t, geoIP(osaka)))
+	locator, err := LoadLocator(write(t, []byte(table)), write(t, geoIP(osaka)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := New(Config{Site: "london", Domain: "Apps.example", TTL: 10 * time.Second, Atlas: atlas, Lookup: func(host string) error {
+	r := New(Config{Site: "london", Domain: "Apps.example", TTL: 10 * time.Second, Locator: locator, Lookup: func(host string) error {
 		if err, ok := map[string]error{"shop.apps.example": nil, "unsure.apps.example": errors.New("cut off")}[host]; ok {
 			return err
 		}
@@ -150,13 +150,13 @@ func TestAnswers(t *testing.T) {
 }
 
 func TestMistakesInATableAreAllReported(t *testing.T) {
-	_, err := LoadAtlas(write(t, []byte("10.0.0.0/8 a\n10.0.0.1 a\n10.9.9.9/8 b\n10.1.0.0/16\n")), "")
+	_, err := LoadLocator(write(t, []byte("10.0.0.0/8 a\n10.0.0.1 a\n10.9.9.9/8 b\n10.1.0.0/16\n")), "")
 	for _, want := range []string{"line 2", "line 3: 10.0.0.0/8 is listed twice", "line 4"} {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("no %q in %v", want, err)
 		}
 	}
-	if _, err := LoadAtlas("", write(t, []byte("10.0.0.0/8 a"))); err == nil {
+	if _, err := LoadLocator("", write(t, []byte("10.0.0.0/8 a"))); err == nil {
 		t.Error("a table was taken for a GeoIP database")
 	}
 }

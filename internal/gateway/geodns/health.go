@@ -129,7 +129,7 @@ func (v *view) server(name id.Node) (Node, error) {
 //
 // A site without IPv6 is not passed over for one far away that has it, since
 // clients fall back to IPv4. The reverse does not hold.
-func (v *view) nearest(client whereabouts, here id.Site, needIPv4 bool) (best place, err error) {
+func (v *view) nearest(client location, here id.Site, needIPv4 bool) (best place, err error) {
 	if len(v.healthy) == 0 {
 		return best, errNoHealthySite
 	}

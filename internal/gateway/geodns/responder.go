@@ -63,10 +63,10 @@ type Config struct {
 	Site   id.Site
 	Domain string
 	// TTL is how long resolvers keep an answer, and so keep using a lost site.
-	TTL   time.Duration
-	Atlas *Atlas
-	Nodes func() []Node
-	RTT   func(id.Node) time.Duration
+	TTL     time.Duration
+	Locator *Locator
+	Nodes   func() []Node
+	RTT     func(id.Node) time.Duration
 	// Lookup returns nil for a service's host, and an error other than
 	// [ErrUnknownService] if it cannot tell.
 	Lookup func(host string) error
@@ -141,7 +141,7 @@ func (r *Responder) answer(query *dns.Msg, source netip.Addr) (reply *dns.Msg, s
 	case query.Question[0].Qclass != dns.ClassINET || !dns.IsSubDomain(r.zone, query.Question[0].Name):
 		reply.Rcode = dns.RcodeRefused
 	default:
-		if site = r.fill(reply, client); site != "" && !r.config.Atlas.isEmpty() {
+		if site = r.fill(reply, client); site != "" && !r.config.Locator.isEmpty() {
 			// All of the subnet counts, or a resolver would reuse the answer next door.
 			subnet.SourceScope = subnet.SourceNetmask
 		}
@@ -185,7 +185,7 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		}
 		if err == nil && (question.Qtype == dns.TypeA || question.Qtype == dns.TypeAAAA) {
 			var nearest place
-			nearest, err = view.nearest(r.config.Atlas.locate(client), r.config.Site, question.Qtype == dns.TypeA)
+			nearest, err = view.nearest(r.config.Locator.locate(client), r.config.Site, question.Qtype == dns.TypeA)
 			site, reply.Answer = nearest.site, addresses(question.Name, question.Qtype, r.config.TTL, nearest.ips)
 		}
 	}

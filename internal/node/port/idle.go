@@ -60,7 +60,7 @@ func ShedIdle(server *http.Server, limit int) {
 	}
 
 	type connKey struct{}
-	handler, connContext, untaken := server.Handler, server.ConnContext, fair.NewLobby(min(limit/2, maxUntakenAnswers))
+	handler, connContext, untaken := server.Handler, server.ConnContext, fair.NewWaitList(min(limit/2, maxUntakenAnswers))
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if connContext != nil {
 			ctx = connContext(ctx, conn)
@@ -79,7 +79,7 @@ func ShedIdle(server *http.Server, limit int) {
 
 // finishStream sends the end of an HTTP/2 answer, unless too many later ones are waiting too.
 // Every error here means that the stream is over already.
-func finishStream(w http.ResponseWriter, r *http.Request, untaken *fair.Lobby) {
+func finishStream(w http.ResponseWriter, r *http.Request, untaken *fair.WaitList) {
 	_ = r.Body.Close() // or it would be buffered meanwhile
 	control := http.NewResponseController(w)
 	defer untaken.Enter(func() { _ = control.SetWriteDeadline(time.Unix(1, 0)) })()

@@ -68,8 +68,8 @@ const (
 	Load Kind = "load"
 	// Join starts the member's part in the group, or with Found begins the group.
 	Join Kind = "join"
-	// HandOff asks a running leader to pass the lead on, because the node is stopping.
-	HandOff Kind = "hand off"
+	// HandOverToStop asks a running leader to pass the lead on, because the node is stopping.
+	HandOverToStop Kind = "hand over to stop"
 	// Leave stops the member's part in the group. With Clean, it may keep its ID.
 	Leave Kind = "leave"
 	// EndRun forgets the run. Err is why it failed, or nil if it was stopped.
@@ -81,7 +81,7 @@ const (
 )
 
 // These actions change the copy, or the leader that runs on it. One is outstanding
-// at a time, and it may overlap with HandOff or Leave, which can wait for it.
+// at a time, and it may overlap with HandOverToStop or Leave, which can wait for it.
 const (
 	// StartLeader starts leading in Term, and StopLeader stops.
 	StartLeader Kind = "start leader"
@@ -148,8 +148,8 @@ type run struct {
 	phase runPhase
 	began time.Duration
 	// cause is why the run must end, once it must. The first one counts.
-	cause            error
-	clean, handedOff bool
+	cause             error
+	clean, handedOver bool
 
 	standing  Standing
 	removedAt time.Duration
@@ -185,9 +185,9 @@ func (m *Member) nextForRun(now time.Duration) Action {
 		found := m.Found
 		m.Found = false
 		return Action{Kind: Join, Found: found}
-	case m.phase == running && m.clean && m.leaderTerm != 0 && m.awake && !m.handedOff:
-		m.handedOff = true // nobody is waiting for the election of a service that sleeps
-		return Action{Kind: HandOff}
+	case m.phase == running && m.clean && m.leaderTerm != 0 && m.awake && !m.handedOver:
+		m.handedOver = true // nobody is waiting for the election of a service that sleeps
+		return Action{Kind: HandOverToStop}
 	case m.phase == running && m.cause != nil:
 		return Action{Kind: Leave, Clean: m.clean}
 	case m.phase == left && m.copy == absent && m.copyAction == "" && errors.Is(m.cause, errStopped):

@@ -37,7 +37,7 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 			m.failure.Store(nil)
 			effect = func(v *view) { v.run = m.loaded }
 		}
-	case lifecycle.HandOff:
+	case lifecycle.HandOverToStop:
 		m.StepDown()
 	case lifecycle.Leave:
 		v.run.leave(action.Clean)

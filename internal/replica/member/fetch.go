@@ -138,7 +138,7 @@ func (n *Node) paceFrom(source id.Node, voter bool) transfer.Pace {
 		reserveBytes = diskspace.VoterCopyReserveBytes
 	}
 	pacer := pace.New(func() time.Duration {
-		n.Peers.Heed(source)
+		n.Peers.Monitor(source)
 		return n.Peers.LatestRTT(source)
 	})
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {

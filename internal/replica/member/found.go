@@ -58,7 +58,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 	if err != nil {
 		return err
 	}
-	if err := archive.Furnish(ctx, head, archive.Furniture{
+	if err := archive.Populate(ctx, head, archive.Contents{
 		Stream: founding.State, ImageRoot: img.Root, State: m.Spec().State, Scratch: m.Spec().Scratch,
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	}); err != nil {

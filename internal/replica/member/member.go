@@ -226,7 +226,7 @@ func (m *Member) WithLead(f func(*Lead) error) error {
 func (m *Member) Use(count int64) {
 	v := m.view.Load()
 	if m.step(func() { m.life.Use(count) }); !v.awake {
-		m.heed(v)
+		m.monitorPeers(v)
 	}
 }
 
@@ -238,10 +238,10 @@ func (m *Member) Engage() (done func()) {
 
 func (m *Member) awake() bool { return m.view.Load().awake }
 
-// heed has the loss of another member's node noticed quickly.
-func (m *Member) heed(v *view) {
+// monitorPeers has the loss of another member's node noticed quickly.
+func (m *Member) monitorPeers(v *view) {
 	for _, node := range v.standing.nodes {
-		m.node.Peers.Heed(node)
+		m.node.Peers.Monitor(node)
 	}
 }
 

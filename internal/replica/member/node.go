@@ -75,11 +75,11 @@ type Node struct {
 	Limits        telemetry.Limits
 	Inquiries     *inquiry.Service
 	retained      diskspace.RetainedCopies
-	surveyor      *telemetry.Surveyor
+	topology      *telemetry.TopologyCache
 	activity      fair.Activity
 	standbyMemory standby.Memory
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
-	opens, starts, fetches *fair.Turnstile
+	opens, starts, fetches *fair.PrioritySemaphore
 }
 
 // NewNode prepares the node's directory.
@@ -97,10 +97,10 @@ func NewNode(cfg Config) (*Node, error) {
 	n := &Node{
 		Config: cfg, Logs: Logs{disk: cfg.Disk, dir: filepath.Join(cfg.Dir, "log")},
 		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")},
-		opens:    fair.NewTurnstile(max(4, cpus)), starts: fair.NewTurnstile(max(2, cpus)), fetches: fair.NewTurnstile(maxFetches),
+		opens:    fair.NewPrioritySemaphore(max(4, cpus)), starts: fair.NewPrioritySemaphore(max(2, cpus)), fetches: fair.NewPrioritySemaphore(maxFetches),
 	}
 	n.standbyMemory.MachineBytes = container.MachineBytes()
-	n.surveyor = telemetry.NewSurveyor(telemetry.SurveyorConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes, Limits: &n.Limits})
+	n.topology = telemetry.NewTopologyCache(telemetry.TopologyCacheConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes, Limits: &n.Limits})
 	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
 	return n, n.Disk.MkdirAll(n.ServicesDir())
 }

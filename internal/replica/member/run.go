@@ -53,8 +53,8 @@ type run struct {
 	term      id.Term
 	downSince map[id.Node]time.Time
 	// Only Tick uses these.
-	retainedBytes int64
-	frugal        bool
+	retainedBytes  int64
+	keepsLittleLog bool
 }
 
 // offer is a handover's transferee, and the term in which it is to lead.
@@ -248,8 +248,8 @@ func (m *Member) Tick(freeBytes int64) {
 	if r == nil {
 		return
 	}
-	if r.frugal = !v.awake && (r.frugal || fellAsleep && r.allUp()); v.awake {
-		m.heed(v)
+	if r.keepsLittleLog = !v.awake && (r.keepsLittleLog || fellAsleep && r.allUp()); v.awake {
+		m.monitorPeers(v)
 	}
 	if v.lead != nil {
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)

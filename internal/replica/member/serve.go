@@ -45,7 +45,7 @@ func (m *Member) usage() overload.Usage {
 func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	m.flood.Work()
 	if v := m.view.Load(); !v.awake {
-		m.heed(v)
+		m.monitorPeers(v)
 	}
 	m.hold(lifecycle.Request)
 	defer m.release(lifecycle.Request)

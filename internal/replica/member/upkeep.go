@@ -19,9 +19,9 @@ import (
 const (
 	// A sleeping member keeps this much of its app's output.
 	sleepingOutputBytes = 8 << 10
-	// frugalLogBytes is the log kept by a member that fell asleep with no other away.
+	// sleepingLogBytes is the log kept by a member that fell asleep with no other away.
 	// Each entry takes memory, and no member has any to catch up on.
-	frugalLogBytes = 256 << 10
+	sleepingLogBytes = 256 << 10
 	// The log to keep is changed only by more than one part in retainSteps.
 	retainSteps = 64
 	// diskFullInterval spaces out the wake-ups of a reconciler whose disk is full.
@@ -53,8 +53,8 @@ func (r *run) roomForWrite(req *exchange.Request, stateBytes int64) error {
 // want of space ends its run, so that the group knows and can replace it.
 func (r *run) fitLogTo(freeBytes int64) {
 	wanted := r.space.RetainBytes(freeBytes)
-	if r.frugal {
-		wanted = min(wanted, frugalLogBytes)
+	if r.keepsLittleLog {
+		wanted = min(wanted, sleepingLogBytes)
 	}
 	if max(wanted-r.retainedBytes, r.retainedBytes-wanted) > wanted/retainSteps {
 		r.retainedBytes = wanted

@@ -142,8 +142,8 @@ func Start(cfg Config) (*Primary, error) {
 	}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}
-	p.tick = alarm{at: pipeline.Never, ring: p.ringTick}
-	p.task = alarm{at: pipeline.Never, ring: p.ringTask}
+	p.tick = alarm{at: pipeline.Never, fire: p.tickTimerFired}
+	p.task = alarm{at: pipeline.Never, fire: p.taskTimerFired}
 	sealed := make(chan sealedCut, pipeline.MaxUnshipped)
 	p.goroutines.Go(func() { p.app.run(p.ctx) })
 	p.goroutines.Go(func() { defer close(sealed); p.fail(p.cutLoop(sealed)) })

@@ -54,10 +54,10 @@ func (p *Primary) await(ctx context.Context, ready func() bool) error {
 	return p.Err()
 }
 
-// alarm is a timer that is only ever brought forward. Ringing too early costs one look at the pipeline.
+// alarm is a timer that is only ever brought forward. Firing too early costs one look at the pipeline.
 type alarm struct {
 	at    time.Duration
-	ring  func()
+	fire  func()
 	timer *time.Timer
 }
 
@@ -66,20 +66,20 @@ func (a *alarm) setBy(now, at time.Duration) {
 		return
 	}
 	if a.at = at; a.timer == nil {
-		a.timer = time.AfterFunc(at-now, a.ring)
+		a.timer = time.AfterFunc(at-now, a.fire)
 	} else {
 		a.timer.Reset(at - now)
 	}
 }
 
-func (p *Primary) ringTick() {
+func (p *Primary) tickTimerFired() {
 	p.update(func(now time.Duration) {
 		p.tick.at = pipeline.Never
 		p.pipeline.Tick(now)
 	})
 }
 
-func (p *Primary) ringTask() { p.update(func(time.Duration) { p.task.at = pipeline.Never }) }
+func (p *Primary) taskTimerFired() { p.update(func(time.Duration) { p.task.at = pipeline.Never }) }
 
 func (p *Primary) wakeCutLoop() { notify.Wake(p.taskDue) }
 

@@ -25,10 +25,10 @@ const (
 	ScrubRest         = 15 * time.Second
 )
 
-func (s *Store) maintain(equipped id.Release) {
+func (s *Store) maintain(prepared id.Release) {
 	for _, work := range []func() error{
 		s.keepCheckpointing, s.keepScrubbing, s.buildIndex, s.watchVolume,
-		func() error { return s.keepReaderEquipped(equipped) },
+		func() error { return s.keepReaderPrepared(prepared) },
 	} {
 		s.goroutines.Go(func() {
 			if err := work(); err != nil && s.ctx.Err() == nil {

@@ -59,9 +59,9 @@ func (s *Store) loadReleases() error {
 	return nil
 }
 
-// equipReader gives the reader the current release's image and secrets, unless that
+// prepareReader gives the reader the current release's image and secrets, unless that
 // release is superseded while they are fetched. It returns which release that was.
-func (s *Store) equipReader(ctx context.Context) (id.Release, error) {
+func (s *Store) prepareReader(ctx context.Context) (id.Release, error) {
 	launcher, err := s.cfg.Sandbox.Launcher(ctx, s.Releases().Current, sandbox.Reader)
 	if err != nil {
 		return 0, err
@@ -75,11 +75,11 @@ func (s *Store) equipReader(ctx context.Context) (id.Release, error) {
 	return launcher.Release, err
 }
 
-// keepReaderEquipped fetches each new release's image without holding up the log. Until it has, reads go elsewhere.
-func (s *Store) keepReaderEquipped(equipped id.Release) error {
-	for s.ctx.Err() == nil && s.released.Until(s.ctx, func() bool { return s.Releases().Current.Number != equipped }) == nil {
+// keepReaderPrepared fetches each new release's image without holding up the log. Until it has, reads go elsewhere.
+func (s *Store) keepReaderPrepared(prepared id.Release) error {
+	for s.ctx.Err() == nil && s.released.Until(s.ctx, func() bool { return s.Releases().Current.Number != prepared }) == nil {
 		var err error
-		if equipped, err = s.equipReader(s.ctx); err != nil && s.ctx.Err() == nil {
+		if prepared, err = s.prepareReader(s.ctx); err != nil && s.ctx.Err() == nil {
 			s.cfg.Sandbox.Logger.Warn("this copy cannot run the current release yet", "error", err)
 			notify.Sleep(s.ctx, imageRetryDelay)
 		}

@@ -111,13 +111,13 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 		return nil, errors.Join(err, s.Close(false))
 	}
 	// The image of a release that the copy is about to leave behind may be gone for good.
-	var equipped id.Release
+	var prepared id.Release
 	if cfg.PublishedRelease <= s.Releases().Current.Number {
-		if equipped, err = s.equipReader(ctx); err != nil {
+		if prepared, err = s.prepareReader(ctx); err != nil {
 			return nil, errors.Join(err, s.Close(false))
 		}
 	}
-	s.maintain(equipped)
+	s.maintain(prepared)
 	return s, nil
 }
 

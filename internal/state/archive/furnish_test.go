@@ -41,19 +41,19 @@ func TestANewStateBeginsAsTheImageHasIt(t *testing.T) {
 	check(os.WriteFile(filepath.Join(from, "mine"), nil, 0o600), PackDir(t.Context(), from, &imported))
 
 	for name, c := range map[string]struct {
-		furniture Furniture
+		furniture Contents
 		names     []string
 		uid       uint32
 	}{
-		"a directory":           {Furniture{State: "/var/wiki"}, []string{"cache", "start"}, 33},
-		"a link to it":          {Furniture{State: "/link"}, []string{"cache", "start"}, 33},
-		"nothing":               {Furniture{State: "/data"}, []string{"cache"}, 1000},
-		"a link out of it":      {Furniture{State: "/escape"}, []string{"cache"}, 1000},
-		"an import comes first": {Furniture{State: "/var/wiki", Stream: &imported}, []string{"cache", "mine"}, 1000},
+		"a directory":           {Contents{State: "/var/wiki"}, []string{"cache", "start"}, 33},
+		"a link to it":          {Contents{State: "/link"}, []string{"cache", "start"}, 33},
+		"nothing":               {Contents{State: "/data"}, []string{"cache"}, 1000},
+		"a link out of it":      {Contents{State: "/escape"}, []string{"cache"}, 1000},
+		"an import comes first": {Contents{State: "/var/wiki", Stream: &imported}, []string{"cache", "mine"}, 1000},
 	} {
 		view, f := newView(volume.Options{}), c.furniture
 		f.ImageRoot, f.Scratch, f.UID, f.GID = sampleImage(t), []string{"cache"}, 1000, 1000
-		check(Furnish(t.Context(), view, f))
+		check(Populate(t.Context(), view, f))
 		if names := namesIn(view, volume.RootInode); !slices.Equal(names, c.names) {
 			t.Errorf("%s: the state holds %q", name, names)
 		}
@@ -67,7 +67,7 @@ func TestANewStateBeginsAsTheImageHasIt(t *testing.T) {
 }
 
 func TestAFileCannotBeTheState(t *testing.T) {
-	err := Furnish(t.Context(), newView(volume.Options{}), Furniture{ImageRoot: sampleImage(t), State: "/var/wiki/start"})
+	err := Populate(t.Context(), newView(volume.Options{}), Contents{ImageRoot: sampleImage(t), State: "/var/wiki/start"})
 	if !errors.Is(err, syscall.ENOTDIR) {
 		t.Errorf("got %v", err)
 	}

@@ -252,7 +252,7 @@ func (s *shard) vacate(hole int) {
 }
 
 // roomPercent returns how many slots an anchor's shard gets for 100 entries when it
-// is resized. Shards fill at one pace, so with one figure for all they would all
+// is resized. Shards fill at one rate, so with one figure for all they would all
 // grow at the same moment, and the index by a third.
 func roomPercent(a anchor) int { return 142 + int(a.key>>tagBits%32) }
 

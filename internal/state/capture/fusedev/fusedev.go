@@ -30,9 +30,9 @@ const MaxDataBytes = 128 << 10
 
 // Device is one connection to the kernel. It is safe for concurrent use.
 type Device struct {
-	file *os.File
-	raw  syscall.RawConn
-	bell *bell
+	file   *os.File
+	raw    syscall.RawConn
+	poller *poller
 	// opening is shared by each open, from before it is judged until it is answered or has a goroutine.
 	opening  sync.RWMutex
 	requests opCounts
@@ -50,12 +50,12 @@ func Mount(dir, options string, flags uintptr) (*Device, error) {
 	if err := unix.Mount("driftwell", dir, "fuse.driftwell", flags, options); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	bell, err := newBell(fd)
+	poller, err := newPoller(fd)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd), unix.Unmount(dir, unix.MNT_DETACH))
 	}
 	// A file that blocks when it is made stays out of the runtime's poller.
-	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), bell: bell}
+	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), poller: poller}
 	d.raw, _ = d.file.SyscallConn() // fails only for a nil file
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, errors.Join(err, d.Close(), unix.Unmount(dir, unix.MNT_DETACH))
@@ -138,4 +138,4 @@ func (d *Device) poll(events int16, wait time.Duration) (happened int16) {
 }
 
 // Close lets go of the connection, which aborts the mount if nothing else has.
-func (d *Device) Close() error { return errors.Join(d.bell.close(), d.file.Close()) }
+func (d *Device) Close() error { return errors.Join(d.poller.close(), d.file.Close()) }

@@ -59,24 +59,24 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	s := &server{Device: d, fs: fs, protocol: fuse.NewProtocolServer(fs, &options)}
 	defer s.goroutines.Wait()
 	defer fs.OnUnmount()
-	d.bell.attend(s.attend)
+	d.poller.run(s.serveReady)
 }
 
-// attend is converse, repeated without returning to the runtime's poller for as long as a streak lasts.
-func (s *server) attend() (connected bool) {
-	if connected = s.converse(); !connected || !s.streak.running() {
+// serveReady is takeRequests, repeated without returning to the runtime's poller for as long as a streak lasts.
+func (s *server) serveReady() (connected bool) {
+	if connected = s.takeRequests(); !connected || !s.streak.running() {
 		return connected
 	}
 	defer shortenSlice()()
 	for connected && s.streak.running() {
 		s.poll(unix.POLLIN, maxStreakGap)
-		connected = s.converse()
+		connected = s.takeRequests()
 	}
 	return connected
 }
 
-// converse takes requests while there are or may soon be any. It returns false once there never will be.
-func (s *server) converse() (connected bool) {
+// takeRequests takes requests while there are or may soon be any. It returns false once there never will be.
+func (s *server) takeRequests() (connected bool) {
 	connected = s.drain()
 	if connected && s.busyPoll.begin() {
 		defer s.busyPoll.end()

@@ -1,4 +1,4 @@
-package trial
+package appcheck
 
 import (
 	"cmp"
@@ -84,7 +84,7 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 		return err
 	}
 	img := s.cfg.Image
-	return archive.Furnish(ctx, s.head, archive.Furniture{
+	return archive.Populate(ctx, s.head, archive.Contents{
 		Stream: s.cfg.State, ImageRoot: img.Root, State: s.cfg.Spec.State, Scratch: s.cfg.Spec.Scratch,
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	})

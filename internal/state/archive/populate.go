@@ -15,8 +15,8 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// Furniture says what a new state begins with.
-type Furniture struct {
+// Contents says what a new state begins with.
+type Contents struct {
 	// Stream, if set, holds the files. Otherwise they are those that the image has
 	// at its state directory, as with a new Docker volume: packages install there
 	// what their programs cannot start without.
@@ -28,9 +28,9 @@ type Furniture struct {
 	Now      int64 // in Unix nanoseconds
 }
 
-// Furnish fills a new state, gives its root to the app's user unless it has
+// Populate fills a new state, gives its root to the app's user unless it has
 // another owner, and makes the mount points of the scratch directories.
-func Furnish(ctx context.Context, head *volume.View, f Furniture) error {
+func Populate(ctx context.Context, head *volume.View, f Contents) error {
 	options := Options{Skip: f.Scratch, Now: f.Now}
 	if f.Stream != nil {
 		if err := Import(ctx, head, f.Stream, options); err != nil {
@@ -39,10 +39,10 @@ func Furnish(ctx context.Context, head *volume.View, f Furniture) error {
 	} else if err := importImage(ctx, head, f, options); err != nil {
 		return fmt.Errorf("copy the image's %s: %w", f.State, err)
 	}
-	return handOver(head, f.Scratch, f.UID, f.GID, f.Now)
+	return assignOwner(head, f.Scratch, f.UID, f.GID, f.Now)
 }
 
-func importImage(ctx context.Context, head *volume.View, f Furniture, options Options) error {
+func importImage(ctx context.Context, head *volume.View, f Contents, options Options) error {
 	dir, err := securejoin.SecureJoin(f.ImageRoot, f.State)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func importImage(ctx context.Context, head *volume.View, f Furniture, options Op
 	return Import(ctx, head, stream, options)
 }
 
-func handOver(head *volume.View, scratch []string, uid, gid uint32, now int64) error {
+func assignOwner(head *volume.View, scratch []string, uid, gid uint32, now int64) error {
 	root, err := head.GetAttr(volume.RootInode)
 	if err != nil {
 		return err

@@ -7,16 +7,16 @@ import (
 	"sync"
 )
 
-// Turnstile lets a few through at a time, the busiest first. Each turn looks at all
+// PrioritySemaphore lets a few through at a time, the busiest first. Each turn looks at all
 // who wait, so it is for slow work, of which a service has a piece or two at once.
-type Turnstile struct {
+type PrioritySemaphore struct {
 	mu      sync.Mutex
 	free    int
 	waiting []*waiter
 }
 
-// NewTurnstile returns one with so many places.
-func NewTurnstile(places int) *Turnstile { return &Turnstile{free: places} }
+// NewPrioritySemaphore returns one with so many places.
+func NewPrioritySemaphore(places int) *PrioritySemaphore { return &PrioritySemaphore{free: places} }
 
 type waiter struct {
 	// busyness is asked at each turn, since a request may have come meanwhile.
@@ -25,7 +25,7 @@ type waiter struct {
 }
 
 // Enter returns at the caller's turn, or when ctx ends. Either way leave must be called.
-func (t *Turnstile) Enter(ctx context.Context, busyness func() int64) (leave func()) {
+func (t *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (leave func()) {
 	w := &waiter{busyness, make(chan struct{})}
 	t.mu.Lock()
 	t.waiting = append(t.waiting, w)
@@ -48,7 +48,7 @@ func (t *Turnstile) Enter(ctx context.Context, busyness func() int64) (leave fun
 	}
 }
 
-func (t *Turnstile) admit() {
+func (t *PrioritySemaphore) admit() {
 	for ; t.free > 0 && len(t.waiting) > 0; t.free-- {
 		first := slices.MaxFunc(t.waiting, func(a, b *waiter) int { return cmp.Compare(a.busyness(), b.busyness()) })
 		t.remove(first)
@@ -56,7 +56,7 @@ func (t *Turnstile) admit() {
 	}
 }
 
-func (t *Turnstile) remove(w *waiter) {
+func (t *PrioritySemaphore) remove(w *waiter) {
 	i := slices.Index(t.waiting, w)
 	t.waiting = slices.Delete(t.waiting, i, i+1)
 }

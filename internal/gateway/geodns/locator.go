@@ -31,25 +31,25 @@ func (p Point) distance(q Point) float64 {
 	return 1 - sinP*sinQ - cosP*cosQ*math.Cos((p.Lon-q.Lon)*radians)
 }
 
-// whereabouts is what is known of a client: the sites for it, best first, or else a point.
-type whereabouts struct {
+// location is what is known of a client: the sites for it, best first, or else a point.
+type location struct {
 	sites []id.Site
 	point Point
 }
 
-// Atlas says where addresses are. The zero Atlas knows of none.
-type Atlas struct {
+// Locator says where addresses are. The zero Locator knows of none.
+type Locator struct {
 	networks map[netip.Prefix][]id.Site
 	// lengths are those of the networks' prefixes, longest first.
 	lengths []int
 	geoIP   *maxminddb.Reader
 }
 
-// LoadAtlas reads a table of networks, a GeoIP database in MaxMind's format, both
+// LoadLocator reads a table of networks, a GeoIP database in MaxMind's format, both
 // or neither. The table has a network and then one or more sites on each line,
 // and comes first. Neither file is needed afterwards.
-func LoadAtlas(tablePath, geoIPPath string) (*Atlas, error) {
-	a := new(Atlas)
+func LoadLocator(tablePath, geoIPPath string) (*Locator, error) {
+	a := new(Locator)
 	for _, file := range []struct {
 		path  string
 		parse func([]byte) error
@@ -68,12 +68,12 @@ func LoadAtlas(tablePath, geoIPPath string) (*Atlas, error) {
 	return a, nil
 }
 
-func (a *Atlas) parseGeoIP(data []byte) (err error) {
+func (a *Locator) parseGeoIP(data []byte) (err error) {
 	a.geoIP, err = maxminddb.OpenBytes(data)
 	return err
 }
 
-func (a *Atlas) parseTable(data []byte) error {
+func (a *Locator) parseTable(data []byte) error {
 	a.networks = map[netip.Prefix][]id.Site{}
 	var mistakes []error
 	for i, line := range strings.Split(string(data), "\n") {
@@ -100,16 +100,16 @@ func (a *Atlas) parseTable(data []byte) error {
 	return errors.Join(mistakes...)
 }
 
-func (a *Atlas) isEmpty() bool { return len(a.networks) == 0 && a.geoIP == nil }
+func (a *Locator) isEmpty() bool { return len(a.networks) == 0 && a.geoIP == nil }
 
-func (a *Atlas) locate(client netip.Addr) (found whereabouts) {
+func (a *Locator) locate(client netip.Addr) (found location) {
 	for _, bits := range a.lengths {
 		if network, err := client.Prefix(bits); err == nil && a.networks[network] != nil {
-			return whereabouts{sites: a.networks[network]}
+			return location{sites: a.networks[network]}
 		}
 	}
 	if a.geoIP != nil && a.geoIP.Lookup(client).DecodePath(&found.point, "location") != nil {
-		return whereabouts{}
+		return location{}
 	}
 	return found
 }

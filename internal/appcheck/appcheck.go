@@ -1,4 +1,4 @@
-// Package trial tries an app on one machine, and says whether it is safe to
+// Package appcheck tries an app on one machine, and says whether it is safe to
 // replicate, and which kind of reader it can have.
 //
 // The app runs as it would on a primary: in a container, on a captured volume.
@@ -11,7 +11,7 @@
 // untested, never as passed.
 //
 // [Run] leaves no goroutine, container or mount behind.
-package trial
+package appcheck
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package trial_test
+package appcheck_test
 
 import (
 	"cmp"
@@ -8,12 +8,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/appcheck"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/trial"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/images"
 )
@@ -24,7 +24,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var notesApp = images.App{Name: "notes", Package: "./internal/trial/testdata/notes"}
+var notesApp = images.App{Name: "notes", Package: "./internal/appcheck/testdata/notes"}
 
 // trialsAtOnce keeps the machine from running out of mounts and patience.
 var trialsAtOnce = make(chan struct{}, 6)
@@ -32,7 +32,7 @@ var trialsAtOnce = make(chan struct{}, 6)
 var binaries sync.Map
 
 // try derives the samples if there are none.
-func try(t *testing.T, a images.App, argument, health string, samples []trial.Sample, env ...string) (*trial.Report, error) {
+func try(t *testing.T, a images.App, argument, health string, samples []appcheck.Sample, env ...string) (*appcheck.Report, error) {
 	t.Parallel()
 	trialsAtOnce <- struct{}{}
 	defer func() { <-trialsAtOnce }()
@@ -45,22 +45,22 @@ func try(t *testing.T, a images.App, argument, health string, samples []trial.Sa
 	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, "/data", health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
 	if samples == nil {
-		samples = trial.Derive(s)
+		samples = appcheck.Derive(s)
 	}
-	return trial.Run(t.Context(), trial.Config{
+	return appcheck.Run(t.Context(), appcheck.Config{
 		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}, Env: env}, Samples: samples, Dir: t.TempDir(),
 	})
 }
 
 const (
-	inside, first, recovers, pure = trial.StateInside, trial.WritesFirst, trial.Recovers, trial.PureReads
-	snapshot, live                = trial.SnapshotReaders, trial.LiveReaders
+	inside, first, recovers, pure = appcheck.StateInside, appcheck.WritesFirst, appcheck.Recovers, appcheck.PureReads
+	snapshot, live                = appcheck.SnapshotReaders, appcheck.LiveReaders
 )
 
 // findings gives "outcome: some words of the detail" for each question that is not to pass.
-type findings map[trial.Question]string
+type findings map[appcheck.Question]string
 
-func (want findings) check(t *testing.T, report *trial.Report) {
+func (want findings) check(t *testing.T, report *appcheck.Report) {
 	t.Helper()
 	for _, f := range report.Findings {
 		outcome, words, _ := strings.Cut(cmp.Or(want[f.Question], "passed"), ": ")
@@ -81,7 +81,7 @@ func (want findings) check(t *testing.T, report *trial.Report) {
 
 func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 	t.Parallel()
-	samples := []trial.Sample{{Request: "POST /notes", Body: "note {n}"}, {Request: "GET /notes"}}
+	samples := []appcheck.Sample{{Request: "POST /notes", Body: "note {n}"}, {Request: "GET /notes"}}
 	for flaw, want := range map[string]findings{
 		"none":                 {},
 		"noisy":                {},
@@ -109,7 +109,7 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 func TestRecoveryThatShowsRulesOutReadersAndNothingElse(t *testing.T) {
 	t.Parallel()
 	for _, length := range []string{"500ms", "1h"} {
-		samples := []trial.Sample{{Request: "POST /job?for=" + length}, {Request: "GET /job"}, {Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
+		samples := []appcheck.Sample{{Request: "POST /job?for=" + length}, {Request: "GET /job"}, {Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
 		for flaw, want := range map[string]findings{
 			"resumes-jobs": {},
 			"fails-jobs":   {inside: "warning: recovery", snapshot: "failed: `failed` from a second instance", live: "failed"},
@@ -123,7 +123,7 @@ func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
 	t.Parallel()
 	lost := findings{inside: "warning: logs users out", first: "untested", recovers: "untested", snapshot: "failed: sessions outside", live: "failed"}
 	for by, headers := range map[string]map[string]string{"cookie": nil, "token": {"Authorization": "Bearer {token}"}} {
-		samples := []trial.Sample{
+		samples := []appcheck.Sample{
 			{Request: "POST /login?by=" + by}, {Request: "POST /notes", Headers: headers, Body: "{n}"}, {Request: "GET /notes", Headers: headers},
 		}
 		for place, want := range map[string]findings{"memory": lost, "tmp": lost, "data": {}} {
@@ -134,7 +134,7 @@ func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
 
 func TestABackgroundWriterThroughMmapRulesOutReaders(t *testing.T) {
 	t.Parallel()
-	samples := []trial.Sample{{Request: "POST /stalls/1/bookings", Body: `{"customer": "Ada"}`}, {Request: "GET /stalls/1"}}
+	samples := []appcheck.Sample{{Request: "POST /stalls/1/bookings", Body: `{"customer": "Ada"}`}, {Request: "GET /stalls/1"}}
 	want := findings{pure: "warning: mmap", snapshot: `failed: stored through mmap into "ticks"`, live: "failed"}
 	for _, period := range []string{"5ms", "2s"} {
 		t.Run(period, func(t *testing.T) {
@@ -145,7 +145,7 @@ func TestABackgroundWriterThroughMmapRulesOutReaders(t *testing.T) {
 
 func TestStoresAreToldApart(t *testing.T) {
 	t.Parallel()
-	samples := testkit.Must(trial.ParseSamples(testkit.Must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
+	samples := testkit.Must(appcheck.ParseSamples(testkit.Must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
 	t.Run("quaystall", func(t *testing.T) {
 		findings{}.check(t, testkit.Must(try(t, images.Quaystall, "serve", "/healthz", samples)))
 	})
@@ -153,8 +153,8 @@ func TestStoresAreToldApart(t *testing.T) {
 		"journal": {},
 		"mmap":    {},
 		"renames": {},
-		"cached":  {trial.LiveReaders: "failed: remembers what it has read"},
-		"bolt":    {trial.LiveReaders: "failed: keeps a write lock"},
+		"cached":  {appcheck.LiveReaders: "failed: remembers what it has read"},
+		"bolt":    {appcheck.LiveReaders: "failed: keeps a write lock"},
 	} {
 		t.Run(store, func(t *testing.T) { want.check(t, testkit.Must(try(t, images.Hostile, store, "/healthz", samples))) })
 	}
@@ -171,7 +171,7 @@ func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
 		{images.Hostile, "bolt", "/healthz", "untested", "failed: keeps a write lock"},
 		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
 	} {
-		want := findings{trial.StateInside: test.inside, trial.WritesFirst: "untested", trial.Recovers: "untested", snapshot: "untested", trial.LiveReaders: test.live}
+		want := findings{appcheck.StateInside: test.inside, appcheck.WritesFirst: "untested", appcheck.Recovers: "untested", snapshot: "untested", appcheck.LiveReaders: test.live}
 		t.Run(test.argument, func(t *testing.T) { want.check(t, testkit.Must(try(t, test.app, test.argument, test.health, nil))) })
 	}
 }
@@ -183,7 +183,7 @@ func TestAnAppThatNeverStartsGetsNoReport(t *testing.T) {
 }
 
 func TestSamplesAreDerivedFromPatterns(t *testing.T) {
-	got := trial.Derive(spec.Spec{
+	got := appcheck.Derive(spec.Spec{
 		Reads: []spec.Read{{Match: "GET shop.example/items/{id}/{$}"}, {Match: "/files/{path...}"}}, Writes: []string{"/buy"},
 	})
 	if len(got) != 3 || got[0].Request != "GET /items/1/" || got[0].Headers["Host"] != "shop.example" ||
@@ -197,7 +197,7 @@ func FuzzParseSamples(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		samples, err := trial.ParseSamples(text)
+		samples, err := appcheck.ParseSamples(text)
 		if (err == nil) == (len(samples) == 0) {
 			t.Errorf("got %+v, %v", samples, err)
 		}

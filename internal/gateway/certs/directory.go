@@ -13,14 +13,14 @@ import (
 	"time"
 )
 
-// shelf is the operator's certificates. Only one goroutine at a time reloads it.
-type shelf struct {
-	dir   string
-	stock atomic.Pointer[stock]
+// directory is the operator's certificates. Only one goroutine at a time reloads it.
+type directory struct {
+	dir    string
+	latest atomic.Pointer[certSet]
 }
 
-// stock is never changed once it is on the shelf.
-type stock struct {
+// certSet is never changed once it is in use.
+type certSet struct {
 	byFile map[string]pair
 	// byHost has the one that lasts longest for each name or wildcard, and for ""
 	// any one: a load balancer's health check often names no host.
@@ -34,12 +34,12 @@ type pair struct {
 }
 
 // reload reports each broken pair once.
-func (s *shelf) reload() error {
+func (s *directory) reload() error {
 	entries, err := os.ReadDir(s.dir)
 	if err != nil {
 		return err
 	}
-	next := &stock{byFile: map[string]pair{}, byHost: map[string]*tls.Certificate{}}
+	next := &certSet{byFile: map[string]pair{}, byHost: map[string]*tls.Certificate{}}
 	var failures []error
 	for _, entry := range entries {
 		if name, ok := strings.CutSuffix(entry.Name(), ".crt"); ok {
@@ -50,7 +50,7 @@ func (s *shelf) reload() error {
 			next.add(entry.Name(), p)
 		}
 	}
-	s.stock.Store(next)
+	s.latest.Store(next)
 	return errors.Join(failures...)
 }
 
@@ -71,7 +71,7 @@ func (p *pair) read(base string) error {
 	return err
 }
 
-func (s *stock) add(file string, p pair) {
+func (s *certSet) add(file string, p pair) {
 	if s.byFile[file] = p; p.cert == nil {
 		return
 	}
@@ -83,15 +83,15 @@ func (s *stock) add(file string, p pair) {
 	}
 }
 
-func (s *shelf) current() *stock {
-	if current := s.stock.Load(); current != nil {
+func (s *directory) current() *certSet {
+	if current := s.latest.Load(); current != nil {
 		return current
 	}
-	return new(stock)
+	return new(certSet)
 }
 
 // find returns nil if no certificate covers host.
-func (s *shelf) find(host string) *tls.Certificate {
+func (s *directory) find(host string) *tls.Certificate {
 	byHost := s.current().byHost
 	if exact := byHost[host]; exact != nil {
 		return exact
@@ -100,7 +100,7 @@ func (s *shelf) find(host string) *tls.Certificate {
 	return byHost["*."+parent]
 }
 
-func (s *shelf) expiries() map[string]time.Time {
+func (s *directory) expiries() map[string]time.Time {
 	expiries := map[string]time.Time{}
 	for file, p := range s.current().byFile {
 		if p.cert != nil {
