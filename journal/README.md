@@ -37,6 +37,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Placement](placement.md) | When is a move or a copy worth its price? |
 | [A member's life](lifecycle.md) | Who decides when a member joins, leads, sleeps and stops, and how is that tested? |
 | [The handover](handover.md) | How short can the pause be? |
+| [A warm standby](standby.md) | How does a new primary start with a warm cache? |
 | [Repair](repair.md) | How does a group get back to full strength? |
 
 | Running it | |

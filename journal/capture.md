@@ -111,8 +111,41 @@ on a quiet machine (the same benchmark with 4,000 files, under `taskset`, beside
 
 Real-time scheduling was not chosen because a tenant could then take a core from its neighbours. The short slice gives no larger share.
 
-**What is left.** Opens could be left to the kernel altogether, but only for a whole mount, and a cut needs them: they say which files can have dirty
-pages. `syncfs` is no substitute, because it does not wait on FUSE. A reader needs them too, to find its app's stores through mmap, and `flock` needs the release.
+That seed failed again on an idle machine, because its nodes are built with the race detector. There `sync.Pool` drops a quarter of what it is given, so every few
+requests allocated 132 KiB. Three more changes followed: buffers come from a `reuse.Stack`, the server polls for the next open, and once an app has opened 256 small
+files, a primary's mount prefetches all the rest in the background. The seed then passed four times in four. Microseconds for each file on a primary's mount,
+two or three runs each on a busy machine, with an app that is built normally:
+
+| | Cold | Warm | Cold, race detector | Warm, race detector |
+|---|---|---|---|---|
+| before those three | 103–120 | 84–87 | 267–306 | 157–197 |
+| **now** | 66–86 | 58–75 | 143–145 | 106–111 |
+| no opens sent at all (a trial, unsafe) | 31–35 | 21–22 | | |
+| a plain directory | | 12–14 | | |
+
+**Why opens are still sent.** The kernel can be told to stop, but only for a whole mount and for good, and it then sends no releases either. A cut needs both, to
+know which files can have dirty pages. So does a reader, to find its app's stores through mmap, and `flock` needs the release. Other ways to learn of dirty files were
+weighed and not built:
+
+| | |
+|---|---|
+| `syncfs` | It starts FUSE's writeback and does not wait for it. Waiting for the mount to be idle misses writes that the kernel holds back during a truncation or an fsync. |
+| The tracepoint for dirtied inodes | Exact, as long as no record is dropped in silence. But any BPF program on the same tracepoint can drop them, as can a processor that comes online. A lost write would then hang on a stranger's monitoring. |
+| fanotify | It does not say that an open is for writing, and merges events, so opens and closes cannot be counted. Asking by taking a lease can make the app's own open fail. |
+
+## Round trips for a rollback journal
+
+Requests for each booking of an app that opens SQLite anew each time, from `driftwell_mount_requests_total` at 150 bookings a second. Releases and forgets are not waited for.
+
+| | | Why |
+|---|---|---|
+| write | 4 | Each close writes the file out. |
+| setattr | 4 | The times of both files at their close, the journal's at its unlink, and presumably SQLite's `fchown`. |
+| getattr | 4 | The kernel forgets a directory's attributes when a name in it changes, and a file's at each close. |
+| open, create, lookup, unlink | 2, 1, 1, 1 | One open is mostly the flusher's. An unlinked name is not remembered as absent. |
+
+The reasons are from reading the kernel, and were not traced. Two flushes have gone. The rest is the kernel's own policy under the writeback cache, which no answer of the
+server's changes. Without `default_permissions` the directory's getattrs would go, but the server would have to check permissions itself, and the mount could not be ID-mapped.
 
 ## Errors
 

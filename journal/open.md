@@ -47,6 +47,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Failovers and moves
 
+- **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches all of an imported state, so with no readers its successor is
+  warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for an app with `scratch`.
+  Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
 - A handover drops its swap of voters if the floor has just risen past what the incoming voter has acknowledged, so the new primary's first commits
   wait for distant voters. `TestAHandoverCarriesTheQuorumAcrossInOneTrip` misses its count of trips at about one seed in 150. To try: hold the floor back during a move.
 
@@ -55,9 +58,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
 
-- **A small file costs some 90 µs to read, even when warm,** which is about ten times as much as on a plain directory, against a target of three. All of it is
-  the one round trip for the open ([why it is still made](capture.md#round-trips-for-a-small-file)). To try: leave opens to the kernel, and learn of
-  dirty files from the `writeback` tracepoints.
+- **A warm small file takes about five times as long to read as on a plain directory,** against a target of three. All of it is the one round trip for the open
+  ([why it is still made](capture.md#round-trips-for-a-small-file)). Under the race detector 20,000 files take 2 to 3 s, so the soak's audit has a margin of only about two.
+  Listing a directory still takes three round trips, since the kernel may not cache listings whose offsets shift.
+- **An app that opens SQLite for each request, with a rollback journal,** makes [17 round trips for each write](capture.md#round-trips-for-a-rollback-journal), and
+  misses its target of 0.6 of the bare rate by far. To try: FUSE over io_uring, where the kernel allows it.
 
 ## Placement and the main job
 

@@ -87,7 +87,9 @@ At 856fc17, **two of 40 rounds failed** (seeds 84588044 and 2386459530), four at
 the `renames` app's `GET /audit`, which reads every one of its files on a cold mount, got 503 after the spec's 5 s. One had a live reader and
 one a snapshot. It is the failure of seed 645102516 again, so [that fix](bugs.md) made a first read of a small file cheaper and not cheap enough. The
 other 38 rounds passed, with 1,010 faults, and so had three sets of 40 or more rounds at the commits just before. The test is unchanged.
-Such a read has since gone [from four round trips to one](capture.md#round-trips-for-a-small-file).
+
+Such a read has since gone [from four round trips to one](capture.md#round-trips-for-a-small-file). With that alone 47 rounds of 48 passed, and seed 2386459530, whose nodes
+run under the race detector, still failed. With the rest of what that page describes, it passed four times in four, beside 12 other rounds.
 
 ## Separate machines
 

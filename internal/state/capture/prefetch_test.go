@@ -115,9 +115,14 @@ func TestASmallFileIsNotPrefetchedOverWhatTheAppWrote(t *testing.T) {
 	}
 }
 
-// BenchmarkSmallFiles reads 20,000 files, on a new mount and again.
+// BenchmarkSmallFiles reads 20,000 files, in a plain directory, on a new mount, and on that mount again.
 func BenchmarkSmallFiles(b *testing.B) {
 	const files = 20_000
+	plain := startApp(b, "puppet", b.TempDir())
+	for i := range files {
+		plain.must(call{Op: "put", Path: fmt.Sprint("f", i), Text: fmt.Sprint("file ", i)})
+	}
+	b.Run("plain", func(b *testing.B) { plain.must(call{Op: "catMany", Path: "f", Len: files, Repeat: b.N}) })
 	v := volumeOfSmallFiles(b, files)
 	for name, opts := range kindsOfMount {
 		m, app := startOn(b, v, opts)
