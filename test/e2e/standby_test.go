@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,6 +78,29 @@ func TestEveryNewPrimaryOfABusyServiceStartsWarm(t *testing.T) {
 			service.Verify()
 		})
 	}
+}
+
+// A container that is set up early would miss a program that the app installs in its state later.
+func TestNoContainerWaitsIfItsCommandIsSoughtInTheState(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	spec := rig.Hostile("mmap").With(rig.Spec{"readers": "none", "command": []string{"hostile", "mmap"}}).WithEnv("PATH", "/data/bin:/")
+	service := c.Deploy(spec, "--primary", "london")
+	backup, clients := nodeWithRole(service, status.RoleBackup), service.Load(load.Config{Rate: 300})
+	c.Eventually("the backup stands by", func() error {
+		if c.Metrics(backup).Sum("driftwell_standby_bytes") == 0 {
+			return errors.New("it has cached nothing")
+		}
+		return nil
+	})
+	clients.Writes(200)
+	c.Eventually("its container is thrown away", func() error {
+		if pids := containerPids(c, backup); len(pids) > 0 {
+			return fmt.Errorf("it has the processes %v", pids)
+		}
+		return nil
+	})
+	clients.Check(check.Options{})
 }
 
 func containerPids(c *rig.Cluster, node string) []int {
