@@ -70,7 +70,7 @@ func (l *link) open(ctx context.Context, path string) (grpc.ClientStream, error)
 	return l.client.NewStream(ctx, bothWays, path)
 }
 
-// rawCodec passes byte slices through gRPC as they are.
+// rawCodec passes bytes through gRPC as they are, in buffers from its pool.
 type rawCodec struct{}
 
 func (rawCodec) Name() string { return "raw" }
@@ -80,15 +80,17 @@ func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
 	if !ok {
 		return nil, fmt.Errorf("cannot send a %T", v)
 	}
-	return mem.BufferSlice{mem.SliceBuffer(data)}, nil
+	// gRPC holds on to a frame after SendMsg has returned.
+	return mem.BufferSlice{mem.Copy(data, mem.DefaultBufferPool())}, nil
 }
 
 func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	out, ok := v.(*[]byte)
+	out, ok := v.(*mem.BufferSlice)
 	if !ok {
 		return fmt.Errorf("cannot receive into a %T", v)
 	}
-	*out = data.Materialize()
+	data.Ref()
+	*out = append(*out, data...)
 	return nil
 }
 
@@ -96,9 +98,4 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
 type frames interface {
 	SendMsg(any) error
 	RecvMsg(any) error
-}
-
-func receive(f frames) (frame []byte, err error) {
-	err = f.RecvMsg(&frame)
-	return frame, err
 }

@@ -1,15 +1,16 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -131,21 +132,25 @@ type pipe struct {
 	frames frames
 
 	mu     sync.Mutex // guards the reading side
-	unread []byte
+	unread mem.BufferSlice
 	err    error
 }
 
-func (p *pipe) Read(b []byte) (int, error) {
+func (p *pipe) Read(b []byte) (n int, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(p.unread) == 0 {
 		if p.err != nil {
 			return 0, p.err
 		}
-		p.unread, p.err = receive(p.frames)
+		p.err = p.frames.RecvMsg(&p.unread)
 	}
-	n := copy(b, p.unread)
-	p.unread = p.unread[n:]
+	for len(p.unread) > 0 && n < len(b) {
+		copied, rest := mem.ReadUnsafe(b[n:], p.unread[0]) // frees a buffer that it empties
+		if n, p.unread[0] = n+copied, rest; rest == nil || rest.Len() == 0 {
+			p.unread = p.unread[1:]
+		}
+	}
 	return n, nil
 }
 
@@ -155,17 +160,13 @@ func (p *pipe) drain() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.err == nil {
-		var frame []byte
-		frame, p.err = receive(p.frames)
-		p.unread = append(p.unread, frame...)
+		p.err = p.frames.RecvMsg(&p.unread)
 	}
 	return p.err
 }
 
 func (p *pipe) Write(b []byte) (n int, err error) {
-	for n < len(b) {
-		// gRPC holds on to a frame after SendMsg has returned.
-		chunk := bytes.Clone(b[n:min(n+chunkBytes, len(b))])
+	for chunk := range slices.Chunk(b, chunkBytes) {
 		if err := p.frames.SendMsg(chunk); err != nil {
 			return n, err
 		}
