@@ -76,7 +76,7 @@ func (m *Member) newRun() (*run, error) {
 		return nil, err
 	}
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
-	r.space = &diskspace.Budget{FreeBytes: m.node.FreeBytes, Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
+	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.node.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
 	r.retainedBytes, r.observer = r.space.RetainBytes(freeBytes), notify.NewWorker(r.observe)
 	return r, nil
 }
