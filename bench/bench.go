@@ -132,7 +132,8 @@ func Deploy(c *rig.Cluster, spec rig.Spec, seed, primary string) *rig.Service {
 // with so small a heap it would do many times a second. It also fits the threads to the
 // load, as a node does. Restore it before checking a record.
 func CollectRarely() (restore func()) {
-	usual, stop := debug.SetGCPercent(1000), threads.Fit()
+	const leastThreads = 8 // fewer would make it late
+	usual, stop := debug.SetGCPercent(1000), threads.Fit(leastThreads)
 	return func() {
 		stop()
 		debug.SetGCPercent(usual)

@@ -64,7 +64,7 @@ func newNodeCommand() *cobra.Command {
 			defer queue.Close()
 			f.Logger = f.log.logger(queue)
 			defer tuneCollector()()
-			defer threads.Fit()()
+			defer threads.Fit(leastThreads)()
 			f.Version = buildInfo().Version
 			return node.Run(cmd.Context(), f.Config)
 		},

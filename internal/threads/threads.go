@@ -1,10 +1,10 @@
 // Package threads keeps the number of threads that may run Go code at once near what
-// the process needs, which on a large machine is far below the number of cores.
+// the process needs, which is usually far below the number of cores.
 //
 // Whenever a goroutine becomes ready and a processor is idle, the runtime wakes a thread,
 // which searches every other processor for work before it sleeps again. A node handles
-// each request in a few such steps. With processors to spare the searches cost more than
-// the steps, and the kernel keeps the app waiting behind them.
+// each request in a few such steps. With processors to spare the wake-ups cost more than
+// the steps, above all in a virtual machine, and the app waits behind them.
 //
 // [Fit] starts the only goroutine.
 package threads
@@ -19,14 +19,14 @@ import (
 )
 
 const (
-	// least leaves room for requests and heartbeats beside long computations. Half as many lengthened the tail.
-	least = 8
 	// interval is how long a sudden load may have to share too few threads.
 	interval = 100 * time.Millisecond
-	// headroom is the threads for each core in use.
-	headroom = 2
-	// patience is how many intervals must need fewer before there are fewer. A change stops the world.
-	patience = 50
+	// The threads are doubled after an interval in which they were busy for more than fullShare
+	// of the time, or kept a goroutine waiting for maxWait. On a crowded machine only the second shows.
+	fullShare, maxWait = 0.9, 5 * time.Millisecond
+	// After patience intervals without that, they are set so that they would have been busy for usualShare.
+	// A change stops the world.
+	patience, usualShare = 20, 0.65
 )
 
 // Most returns how many threads the process may have at work: GOMAXPROCS as it was at the start.
@@ -34,8 +34,8 @@ func Most() int { return most }
 
 var most = runtime.GOMAXPROCS(0)
 
-// Fit adjusts GOMAXPROCS until stop is called, unless the environment sets it.
-func Fit() (stop func()) {
+// Fit keeps GOMAXPROCS between least and [Most] until stop is called, unless the environment sets it.
+func Fit(least int) (stop func()) {
 	if os.Getenv("GOMAXPROCS") != "" || most <= least {
 		return func() {}
 	}
@@ -43,15 +43,16 @@ func Fit() (stop func()) {
 	go func() {
 		defer close(stopped)
 		defer runtime.SetDefaultGOMAXPROCS()
-		g, at, used := governor{most: most, threads: most}, time.Now(), cpuTime()
-		for tick := time.Tick(interval); ; {
+		g, at, used := governor{least: least, most: most, threads: most}, time.Now(), cpuTime()
+		for timer := time.NewTimer(interval); ; timer.Reset(time.Until(at.Add(interval))) {
 			select {
 			case <-stopping:
 				return
-			case <-tick:
+			case <-timer.C:
 			}
 			now, total := time.Now(), cpuTime()
-			if was := g.threads; g.observe((total-used).Seconds()/now.Sub(at).Seconds()) != was {
+			took := now.Sub(at)
+			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
 				runtime.GOMAXPROCS(g.threads)
 			}
 			at, used = now, total
@@ -71,17 +72,23 @@ func cpuTime() time.Duration {
 
 // governor decides. It reads no clock.
 type governor struct {
-	most, threads int
-	// calm counts the intervals in a row that needed fewer threads, and peak is the most that one did.
-	calm, peak int
+	least, most, threads int
+	// calm counts the intervals since the last decision, and used adds up their cores.
+	calm int
+	used float64
 }
 
-// observe takes the cores that the last interval used, and returns the threads for the next.
-func (g *governor) observe(cores float64) int {
-	needed := min(max(int(math.Ceil(headroom*cores)), least), g.most)
-	g.calm, g.peak = g.calm+1, max(g.peak, needed)
-	if needed >= g.threads || g.calm == patience {
-		g.threads, g.calm, g.peak = g.peak, 0, 0
+// observe takes the cores that the last interval used and how late it ended, and returns the threads for the next.
+func (g *governor) observe(cores float64, late time.Duration) int {
+	g.calm, g.used = g.calm+1, g.used+cores
+	switch {
+	case cores > fullShare*float64(g.threads) || late > maxWait:
+		g.threads *= 2
+	case g.calm == patience:
+		g.threads = int(math.Ceil(g.used / patience / usualShare))
+	default:
+		return g.threads
 	}
+	g.threads, g.calm, g.used = min(max(g.threads, g.least), g.most), 0, 0
 	return g.threads
 }

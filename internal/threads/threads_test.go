@@ -3,22 +3,29 @@ package threads
 import "testing"
 
 func TestThreadsComeQuicklyAndGoSlowly(t *testing.T) {
-	g := governor{most: 32, threads: 32}
+	g := governor{least: 2, most: 32, threads: 32}
 	hold := func(cores float64, intervals, want int) {
 		t.Helper()
 		for range intervals {
-			g.observe(min(cores, float64(g.threads)))
+			g.observe(min(cores, float64(g.threads)), 0)
 		}
 		if g.threads != want {
 			t.Fatalf("%d threads after %d intervals that wanted %v cores; want %d", g.threads, intervals, cores, want)
 		}
 	}
-	hold(0.1, patience, least)
-	hold(100, 2, 32)
+	hold(0.1, patience, 2)
+	hold(100, 4, 32)
 	hold(6, patience-1, 32)
-	hold(6, 1, 12)
-	hold(0, patience/2, 12)
-	hold(6, 1, 12)
-	hold(0, patience-1, 12)
-	hold(0, 1, least)
+	hold(6, 1, 10)
+	hold(6, 3*patience, 10)
+	hold(0, patience-1, 10)
+	hold(0, 1, 2)
+}
+
+// A process that gets little of a crowded machine looks idle, while its heartbeats wait behind its other work.
+func TestWaitingGoroutinesGetMoreThreads(t *testing.T) {
+	g := governor{least: 2, most: 32, threads: 2}
+	if got := g.observe(0.5, 2*maxWait); got != 4 {
+		t.Fatalf("%d threads; want 4", got)
+	}
 }

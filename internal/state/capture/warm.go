@@ -1,13 +1,13 @@
 package capture
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 const (
@@ -76,7 +76,7 @@ func (fs *fileSystem) fill(inode volume.Inode, spans []flusher.Span, deadline ti
 	defer fs.gate.Unlock()
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range min(maxFillWorkers, runtime.GOMAXPROCS(0), len(spans)) {
+	for range min(maxFillWorkers, threads.Most(), len(spans)) {
 		workers.Go(func() {
 			buf := make([]byte, maxFillBytes)
 			for time.Now().Before(deadline) {

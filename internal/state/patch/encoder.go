@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/threads"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -46,7 +46,7 @@ type Encoder struct {
 // NewEncoder returns an encoder that knows nothing yet of what v holds, beyond [Options.Index].
 func NewEncoder(v *volume.Volume, options Options) *Encoder {
 	if options.Workers <= 0 {
-		options.Workers = min(runtime.GOMAXPROCS(0), 8)
+		options.Workers = min(threads.Most(), 8)
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 const (
@@ -59,7 +61,7 @@ func (p *busyPoll) begin() bool {
 	if !p.due() || int64(time.Since(epoch)) < restUntil.Load() {
 		return false
 	}
-	if int(busyPolls.Add(1)) > runtime.GOMAXPROCS(0)/processorsPerBusyPoll {
+	if int(busyPolls.Add(1)) > min(threads.Most()/processorsPerBusyPoll, runtime.GOMAXPROCS(0)/2) {
 		p.end()
 		return false
 	}
