@@ -16,7 +16,7 @@ import (
 
 var (
 	apart    = flag.Bool("apart", true, "BenchmarkCost also sends the reads alone, to tell their cost from that of writes")
-	profiles = flag.String("profiles", "", "a directory in which BenchmarkCost keeps CPU profiles of the primary's node, a gateway's and a backup's")
+	profiles = flag.String("profiles", "", "a directory in which BenchmarkCost keeps profiles of CPU and allocations from the primary's node, a gateway's and a backup's")
 )
 
 // The primary's neighbour holds no member, because the members of a group are at different sites.
@@ -99,7 +99,7 @@ func (h hops) measure(mix load.Mix, share float64, name string) (c cost) {
 	c.entered, c.mountRequests = counts()
 	c.entered, c.mountRequests = c.entered-entered, c.mountRequests-mountRequests
 	restore()
-	clients.Check(check.Options{Timeout: checkTimeout})
+	clients.Check(check.Options{Timeout: checkTimeout, MinWrites: 1})
 	c.requests = newSpread(h.b, clients.Path, h.Spec["consistency"].(string), from, until, func(*check.Wait) {}).steady
 	return c
 }
@@ -107,10 +107,12 @@ func (h hops) measure(mix load.Mix, share float64, name string) (c cost) {
 func (h hops) profile(name string, length time.Duration) {
 	var taking sync.WaitGroup
 	for hop, node := range map[string]string{"primary": h.primary, "gateway": h.gateway, "backup": h.backup} {
-		taking.Go(func() {
-			data := h.Cluster.Admin(node, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
-			must(h.b, os.WriteFile(filepath.Join(*profiles, name+"-"+hop+".pprof"), data, 0o644))
-		})
+		for _, kind := range []string{"profile", "allocs"} {
+			taking.Go(func() {
+				data := h.Cluster.Admin(node, fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, length.Seconds()))
+				must(h.b, os.WriteFile(filepath.Join(*profiles, name+"-"+hop+"."+kind), data, 0o644))
+			})
+		}
 	}
 	taking.Wait()
 }
