@@ -1,10 +1,13 @@
 package consistency
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"hash"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -36,10 +39,27 @@ func (t Token) Sign(key []byte) string {
 	w.Uint(uint64(t.Service.Incarnation))
 	w.Uint(uint64(t.Version))
 
-	mac := hmac.New(sha256.New, key)
+	mac := signerFor(key)
+	defer signers.Put(mac)
 	mac.Write(w)
 	mac.Write([]byte(t.Service.Name))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(w)[:len(w)+macBytes])
+}
+
+// signer is an HMAC and its key. Making one takes longer than signing does, and each request needs two.
+type signer struct {
+	hash.Hash
+	key []byte
+}
+
+var signers sync.Pool
+
+func signerFor(key []byte) *signer {
+	if s, ok := signers.Get().(*signer); ok && hmac.Equal(s.key, key) {
+		s.Reset()
+		return s
+	}
+	return &signer{hmac.New(sha256.New, key), bytes.Clone(key)}
 }
 
 // Verify reverses [Token.Sign] for any incarnation of the named service. Its

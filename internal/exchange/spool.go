@@ -78,13 +78,23 @@ func (s *Spool) Stats() SpoolStats {
 // Read buffers r to its end. It fails with [ErrTooLarge] past limitBytes, with
 // [ErrSpoolFull] if the budget or the disk is spent, or with r's own error.
 func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
+	return s.ReadAbout(r, -1, limitBytes)
+}
+
+// ReadAbout is [Spool.Read] for a body that is expected to have so many bytes, unless that is
+// negative. It takes their room at once, which a stranger who then sends nothing must not cause.
+func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, error) {
+	firstBytes := 512
+	if 0 <= expectedBytes && expectedBytes <= smallBytes {
+		firstBytes = int(expectedBytes) + 1 // with room for the read that finds the end
+	}
 	// The buffer is charged as it grows, so that slow senders count too.
 	var data []byte
 	var kept int64
 	defer func() { s.memory.Give(s.owner, int64(cap(data))-kept) }()
 	for {
 		if len(data) == cap(data) {
-			size := min(max(512, 4*len(data)), smallBytes+1)
+			size := min(max(firstBytes, 4*len(data)), smallBytes+1)
 			if len(data) > smallBytes || !s.memory.Take(s.owner, int64(size-len(data))) {
 				return s.spill(io.MultiReader(bytes.NewReader(data), r), limitBytes)
 			}

@@ -43,7 +43,7 @@ func TestTopicTableSurvivesOverflow(t *testing.T) {
 	encoder, decoder := topicEncoder{}, topicDecoder{}
 	for n := range 3 * maxTopics {
 		sent := []message{{topic: fmt.Sprint(n)}, {topic: fmt.Sprint(n / 2)}}
-		got, err := decoder.decode(encoder.encode(sent))
+		got, err := decoder.decode(encoder.encode(nil, sent))
 		if err != nil || len(got) != 2 || got[0].topic != sent[0].topic || got[1].topic != sent[1].topic {
 			t.Fatalf("sent %v, got %v: %v", sent, got, err)
 		}
@@ -53,8 +53,8 @@ func TestTopicTableSurvivesOverflow(t *testing.T) {
 func TestKnownTopicCostsOneByte(t *testing.T) {
 	encoder := topicEncoder{}
 	batch := []message{{topic: "quaystall@1", data: []byte("ack")}}
-	encoder.encode(batch)
-	if got := encoder.encode(batch); len(got) != 2+len("ack") {
+	encoder.encode(nil, batch)
+	if got := encoder.encode(nil, batch); len(got) != 2+len("ack") {
 		t.Errorf("encoded as %q", got)
 	}
 }
@@ -74,13 +74,13 @@ func TestLateSessionCannotOvertake(t *testing.T) {
 }
 
 func FuzzDecodeBatch(f *testing.F) {
-	f.Add(topicEncoder{}.encode([]message{{topic: "a", data: []byte("x")}, {topic: "a"}}))
+	f.Add(topicEncoder{}.encode(nil, []message{{topic: "a", data: []byte("x")}, {topic: "a"}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		batch, err := new(topicDecoder).decode(frame)
 		if err != nil {
 			return
 		}
-		again, err := new(topicDecoder).decode(topicEncoder{}.encode(batch))
+		again, err := new(topicDecoder).decode(topicEncoder{}.encode(nil, batch))
 		if err != nil || fmt.Sprint(again) != fmt.Sprint(batch) {
 			t.Errorf("%v came back as %v: %v", batch, again, err)
 		}

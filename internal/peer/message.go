@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,15 +65,20 @@ func (s *session) sendMessages() error {
 	frame.Fixed64(s.remote.mesh.boot)
 	frame.Uint(s.remote.mesh.sessions.Add(1))
 	s.remote.outbox.expire(keepUnsent)
+	var framed []byte
 	for topics := (topicEncoder{}); ; {
-		if _, err := h.conn.Write(appendFrame(nil, nil, frame)); err != nil {
+		framed = appendFrame(framed[:0], nil, frame)
+		if _, err := h.conn.Write(framed); err != nil {
 			broken(err)
+		}
+		if len(framed) > frameBufferBytes { // an idle connection keeps only small buffers
+			frame, framed = nil, nil
 		}
 		batch := s.remote.outbox.next(ctx)
 		if batch == nil {
 			return context.Cause(ctx)
 		}
-		frame = topics.encode(batch)
+		frame = topics.encode(frame[:0], batch)
 	}
 }
 
@@ -162,12 +168,12 @@ func (s *server) deliver(from id.Node, batch []message) {
 // on it writes the topic's number, counted from one.
 type topicEncoder map[string]uint64
 
-func (e topicEncoder) encode(batch []message) []byte {
+func (e topicEncoder) encode(w wire.Writer, batch []message) []byte {
 	size := 0
 	for _, m := range batch {
 		size += m.cost()
 	}
-	w := make(wire.Writer, 0, size)
+	w = slices.Grow(w, size)
 	for _, m := range batch {
 		number := e[m.topic]
 		w.Uint(number)

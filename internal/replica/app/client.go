@@ -158,7 +158,11 @@ func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Respons
 		_ = cn.SetDeadline(time.Now().Add(streamPatience)) // a broken connection fails the read below
 	}
 	source := &watchedReader{Reader: resp.Body}
-	body, err := c.spool.Read(source, c.maxBodyBytes)
+	expectedBytes := resp.ContentLength
+	if resp.Body == http.NoBody { // as after HEAD, whose length is that of a body which is not sent
+		expectedBytes = 0
+	}
+	body, err := c.spool.ReadAbout(source, expectedBytes, c.maxBodyBytes)
 	if err != nil && req.Write {
 		_, _ = io.Copy(io.Discard, source)
 	}
