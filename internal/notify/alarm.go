@@ -31,7 +31,7 @@ func NewAlarm() (*Alarm, error) {
 func (a *Alarm) Set(at time.Time) {
 	_ = a.raw.Control(func(fd uintptr) {
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(at)), 1))} // zero would disarm it
-		// The call is raw for the reason that package socket gives. It can fail only on a bad descriptor or time.
+		// The call never blocks, so it need not tell Go's scheduler. It can fail only on a bad descriptor or time.
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
 }

@@ -42,7 +42,7 @@ type ReleaseReply struct {
 
 // HistoryReply is a primary's committed history.
 type HistoryReply struct {
-	History release.History `json:"Book"`
+	History release.History `json:"Book"` // the name that earlier versions send
 	// Phase is that of the pending release.
 	Phase string
 }

@@ -8,7 +8,7 @@ const (
 	MethodPlan      = "replica.plan"      // PlanRequest, PlanReply
 	MethodPlacement = "replica.placement" // PlacementRequest, Placement
 	MethodRelease   = "replica.release"   // ReleaseRequest, ReleaseReply
-	MethodHistory   = "replica.book"      // id.Service, HistoryReply
+	MethodHistory   = "replica.book"      // id.Service, HistoryReply; named as earlier versions call it
 	MethodLogs      = "replica.logs"      // LogsRequest, []LogLine
 	MethodPin       = "replica.pin"       // PinRequest
 	MethodDigest    = "replica.digest"    // PinRequest, DigestReply
