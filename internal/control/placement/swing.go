@@ -42,7 +42,7 @@ func (p *Planner) whyTooSoon(s *survey, site int) string {
 	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay {
 		return ""
 	}
-	if m.CentreSince.Equal(m.Unsettled) && s.opens(site) && s.Network.RTT(m.Centre, s.Network.sites[site]).Seconds() <= regionRTT {
+	if centre := s.Network.index[m.Centre]; m.CentreSince.Equal(m.Unsettled) && s.opens(centre) && s.Network.rtt[centre][site] <= regionRTT {
 		return ""
 	}
 	return fmt.Sprintf("demand may be swinging, so the next copy waits at least %v", max(left.Round(time.Second), time.Second))
