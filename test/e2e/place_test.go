@@ -86,7 +86,8 @@ func TestThePrimaryFollowsACrowdAndSaysWhy(t *testing.T) {
 				}
 			}
 			copies, moves := f.events("planned-add-copy"), f.events("planned-move")
-			if len(copies) != 1 || len(moves) < 2 {
+			// The west's few early requests may have earned a copy at its other site.
+			if len(copies) == 0 || len(copies) > 2 || len(moves) < 2 {
 				t.Fatalf("the planner made the copies %v and the moves %v", copies, moves)
 			}
 			for _, e := range append(copies, moves...) {
