@@ -66,6 +66,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Placement and the main job
 
+- **The worst generated day at session level is 1.4 to 2.8 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
+  Next: let a new service's first copies use three permits at their source, if its link and disk can carry them.
+- **One quiet service in 60 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
+- **A copy that answers reads before it is whole has not been tried.** A new service's first 90 s are about 1% of an overseas continent's reads on the reference
+  day, so they may set its p99. A reader would have to fetch missing blocks at its own version while it follows the log.
+- A crowd from a region that was silent waits for a whole copy.
+- A node declines members by the machine's free memory, and does not look at a limit on its own control group. Only the limit on open files has a test.
+
 ## Apps that are not supported yet
 
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.

@@ -2,7 +2,96 @@
 
 The rules are in [docs/placement.md](../docs/placement.md), and the main job's figures in [baseline.md](baseline.md).
 
-## Choices
+## The problem
+
+The first planner (ee1446f) was near the ideal on the reference day, and poor on others. On one unseen day it left a continent without a copy
+for five minutes, because it had taken a steady rise for a swing. Four of its six moves promised 3 ms or less, and one of those held writes
+up for 15 s. Under a flash crowd it moved the primary 20 ms to a cold neighbour while the crowd's own copy was on its way. At light load it never gave the third continent a copy.
+
+## Judging on many days
+
+`test/days` draws a day from a seed: six to nine sites on three continents, any starting site and hour, 7 minutes to 24 hours, daylight or
+plateaus or irregular swings, crowds on a third of them, 100 to 6,000 requests/s, 3% to 80% writes, 256 MiB to 16 GiB, and moves that stall for 0.15 to
+1.5 s. As in the main job, no continent is ever silent. The measured round trips between 70 cities (WonderProxy's, of July 2020) have no known
+licence, so they are not in the repository. `-data DIR` reads them, and without it the sites are invented.
+
+The yardstick is a lower bound on the best plan with hindsight, found by dynamic programming. That plan starts with the same two copies, waits as long
+for each new one, keeps to five and pays for its moves, but needs no permits. A first bound let it exchange copies at once. The present one, with one set of
+copies for each stretch of a copy's length, is tighter, and changed the figures by about 1%. Only network time counts, and a planned move takes effect at once.
+
+The planner was developed on seeds 1 to 800. These are seeds 20001 to 20200 (`make placesim-days SIMFLAGS='-seed 20001'`), as median / nine in ten / worst.
+The targets are 1.15× in the median and 1.4× at worst.
+
+| Sites | Level | ee1446f | Now | Worst now, seeds 10001 to 10200 |
+|---|---|---|---|---|
+| Measured | linearizable | 1.04 / 1.26 / 2.20 | 1.01 / 1.07 / 1.18 | 1.20 |
+| | session | 1.10 / 1.61 / 6.54 | 1.06 / 1.26 / **1.73** | **2.78** |
+| Invented | linearizable | 1.04 / 1.36 / 3.07 | 1.01 / 1.06 / 1.27 | 1.17 |
+| | session | 1.10 / 1.49 / 4.88 | 1.06 / 1.22 / **1.43** | **1.47** |
+| The main job's, with its load and state | linearizable | 1.06 / 1.35 / 1.92 | 1.02 / 1.06 / 1.12 | 1.13 |
+| | session | 1.08 / 1.20 / 1.43 | 1.06 / 1.11 / **1.41** | 1.31 |
+
+**The worst day at session level misses its target.** Of 380 development days of 90 minutes or less, 20 are over 1.4×. They are short, and mostly have under 10% writes, so that
+the best plan waits only 4 to 20 ms. Either three regions need a copy at once while the one backup has permits for two, or hindsight knows which of eight sites the next
+crowd comes to. Two of the same days are over 1.4× when linearizable, at 1.43× and 1.52×, for the first of those reasons.
+
+On the reference day the simulated means are 0.445× and 0.145× the bare app's (they were 0.467× and 0.151×), with three moves and four copies.
+Both overseas copies begin within 4 s at both levels, and each peak has its second copy more than two minutes beforehand.
+
+## What changed, and why
+
+**Any region with users may be the next busy one.** One term in a copy's value treats a share of all requests as if they came from the quiet
+regions. It replaced a separate threshold for a region's first copy, and a second wish that let two regions earn together. A copy now begins when it has saved a fiftieth
+of its price, since one that is kept goes on paying. The cost is more copies: see the fleet below.
+
+**A move's price is measured at the gateways,** as all the waiting beyond the usual in the next 30 s. Timing the handover at the primary would have been simpler,
+but misses the backlog and the readers' restart, which were most of the cost.
+
+**One rule paces copies,** in place of four: one in 10 minutes from when the centre of demand shifts until it has been still for 150 s.
+So no earlier swing can hold up a copy for longer than that.
+
+**Permits go by gain.** The catalog remembers only those that are next in line, so the line is as short as the permits are few.
+
+## What was tried
+
+Each figure is the mean ratio over those 380 days at session level, where the planner is now at 1.139.
+
+| | Result |
+|---|---|
+| Halving or doubling the weights of the quiet regions, of failover, and of the three demands | Within 0.02 of each other. The constants are not what limits it. |
+| No pacing of copies at all | 0.006 better, and the worst day no better. |
+| Moves for 2 ms of the mean, or 10 ms a write | 0.002 better, with 2% more moves. Not taken, since moves make the worst waits. |
+| Weighing the long average by how long spells have lasted, against a copy's time | No gain, and 7% fewer copies. Dropped. |
+| A centre that shifts at 1.25 times the distance, not 1.5 | Sees more swings within a continent (4 services over the limit, not 10), but the worst day went from 2.1× to 3.3×. |
+| A region's first copy always before another's second | Worse (1.150, and a third more copies): the copy that had just made way came straight back. It now goes first only if it has been wished for as long. For the mean that makes no difference; it is kept for the p99 of a quiet continent's reads. |
+
+Wrong guesses, which the simulator or a cluster corrected:
+
+- I took the worst linearizable days (1.9×) for slow reactions. They were regret feeding itself: a move through a site halfway was regretted, the longer window then made
+  every shift pass through that site, and each such move was regretted again. Now the primary does not go where demand is only passing, and one regret is forgiven. Those days fell to under 1.3×.
+- Valuing the primary's place on average demand made copies halfway across the world, where the primary never goes.
+- On real processes, the planner dropped a continent's only working copy just after its neighbour lost power, since it still counted the dead one.
+- A node that declined members by silence cost each deploy a minute, which is how long a new copy is waited for. It now says so when asked.
+
+## A simulated fleet
+
+`make placesim SIMFLAGS='-data DIR -services 2000'`. Each cell is linearizable / session, and waits are mean ms.
+
+| Demand | ee1446f | Now | Best fixed | Copies at ee1446f | Copies now |
+|---|---|---|---|---|---|
+| Day of 30 minutes | 72.5 / 31.5 | 67.4 / 31.2 | 99.6 / 39.2 | 863 / 993 | 1,145 / 1,297 |
+| Flash crowds | 32.9 / 18.9 | 31.7 / 18.7 | 50.6 / 17.4 | 710 / 752 | 1,068 / 1,056 |
+| Swing of 2 minutes | 43.4 / 21.6 | 40.6 / 18.1 | 86.9 / 24.9 | 544 / 585 | 1,111 / 1,384 |
+| Swing of 30 s | 109.3 / 31.6 | 64.7 / 23.3 | 86.9 / 24.9 | 288 / 483 | 999 / 1,227 |
+
+Under 2-minute swings, 10 of the 600 active services begin more than one copy in 10 minutes, and one of them six. At ee1446f none did. All send under
+100 requests/s: their swing is seen late, or stays within one continent and hardly moves the centre. On the reference network every swing of up to 2 minutes keeps to the limit.
+
+## The first planner
+
+This is its record, up to ee1446f. Its "heart" is now called the centre.
+
+### Choices
 
 **Rent or buy, with no model of the day.** A step is taken once what it would have saved exceeds its price. The
 prices were chosen by reasoning and were not fitted. The same constants give these simulated means on the reference
@@ -31,7 +120,7 @@ its night-time demand. So a new session service begins two copies in its first 2
 
 **Repairs do not wait for a catalog that is gone,** so permits bound them only while it is there.
 
-## On real processes
+### On real processes
 
 At 610bb50, each on an idle 8-core virtual machine, with no promise broken and no attempt failed by a move.
 
@@ -52,7 +141,7 @@ Again at 2aab770, with 1 GiB and 40% load, on machines whose hosts were busy, so
 were 0.48× and 1.08×, with one copy in 10 minutes once demand had swung, and the primary reached a crowd in 7 to 9 s. At 20% load the
 session's mean was 0.68×, with a generator 2.03 ms late.
 
-## A simulated fleet
+### A simulated fleet
 
 `make placesim SIMFLAGS='-data DIR'` at 32917ea, with measured round trips between 70 cities and 5,000 services, of which
 1,500 are active. Waits are mean network time in ms, after 20 minutes of warm-up. "Fixed" and "ideal" have hindsight and
@@ -73,7 +162,7 @@ more than 2 copies in transit, nor a link more than 1; with sites lost, repairs 
 Three things in that table were poor, and were worked on with the same seed. `-story` lists the steps of each service
 that began more than one copy in 10 minutes.
 
-### Swings that the planner did not see
+#### Swings that the planner did not see
 
 Under 2-minute swings, 10 of the 1,500 active services began two or three copies within 10 minutes. Their two ends were
 40 to 80 ms apart, so some site between them was within 50 ms of both, and "the busiest region" never changed. The
@@ -93,20 +182,20 @@ then forgotten, because the heart came to rest halfway. The finer margin also ta
 linearizable figure moves between 79.5 and 82.7 with changes that should not touch it, since a few busy services
 dominate it and their luck with permits differs.
 
-### Permits in a fleet on a 30-minute day
+#### Permits in a fleet on a 30-minute day
 
 With no limit on permits the day's means fall from 83.5 / 35.4 to 70.5 / 31.6, with 98 copies at one site at once. So
 permits are what holds such a fleet back. They went to whoever asked first, and a refused service asked every second.
 Now it has to earn the copy's price again, which takes a crowd 3 s and a trickle minutes. That gave 81.9 / 35.1 with 15%
 fewer copies: less than I expected. What is left would need a busy service to take a permit away from a quiet one.
 
-### A new service's second copy overseas
+#### A new service's second copy overseas
 
 On separate machines a new session service began its first copy after 7 s and its second after 21 s. Once the first was
 on its way to America, Europe's reads seemed to lose only 75 ms, though they still lost 225. A far continent's reads may
 go overseas for only 94 s of the reference day, so the two now earn their copies together: 4 s and 6 s in the simulator.
 
-### Still poor
+#### Still poor
 
 - A whole fleet on a 30-minute day reaches only 0.85× and 0.36× the bare wait. A day of 24 hours is near the ideal.
 - A busy service in a region with many sites swaps copies for gains of a millisecond or two, up to 7 in 10 minutes.
@@ -114,7 +203,7 @@ go overseas for only 94 s of the reference day, so the two now earn their copies
 - Permits belong to sites, and free room is read from the nodes, but nothing reserves it. Two services can choose the
   same node, and the second copy is then abandoned for want of disk.
 
-## What the simulator corrected
+### What the simulator corrected
 
 - A copy halfway across the world was made as "insurance", and its turn delayed the second copy in Europe until 2 s
   before the peak. A region's first copy must now pay in real waits.

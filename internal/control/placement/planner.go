@@ -72,6 +72,8 @@ type Outlook struct {
 	// Demand is each site's at present, and MeanWait its network time as things stand.
 	Demand   map[id.Site]Demand `json:"demand"`
 	MeanWait time.Duration      `json:"mean_wait_ns"`
+	// MoveCost is [Memory.MoveCost], which is zero until a move has been measured.
+	MoveCost float64 `json:"move_cost,omitempty"`
 	// Steps are alternatives, the cheapest first. Taking one changes the rest.
 	Steps []Step `json:"steps"`
 }
@@ -123,7 +125,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 	future := newProspects(s, present, window)
 	p.Memory.notePaid(s, future)
 
-	outlook := Outlook{Demand: map[id.Site]Demand{}, MeanWait: seconds(present.mean(s.primary, s.ready))}
+	outlook := Outlook{Demand: map[id.Site]Demand{}, MeanWait: seconds(present.mean(s.primary, s.ready)), MoveCost: p.Memory.MoveCost}
 	for site, d := range rates {
 		if d.Total() > 0 {
 			outlook.Demand[s.Network.sites[site]] = d
