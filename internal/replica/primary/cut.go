@@ -74,8 +74,7 @@ func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
 	}
 	made := pipeline.Sealing{Version: p.cfg.Head.Version(), Empty: s.cut == nil, Ships: due}
 	if s.cut != nil {
-		made.WrittenBytes = int64(s.cut.Len()) * volume.BlockSize
-		p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
+		made.WrittenBytes = s.cut.WrittenBytes()
 		if p.cuts.Add(1); !task.Quiet {
 			p.unquietCuts.Add(1)
 		}
@@ -138,6 +137,7 @@ func (p *Primary) ship(s sealedCut) error {
 	if s.cut == nil {
 		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment}, new(int64))
 	}
+	p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
 	var cutBytes int64
 	return p.cfg.Encoder.Encode(s.cut, func(part []byte, last bool) error {
 		e := entry.Entry{Kind: entry.Part, Payload: part}

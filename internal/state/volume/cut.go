@@ -73,6 +73,12 @@ func (c *Cut) positions() []position {
 	return c.blocks
 }
 
+// WrittenBytes counts a block that was written twice as two. Unlike the methods
+// below, it takes constant time.
+func (c *Cut) WrittenBytes() int64 {
+	return c.own.snapshot.writtenBytes - c.parent.snapshot.writtenBytes
+}
+
 // Len returns how many blocks the cut wrote. None of them is all zeros.
 func (c *Cut) Len() int { return len(c.positions()) }
 

@@ -34,16 +34,16 @@ var (
 // bytes never change between put and free. Most of what a database writes is
 // replaced within moments, and so is freed without ever reaching the disk.
 type store struct {
-	file       disk.File
-	cacheSlots int
-	maySpill   func() bool // nil means yes
+	file     disk.File
+	maySpill func() bool // nil means yes
+	cache    blockCache
 
-	mu     sync.Mutex
-	cache  map[slot]*[BlockSize]byte // slots whose bytes are not in the file yet
-	last   slot                      // the highest slot ever handed out
-	used   int
-	spare  slotSet // free, and perhaps taking disk space
-	hollow slotSet // free, and taking none
+	mu         sync.Mutex
+	cacheSlots int  // the most that the cache may hold
+	last       slot // the highest slot ever handed out
+	used       int
+	spare      slotSet // free, and perhaps taking disk space
+	hollow     slotSet // free, and taking none
 }
 
 // newStore returns a store in which, of the slots up to last, those in used are taken.
@@ -96,12 +96,9 @@ func (s *store) allocate(b *batch, fresh []slot) (cached bool, err error) {
 	if s.last > math.MaxUint32-2*batchBlocks {
 		return false, fmt.Errorf("the block file is as large as it can be: %w", syscall.ENOSPC)
 	}
-	cached = len(s.cache)+len(refs) <= s.cacheSlots
+	cached = s.cache.len()+len(refs) <= s.cacheSlots
 	if !cached && s.spare.count < len(refs) && s.maySpill != nil && !s.maySpill() {
 		return false, fmt.Errorf("spill blocks: %w", syscall.ENOSPC)
-	}
-	if cached && s.cache == nil {
-		s.cache = make(map[slot]*[BlockSize]byte)
 	}
 	for i, r := range refs {
 		if r.isHole() || r.slot != 0 {
@@ -110,7 +107,8 @@ func (s *store) allocate(b *batch, fresh []slot) (cached bool, err error) {
 		fresh[i] = s.takeSlot()
 		refs[i].slot = fresh[i]
 		if cached {
-			s.cache[fresh[i]], b.copies[i] = b.copies[i], nil
+			s.cache.add(fresh[i], b.copies[i])
+			b.copies[i] = nil
 		}
 	}
 	return cached, nil
@@ -140,11 +138,11 @@ func runLength(slots []slot) int {
 
 // free gives slots back. It ignores zeros.
 func (s *store) free(slots ...slot) {
+	s.cache.remove(slots) // before they can be taken again
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, x := range slots {
 		if x != 0 {
-			s.evict(x)
 			s.spare.add(x)
 			s.used--
 		}
@@ -168,13 +166,6 @@ func (s *store) freeOnlyIn(gone, older, newer *state) {
 	s.free(batch...)
 }
 
-func (s *store) evict(x slot) {
-	if block := s.cache[x]; block != nil {
-		delete(s.cache, x)
-		blockPool.Put(block)
-	}
-}
-
 // read fills p with the blocks of at most batchBlocks refs, and verifies them.
 // It is safe, though it fails with ErrDamaged, if a slot is freed meanwhile.
 func (s *store) read(refs []ref, p []byte) error { return s.readWith(s.file.ReadAt, refs, p) }
@@ -186,11 +177,12 @@ func (s *store) readWith(read readAt, refs []ref, p []byte) error {
 	var space [batchBlocks]slot
 	onDisk := space[:len(refs)]
 	for i, r := range refs {
-		if onDisk[i] = r.slot; r.isHole() {
+		if r.isHole() {
 			clear(blockAt(p, i))
+		} else if !s.cache.read(r.slot, blockAt(p, i)) {
+			onDisk[i] = r.slot
 		}
 	}
-	s.copyCached(onDisk, p)
 
 	for i := 0; i < len(onDisk); {
 		n := runLength(onDisk[i:])
@@ -237,16 +229,18 @@ func (s *store) persist(slots []slot) error {
 	slices.Sort(slots)
 	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
 	defer batchPool.Put(buffer)
-	burstSlots := max(minBurstSlots, int(s.usage().cached)/maxBursts)
+	burstSlots := max(minBurstSlots, s.cache.len()/maxBursts)
 	for unsynced := 0; len(slots) > 0; {
 		run := slots[:runLength(slots[:min(len(slots), batchBlocks)])]
-		n := s.cachedRun(run)
+		n := 0
+		for n < len(run) && s.cache.read(run[n], blockAt(buffer[:], n)) {
+			n++
+		}
 		if n > 0 {
-			s.copyCached(slices.Clone(run[:n]), buffer[:])
 			if _, err := s.file.WriteAt(buffer[:n*BlockSize], run[0].offset()); err != nil {
 				return fmt.Errorf("write blocks: %w", err)
 			}
-			s.forget(run[:n])
+			s.cache.remove(run[:n])
 		}
 		slots = slots[max(n, 1):]
 		if unsynced += n; unsynced >= burstSlots || len(slots) == 0 {
@@ -257,40 +251,6 @@ func (s *store) persist(slots []slot) error {
 		}
 	}
 	return nil
-}
-
-// copyCached copies into p those of at most batchBlocks slots that are in the
-// cache, and replaces them with zeros.
-func (s *store) copyCached(slots []slot, p []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, x := range slots {
-		if block := s.cache[x]; block != nil {
-			copy(blockAt(p, i), block[:])
-			slots[i] = 0
-		}
-	}
-}
-
-// cachedRun returns how many slots at the start are in the cache.
-func (s *store) cachedRun(slots []slot) (n int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for n < len(slots) && s.cache[slots[n]] != nil {
-		n++
-	}
-	return n
-}
-
-func (s *store) forget(slots []slot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, x := range slots {
-		s.evict(x)
-	}
-	if len(s.cache) == 0 {
-		s.cache = nil // A map never shrinks, and most volumes are idle.
-	}
 }
 
 func (s *store) excessSlots() int { return s.spare.count - max(minSpareSlots, s.used/usedPerSpare) }
@@ -321,12 +281,13 @@ type usage struct{ used, cached, spare, excess int64 }
 func (s *store) usage() usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return usage{int64(s.used), int64(len(s.cache)), int64(s.spare.count), int64(s.excessSlots())}
+	return usage{int64(s.used), int64(s.cache.len()), int64(s.spare.count), int64(s.excessSlots())}
 }
 
 func (s *store) close() error {
 	s.mu.Lock()
-	s.cache, s.cacheSlots = nil, 0
+	s.cacheSlots = 0
 	s.mu.Unlock()
+	s.cache.clear()
 	return s.file.Close()
 }
