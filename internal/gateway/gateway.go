@@ -81,7 +81,7 @@ type Directory interface {
 // always alive to itself, at no distance.
 type Peers interface {
 	Alive(id.Node) bool
-	// Answers is like Alive, but is quicker to doubt a node that has been out of use.
+	// Answers is like Alive, but is quicker to doubt a node that has fallen silent.
 	Answers(id.Node) bool
 	RTT(id.Node) time.Duration
 }

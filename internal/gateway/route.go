@@ -125,7 +125,7 @@ func (r *route) listMembers() {
 
 // wayToPrimary reports whether the primary can be reached, and through whom if not directly.
 func (r *route) wayToPrimary() (via id.Node, ok bool) {
-	if r.primary == "" || r.peers.Alive(r.primary) {
+	if r.primary == "" || r.peers.Answers(r.primary) {
 		r.relay = ""
 		return "", r.primary != ""
 	}
@@ -194,7 +194,7 @@ func (r *route) pickProbe(c choice) (target, bool) {
 	if t.via, reachable = r.wayToPrimary(); !reachable {
 		t.node, t.unreachable = "", r.primary
 		for node := range r.members {
-			if c.allows(node) && r.peers.Alive(node) && (t.node == "" || r.probeBefore(node, t.node)) {
+			if c.allows(node) && r.peers.Answers(node) && (t.node == "" || r.probeBefore(node, t.node)) {
 				t.node = node
 			}
 		}

@@ -107,6 +107,9 @@ func (p *heartbeats) beatQuickly(interval time.Duration) error {
 		case left <= beatsUntilDown/2:
 			r.doubted.Store(!p.hasAnswered(first))
 			r.mesh.alarm()
+			if left < beatsUntilDown/2 && r.steady() {
+				r.setSuspected(true)
+			}
 		}
 		select {
 		case <-r.interest.hurry:
@@ -171,6 +174,7 @@ func (p *heartbeats) hear() error {
 		p.answered.Store(int64(sent))
 		p.session.remote.doubted.Store(false)
 		notify.Wake(p.ponged)
+		p.session.remote.pongsUntilSteady.Add(-1)
 		samples[n%rttSamples] = max(time.Since(p.start)-sent, time.Microsecond)
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))
@@ -188,15 +192,21 @@ func (p *heartbeats) interval() time.Duration {
 func (p *heartbeats) noteLife(expected time.Duration) {
 	p.beatsLeft.Store(beatsUntilDown)
 	p.excused.Store(0)
-	p.noteSilence("all", &p.heardAt, expected)
+	// The first pong has no earlier one to be late after.
+	if first := p.heardAt.Load() == 0; p.noteSilence("all", &p.heardAt, expected) && !first {
+		p.session.remote.pongsUntilSteady.Store(pongsAfterSilence)
+	}
+	p.session.remote.setSuspected(false)
 }
 
-// noteSilence sets last to now, and logs the gaps by which an operator can choose a timeout.
-func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Duration) {
+// noteSilence sets last to now, and reports whether that ends a silence. It logs those, so that an operator can choose a timeout.
+func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Duration) (silent bool) {
 	now := time.Since(p.start)
-	if silence := now - max(time.Duration(last.Swap(int64(now))), expected); silence > 2*p.interval() {
-		p.session.remote.mesh.log.Debug("a peer was silent", "peer", p.session.remote.node, "of", of, "ms", silence.Milliseconds())
+	gap := now - max(time.Duration(last.Swap(int64(now))), expected)
+	if silent = gap > silentBeats*p.interval(); silent {
+		p.session.remote.mesh.log.Debug("a peer was silent", "peer", p.session.remote.node, "of", of, "ms", gap.Milliseconds())
 	}
+	return silent
 }
 
 // answerHeartbeats returns when conn fails. The node that dialled it is the one

@@ -51,9 +51,10 @@ type Config struct {
 	Listen string
 	// SourceIP, if set, is the address that TCP connections come from.
 	SourceIP string
-	// DownAfter is how long a peer may leave heartbeats unanswered. All of it is
-	// added to a failover; too little takes a lost packet or a busy peer for a
-	// failure. It need not cover the round trip. Default 600 ms.
+	// DownAfter is how long a peer may leave heartbeats unanswered. It is added to a
+	// failover, or half of it on a steady link (see [Mesh.Suspects]). Too little takes
+	// a lost packet or a busy peer for a failure. It need not cover the round trip.
+	// Default 600 ms.
 	DownAfter time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -89,6 +90,8 @@ type Mesh struct {
 	remotes  map[id.Node]*remote
 	watchers []func(id.Node)
 	changed  chan struct{} // closed and replaced at each change of liveness
+
+	suspicionWatchers []func(id.Node)
 }
 
 // New listens and serves at once, with no peers until [Mesh.SetPeers].

@@ -39,6 +39,9 @@ type remote struct {
 
 	interest interest
 	doubted  atomic.Bool // see [Mesh.Answers]
+
+	suspected        atomic.Bool // see [Mesh.Suspects]
+	pongsUntilSteady atomic.Int64
 }
 
 func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
@@ -107,6 +110,7 @@ func (r *remote) runSession(ctx context.Context) error {
 		return heartbeats.err
 	}
 	s := &session{ctx: ctx, remote: r}
+	r.pongsUntilSteady.Store(pongsAfterStart)
 	s.callLane(0) // so that the first call does not wait for handshakes
 
 	var wg sync.WaitGroup
@@ -119,6 +123,9 @@ func (r *remote) runSession(ctx context.Context) error {
 
 func (r *remote) goUp(s *session, boot uint64) {
 	last := r.boot.Swap(boot)
+	if last == boot {
+		r.pongsUntilSteady.Store(pongsAfterSilence) // it was taken for down, and was not
+	}
 	r.session.Store(s)
 	r.mesh.log.Info("peer is up", "peer", r.node, "rtt", time.Duration(r.rtt.Load()), "restarted", last != 0 && last != boot)
 	r.mesh.announce(r.node)

@@ -57,11 +57,11 @@ func (m *Mesh) Monitor(node id.Node) {
 	}
 }
 
-// Answers is [Mesh.Alive], but for a peer that has left the first heartbeat after
-// a rest unanswered for half the time that would take it down.
+// Answers is [Mesh.Alive], but for a peer that is suspected, or that has left the first
+// heartbeat after a rest unanswered for half the time that would take it down.
 func (m *Mesh) Answers(node id.Node) bool {
 	r := m.remote(node)
-	return r != nil && r.session.Load() != nil && !r.doubted.Load()
+	return r != nil && r.session.Load() != nil && !r.doubted.Load() && !r.suspected.Load()
 }
 
 func (m *Mesh) clock() time.Duration { return time.Since(m.started) }

@@ -62,6 +62,11 @@ func NewHost(cfg member.Config) (*Host, error) {
 			m.LivenessChanged(node)
 		}
 	})
+	h.Peers.OnSuspicion(func(node id.Node) {
+		for _, m := range h.allMembers() {
+			m.SuspicionChanged(node)
+		}
+	})
 	h.handlePeers()
 	return h, nil
 }

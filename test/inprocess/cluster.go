@@ -175,6 +175,7 @@ func (c *cluster) powerOff(m *machine) {
 	m.disk.Crash()
 	m.disk = m.disk.Clone()
 	m.kill()
+	c.note(m.Name, "power-lost", "the process has ended")
 }
 
 // sever cuts or mends the link from one machine to another.

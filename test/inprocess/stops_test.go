@@ -29,7 +29,12 @@ const (
 	seoul
 )
 
-const oceanRTT = 225 * time.Millisecond
+const (
+	oceanRTT    = 225 * time.Millisecond
+	peerTimeout = 600 * time.Millisecond
+	// steadyAfter is long enough for links without silences to count as steady.
+	steadyAfter = 35 * time.Second
+)
 
 var rttMillis = [...][5]time.Duration{
 	paris:     {0, 10, 75, 225, 240},
@@ -64,6 +69,8 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		declared.Env = map[string]string{steadyEnv: "1"}
 		w.create(declared)
 		w.awaitRedundant()
+		// Nothing keeps the service awake yet, but heartbeats do not rest in so small a cluster.
+		time.Sleep(steadyAfter)
 		config := load.Config{Host: serviceName, Path: w.record, Rate: 400, Mix: load.Mix{Writes: 0.5}, Dial: port{w.net, "", t.Context()}.Dial}
 		for _, m := range []*machine{w.machines[amsterdam], w.machines[seoul]} {
 			config.Gateways = append(config.Gateways, load.Gateway{Site: string(m.Site), URL: "http://" + m.Gateway})
@@ -111,5 +118,66 @@ func TestAMoveAcrossAnOceanStopsWritesForTwoRoundTripsAtMost(t *testing.T) {
 		if stop := w.longestWait(); stop > 2*oceanRTT {
 			t.Errorf("writes stopped for %v", stop)
 		}
+	})
+}
+
+// stall holds up all that a site sends and receives, as the pause of a virtual machine would.
+func (w *world) stall(site int, length time.Duration) {
+	w.isolate(w.machines[site], true)
+	time.Sleep(length)
+	w.isolate(w.machines[site], false)
+	time.Sleep(2 * time.Second)
+}
+
+// expectElections counts the founder's too.
+func (w *world) expectElections(want int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if got := w.counts["elected"]; got != want {
+		w.t.Errorf("%d members have been elected, want %d", got, want)
+	}
+}
+
+// The standby is in Amsterdam. If it waited for the peer timeout, it would not have New York's vote by then.
+func TestAFailoverOnSteadyLinksDoesNotWaitForThePeerTimeout(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.powerOff(w.machines[paris])
+		time.Sleep(peerTimeout + 50*time.Millisecond)
+		w.expectElections(2)
+		w.longestWait()
+	})
+}
+
+// The standby is in Paris, and must be elected and commit with Seoul.
+func TestAFailoverAcrossAnOceanKeepsNoWriteWaitingForASecondAndAHalf(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.moveTo(tokyo)
+		time.Sleep(2 * time.Second)
+		w.powerOff(w.machines[tokyo])
+		if wait := w.longestWait(); wait > 1500*time.Millisecond {
+			t.Errorf("a write waited for %v", wait)
+		}
+	})
+}
+
+func TestAPrimaryThatHasStalledLatelyIsGivenTheWholePeerTimeout(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.stall(paris, 250*time.Millisecond)
+		for range 3 {
+			w.stall(paris, 550*time.Millisecond)
+		}
+		w.longestWait()
+		w.expectElections(1)
+	})
+}
+
+func TestOneSilentLinkCausesNoFailover(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for _, cut := range []bool{true, false} {
+			w.sever(w.machines[paris], w.machines[amsterdam], cut)
+			time.Sleep(2 * peerTimeout)
+		}
+		w.longestWait()
+		w.expectElections(1)
 	})
 }

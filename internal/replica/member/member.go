@@ -273,6 +273,20 @@ func (m *Member) LivenessChanged(node id.Node) {
 	}
 }
 
+// SuspicionChanged reports a change of [peer.Mesh.Suspects].
+func (m *Member) SuspicionChanged(node id.Node) {
+	if m.actsOnSuspicionOf(node) {
+		m.LivenessChanged(node)
+	}
+}
+
+// actsOnSuspicionOf reports whether the group should not wait for a node to be down. Only the
+// loss of the leader of a service in use is urgent. An election still takes a quorum that has lost it.
+func (m *Member) actsOnSuspicionOf(node id.Node) bool {
+	v := m.view.Load()
+	return v.awake && v.standing.leader.Node == node
+}
+
 // alert has a leader look at its group, even if it sleeps.
 func (m *Member) alert() {
 	m.step(m.life.Alert)

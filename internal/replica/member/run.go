@@ -85,7 +85,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	defer close(r.joined)
 	config := driver.Config{
 		Self: r.node.Self, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
-		WAL: r.logs, Network: network{r.node.Peers, r.ID.String()}, Machine: r, Speculate: r.speculate,
+		WAL: r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
@@ -148,7 +148,13 @@ func (r *run) observe() {
 // network carries one group's messages.
 type network struct {
 	*peer.Mesh
-	topic string
+	member *Member
+	topic  string
+}
+
+func (n network) Alive(node id.Node) bool {
+	suspected := n.member.actsOnSuspicionOf(node) && n.Suspects(node)
+	return n.Mesh.Alive(node) && !suspected
 }
 
 func (n network) Send(to id.Node, msg []byte) { n.Mesh.Send(to, n.topic, msg) }
