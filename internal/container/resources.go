@@ -18,6 +18,8 @@ const (
 	defaultFiles      = 1 << 16
 	cpuPeriodMicros   = 20_000 // short, so that a throttled app pauses for little
 	maxPendingSignals = 4096
+	// preferredCPUShares is four times the kernel's default.
+	preferredCPUShares = 4096
 	// oomScore makes a machine that is out of memory kill an app, and not the node.
 	oomScore = 900
 )
@@ -26,6 +28,8 @@ const (
 type Resources struct {
 	// CPUs of zero means whatever is idle, and an equal share when nothing is.
 	CPUs float64
+	// Preferred makes that share several times the others'.
+	Preferred bool
 	// MemoryBytes of zero means half of the machine's. Past it the app is killed.
 	// What it writes outside its state and scratch counts, and may fill half.
 	MemoryBytes int64
@@ -54,6 +58,7 @@ func (r Resources) cgroupLimits(memoryDir string) *specs.LinuxResources {
 	limits := &specs.LinuxResources{
 		Pids:   &specs.LinuxPids{Limit: new(cmp.Or(r.Processes, defaultProcesses))},
 		Memory: &specs.LinuxMemory{Limit: new(r.memoryBytes())},
+		CPU:    &specs.LinuxCPU{},
 	}
 	// Without this the limit would only move a hog to the swap that all share.
 	for _, name := range []string{"memory.memsw.limit_in_bytes", "memory.swap.max"} {
@@ -64,7 +69,10 @@ func (r Resources) cgroupLimits(memoryDir string) *specs.LinuxResources {
 	if r.CPUs > 0 {
 		const leastQuotaMicros = 1000 // the kernel's
 		quota := max(int64(r.CPUs*cpuPeriodMicros), leastQuotaMicros)
-		limits.CPU = &specs.LinuxCPU{Quota: &quota, Period: new(uint64(cpuPeriodMicros))}
+		limits.CPU.Quota, limits.CPU.Period = &quota, new(uint64(cpuPeriodMicros))
+	}
+	if r.Preferred {
+		limits.CPU.Shares = new(uint64(preferredCPUShares))
 	}
 	return limits
 }

@@ -98,6 +98,9 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
 	}
+	if err := rt.cgroup.MatchCaller(); err != nil {
+		logger.Warn("containers may get too little of a busy machine", "reason", err)
+	}
 	if err := CheckUserNamespaces(dir); err != nil {
 		logger.Warn("containers have no user namespaces, so their root is the host's: do not run apps that you do not trust", "reason", err)
 	} else {

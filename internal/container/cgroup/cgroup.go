@@ -155,6 +155,19 @@ func (g Group) Weigh(threads int) error {
 	return write(dir, file, strconv.Itoa(weight))
 }
 
+// MatchCaller gives g about as much of a busy machine as the calling process gets. On v2 it has
+// that already, as the caller's sibling. On v1 it competes with each of the caller's threads.
+func (g Group) MatchCaller() error {
+	const busyThreads = 4
+	if g["cpu"] == "" {
+		return nil
+	}
+	if err := os.MkdirAll(g["cpu"], 0o755); err != nil {
+		return err
+	}
+	return g.Weigh(busyThreads)
+}
+
 // Confine lets g's processes, and those of groups made beneath it later, run only on those CPUs.
 func (g Group) Confine(cpus []int) error {
 	dir := g.Dir("cpuset")

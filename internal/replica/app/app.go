@@ -79,6 +79,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		Resources: container.Resources{
 			CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
 			Processes: int64(limits.Processes), Files: int64(limits.Files),
+			Preferred: l.Primary, // a read can go to another copy, and a write cannot
 		},
 		Outbound: l.Primary && l.Spec.Outbound,
 		Output:   output,
