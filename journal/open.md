@@ -52,6 +52,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
 - A handover drops its swap of voters if the floor has just risen past what the incoming voter has acknowledged, so the new primary's first commits
   wait for distant voters. `TestAHandoverCarriesTheQuorumAcrossInOneTrip` misses its count of trips at about one seed in 150. To try: hold the floor back during a move.
+- A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
+  then wait for distant voters. To try: hold the floor back during a move.
 
 ## Cost of a request
 

@@ -79,6 +79,9 @@ type Node struct {
 	// Unrecorded marks a node that the catalog does not list as a voter. The group
 	// takes no vote away unless f+1 voters remain that it does list (I8).
 	Unrecorded bool
+	// BehindFloor marks a member whose log is not known to reach the group's floor, so that it cannot
+	// be given a vote (I7). A distant one is so for a round trip each time that the floor rises.
+	BehindFloor bool
 }
 
 // Group is all that the mover knows.

@@ -197,16 +197,21 @@ func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	}
 }
 
-func TestAHandoverWaitsAWhileForTheCatalogToAllowItsSwap(t *testing.T) {
-	w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
-	w.settle()
-	w.ask(MovePrimary, "y")
-	w.at("x1").Unrecorded, w.at("y1").Unrecorded = true, true
-	if w.settle(); w.shape() != "a1:P b1:V c1:w x1:w y1:V" {
-		t.Errorf("meanwhile the group is %q", w.shape())
+func TestAHandoverWaitsAWhileForTheGroupToAllowItsSwap(t *testing.T) {
+	for name, hinder := range map[string]func(w *world){
+		"the catalog": func(w *world) { w.at("x1").Unrecorded, w.at("y1").Unrecorded = true, true },
+		"the floor":   func(w *world) { w.at("x1").BehindFloor = true },
+	} {
+		w := newWorld(t, 1, "a1", "b1", "c1", "x1", "y1")
+		w.settle()
+		w.ask(MovePrimary, "y")
+		hinder(w)
+		if w.settle(); w.shape() != "a1:P b1:V c1:w x1:w y1:V" {
+			t.Errorf("while it waits for %s the group is %q", name, w.shape())
+		}
+		w.TransfereeWaited = ArrangeFor
+		w.expect("a1:C b1:V x1:W y1:P")
 	}
-	w.TransfereeWaited = ArrangeFor
-	w.expect("a1:C b1:V x1:W y1:P")
 }
 
 func TestAHandoverWaitsForTheTransfereesIndex(t *testing.T) {

@@ -70,8 +70,8 @@ func (g Group) handOver(wanted []Node) (Step, bool) {
 	case !ready || g.TransfereeCold:
 		return Step{}, false
 	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
-		if g.count(func(n Node) bool { return contains(wanted, n) && !n.Unrecorded }) <= g.F {
-			// The group would drop the second half of the swap, and the new primary's commits would need a distant voter.
+		if missing[0].BehindFloor || g.count(func(n Node) bool { return contains(wanted, n) && !n.Unrecorded }) <= g.F {
+			// The group would not finish the swap, and the new primary's commits would need a distant voter.
 			return Step{Action: Wait}, true
 		}
 		step.In, step.Out = missing[0].Name, out.Name

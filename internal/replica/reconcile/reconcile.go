@@ -198,10 +198,11 @@ func (r *Reconciler) survey() mover.Group {
 	if time.Since(r.undrainedAt) >= undrainableFor {
 		r.undrained = 0
 	}
+	group := r.cfg.Group.Status()
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
-		Members: r.cfg.Group.Status().Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
-		Recorded: r.recordedVoters(),
+		Members: group.Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
+		Floor: group.Configuration.Floor.Index, Recorded: r.recordedVoters(),
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

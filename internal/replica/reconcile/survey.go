@@ -32,6 +32,8 @@ type Facts struct {
 	StateBytes int64
 	LogFilling bool
 	Members    []driver.MemberStatus
+	// Floor is the entry up to which logs may be truncated.
+	Floor id.Index
 	// Recorded is the voters that the catalog lists, or nil if it is not worth waiting for.
 	Recorded []id.Node
 	// Nodes is the whole cluster.
@@ -91,7 +93,7 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 		nodes = append(nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(now, m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
 			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
-			Returning: m.Returning, Draining: f.Revoked(m.Node), // it will not be back
+			Returning: m.Returning, BehindFloor: m.Match < f.Floor, Draining: f.Revoked(m.Node), // it will not be back
 		})
 	}
 	for _, n := range f.Nodes {
