@@ -21,6 +21,8 @@ type Summary struct {
 	// it started. Until then it must answer nothing (I8, I10).
 	Admitted bool
 	HasCopy  bool
+	// Established says that this member leads, and has committed in its term. Until then it changes nothing.
+	Established bool
 	// Removed says that this node is not a member, and that its copy can go.
 	Removed bool
 	// Configuration is the newest known to be committed, or nil. It must not be modified.
@@ -58,7 +60,7 @@ type MemberStatus struct {
 func (g *Group) Summary() Summary {
 	s := Summary{
 		Leader: g.leader.node, Term: g.term, Self: g.self, Kind: g.kind(), Admitted: g.catchUp.admitted,
-		HasCopy: g.copy.present, Removed: g.removed, Configuration: g.configuration, Absent: len(g.absent),
+		HasCopy: g.copy.present, Established: g.established(), Removed: g.removed, Configuration: g.configuration, Absent: len(g.absent),
 	}
 	if g.err != nil {
 		s.Leader, s.Admitted = "", false

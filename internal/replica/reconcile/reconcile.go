@@ -182,6 +182,9 @@ func (r *Reconciler) step() (mover.Action, error) {
 	// Nodes are asked about themselves only when it matters, and an answer may change the step.
 	for {
 		g := r.survey()
+		if !r.cfg.Group.Status().Established {
+			return mover.Wait, nil // a step that was chosen before the members have answered would hold up a better one
+		}
 		step := mover.Next(g)
 		r.settled.Store(mover.CanRest(g) && (!r.automatic() || r.plannerIdle(g)))
 		node, ok := r.surveyor.ToAsk(time.Now(), g, step, r.cfg.Peers.Alive)
