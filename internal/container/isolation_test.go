@@ -105,3 +105,19 @@ func TestLimitsOnCPUThrottle(t *testing.T) {
 		t.Errorf("it was throttled %d times: %v", times, err)
 	}
 }
+
+func TestAPreferredContainerOutweighsTheOthers(t *testing.T) {
+	weightOf := func(preferred bool) uint64 {
+		config := probe("burn", "1")
+		config.Resources.Preferred = preferred
+		dir := start(t, config).cgroup.Dir("cpu")
+		if weight, err := fscommon.GetCgroupParamUint(dir, "cpu.weight"); err == nil {
+			return weight
+		}
+		weight, _ := fscommon.GetCgroupParamUint(dir, "cpu.shares")
+		return weight
+	}
+	if preferred, other := weightOf(true), weightOf(false); preferred <= 2*other {
+		t.Errorf("the weights are %d and %d", preferred, other)
+	}
+}

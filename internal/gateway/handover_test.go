@@ -19,3 +19,14 @@ func TestAnHeirIsToldWhoSentTheRequestOn(t *testing.T) {
 	})
 	expect(t, w.do(request(http.MethodPost, "/", "")), http.StatusOK, "")
 }
+
+func TestARequestIsNotSentToAPrimaryThatIsSuspected(t *testing.T) {
+	w := newWorld(t)
+	w.suspected = "a"
+	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		t.Error("the request would wait at a until that is down")
+		return primaryAt("a", 50)(ctx, req)
+	})
+	w.set("b", primaryAt("b", 50))
+	expect(t, w.do(request(http.MethodPost, "/", "")), http.StatusOK, "")
+}

@@ -40,6 +40,8 @@ func (f memberFunc) Serve(ctx context.Context, req *exchange.Request) (*exchange
 // world is a gateway at node "self", and all that it depends on. The service
 // "shop" has members a, b and c, of which the catalog takes a for the primary.
 type world struct {
+	suspected id.Node // set before the first request
+
 	*Gateway
 	spool *exchange.Spool
 
@@ -112,7 +114,7 @@ func (w *world) Sites() map[id.Node]id.Site { return w.sites }
 
 func (w *world) Draining() bool { return w.draining }
 
-func (w *world) Answers(node id.Node) bool { return w.Alive(node) }
+func (w *world) Answers(node id.Node) bool { return w.Alive(node) && node != w.suspected }
 
 func (w *world) Alive(node id.Node) (alive bool) {
 	w.locked(func() { alive = !w.down[node] })
