@@ -26,6 +26,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | Requests | |
 |---|---|
 | [The gateway](gateway.md) | How is a new primary found without a storm? |
+| [Overload](overload.md) | How many requests enter the app, and which are refused? |
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
