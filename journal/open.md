@@ -45,6 +45,16 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Overload
 
+- **Refusals can take a small node's CPU.** With one core for a gateway and a quick app, useful answers fall to 2–31% of capacity at four times the load, and for the
+  quickest app to half at 1.5 times ([the table](overload.md#where-it-stands)). To try: answer refusals below `net/http`, or give gateways cores of their own.
+- **A failover at 80% takes 6 to 8 s to be normal again,** or longer, and in three of eight cases on one-core nodes it turned into an overload that refused requests.
+- **Not measured:** a crowd of 6,000 requests/s from across an ocean at 8 GB, with or without the old primary losing power.
+- **Demand counts a request at the site that answered it,** not the one that it first came to, and leaves out those that were never answered. Nothing marks a read as a retry.
+- An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
+  With others, the two slow apps miss their bounds in a third to a half of 24 seeds, and one app that calls out has part of a backlog refused in three.
+- The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
+- Writes that overlap and each take over a second still stop readers. The primary then answers their reads.
+
 ## Failovers and moves
 
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches all of an imported state, so with no readers its successor is
@@ -86,6 +96,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Code and tests
 
+- **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
 - **Reshaping package `replica` made it longer,** 6,177 lines against 5,312 ([why](lifecycle.md#what-it-cost)). To try: one `Config` for a leader's three
   parts, and moving the decisions of `rollout` and of the permits into pure code, where the simulation would reach them too.
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.

@@ -62,10 +62,32 @@ Those are single runs on a shared machine.
 
 ## Where it stands
 
-RESULTS
+`make bench-overload`, one run each on an idle 8-core virtual machine that also ran the clients. Each of three nodes has **one core** for
+its gateway, member and containers. Each build is offered multiples of its own capacity, which other work had raised meanwhile. The checker passed in all.
+
+| | Capacity before, and now | Useful answers at 1.5, 2 and 4 times, before | Now (target: 90%) | p99 of admitted attempts, s (target: 1) | Refused in a failover (target: 0) |
+|---|---|---|---|---|---|
+| Quaystall, linearizable | 1,559; 2,289 | 3, 0, 0% | 111, 90, **31%** | 0.5, 0.9, **1.0** | 0 |
+| session | 1,714; 2,545 | 112, 96, 38% | 97, **80, 11%** | 0.8, 0.6, **2.2** | **27,511** |
+| Mapped, linearizable | 2,533; 4,193 | 1, 6, 9% | **55, 26, 2%** | 0.4, 0.7, **2.5** | **14,212** |
+| session | 3,295; 4,504 | 26, 25, 13% | **47, 13, 4%** | 0.5, **2.0, 2.4** | 0 |
+| Reopening, linearizable | 1,020; 1,299 | 66, 5, 0% | 125, 123, **80%** | 0.4, 0.2, **2.0** | 0 |
+| session | 933; 1,472 | 116, 136, 137% | 114, 116, **80%** | 0.3, 0.3, 0.4 | **3,466** |
+| Slow, linearizable | 357; 345 | 48, 42, 19% | 101, 91, **88%** | 0.4, 0.5, 0.7 | 0 |
+| session | 364; 329 | 42, 42, 25% | 103, 99, 97% | 0.4, 0.4, 0.6 | 0 |
+
+- Every move at twice the capacity succeeded at its first attempt, and no failover left a request unanswered. The primary's node took at most 294 MiB.
+- Waits were normal within 5 s after 17 of the 24 overloads, 6 of the 8 moves, 6 of the 8 stalls, and **1 of the 8 failovers**. Five more of those took 6 to 8 s, counted
+  from the loss of power. A backlog of 1.3 s takes 5 s to drain at 80% by arithmetic alone.
+- A share above 100% means that reads, which are cheaper, made up more of the answers.
+- The reopening app also left 45 and 101 requests unanswered at 80%, before any overload.
+
+**What is missed is the cost of refusing.** A refusal takes some 60 to 90 µs, nearly all of it in `net/http` and the kernel, and these clients make about three
+attempts for each request that is refused. At 15,000 to 20,000 refusals a second that is most of every node's one core. So the targets are about met where
+the app is the bottleneck, and missed where the app is nearly as cheap as a refusal and shares a core with its gateway.
 
 ## The commit pipeline
 
 The simulation used to run a copy of the primary's protocol. `primary/pipeline` is now a state machine that both use, with one lock around it in
 production. That also removed a race by construction: a write's result and its leaving the gate are one step. It did not make the code shorter.
-The package had 1,937 lines, and with `pipeline` and `admission` it has about 2,500.
+The package had 1,937 lines, and with `pipeline` and `admission` it has 2,460.
