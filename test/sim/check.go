@@ -198,7 +198,10 @@ func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true 
 func (c *checker) event(n *node, kind string) {
 	r := c.record(n)
 	if kind == "recovered" && n.disk.former && c.configuration.On(n.name) == nil {
-		c.w.failf("I8: %s is a former member, and has recovered the group that it left", n.name)
+		// The present members may have forgotten that its removal was committed, and need its vote to commit that again.
+		if minLog, at := n.group.Status().MinLog, c.configuration.At; minLog.Index < at.Index || minLog.Term < at.Term {
+			c.w.failf("I8: %s is a former member, and has recovered the group that it left", n.name)
+		}
 	}
 	if kind == "resumed" {
 		last := r.members[n.group.Summary().Self]

@@ -42,6 +42,8 @@ type Status struct {
 	Commit, Applied, Last id.Index
 	// LastTerm is that of entry Last. Of two logs, the one with the higher is the more complete.
 	LastTerm id.Term
+	// MinLog is set after a recovery. This member neither votes for a log that ends before it, nor stands with one.
+	MinLog Position
 	// LogBytes keeps growing while fewer than f+1 copies take checkpoints.
 	LogBytes int64
 	Members  []MemberStatus
@@ -116,7 +118,7 @@ func (g *Group) Progress() (commit, applied id.Index) { return g.commit, g.copy.
 func (g *Group) Status() Status {
 	s := Status{
 		Summary: g.Summary(), Commit: g.commit, Applied: g.copy.applied.Index,
-		Last: g.last().Index, LastTerm: g.last().Term, LogBytes: g.log.Bytes(g.log.First()),
+		Last: g.last().Index, LastTerm: g.last().Term, MinLog: g.minLog, LogBytes: g.log.Bytes(g.log.First()),
 	}
 	if g.configuration == nil {
 		return s
