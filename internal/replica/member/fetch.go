@@ -41,9 +41,9 @@ func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err er
 	}
 	err = errors.New("no member with a full copy is reachable")
 	sources := backupsFirst(from, r.driver.Status().Leader)
+	index := patch.NewCopyIndex() // each source goes on from the blocks that the last one sent
 	for i, source := range sources {
 		var v *volume.Volume
-		index := patch.NewCopyIndex()
 		if v, err = r.fetchFrom(ctx, source, sources[i+1:], index); err == nil {
 			return r.openStore(ctx, r, v, index)
 		}
@@ -113,7 +113,7 @@ func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node, i
 	if err := r.files.Trust(); err != nil {
 		return nil, errors.Join(err, v.Close())
 	}
-	index.Complete = last.ReusedBytes == 0
+	index.Finish(last.TotalBytes)
 	version, _, _ := v.Committed()
 	r.Record("copied", fmt.Sprintf("built a full copy at version %d from %s in %v: %d bytes received, %d reused",
 		version, source, time.Since(began).Round(time.Millisecond), last.WireBytes, last.ReusedBytes))

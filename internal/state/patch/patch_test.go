@@ -201,7 +201,7 @@ func TestACopysIndexFindsWhatItWasGivenLast(t *testing.T) {
 	index, whole := NewCopyIndex(), volume.Extent{Inode: primary.file("db"), Range: volume.Range{Count: 64}}
 	index.Add(whole, noise(2, len(data)))
 	index.Add(whole, data)
-	index.Complete = true
+	index.Finish(int64(len(data)))
 	if primary.encoder = NewEncoder(primary.volume, Options{Index: index}); !primary.encoder.Stats().IndexReady {
 		t.Error("the index is not ready")
 	}
