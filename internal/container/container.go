@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/container/outbound"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -199,12 +200,10 @@ func (c *Container) Done() <-chan struct{} { return c.done }
 // Err is nil until [Container.Done] closes, and then says why it did: an
 // [*ExitError], even for status 0, because a service is not meant to end.
 func (c *Container) Err() error {
-	select {
-	case <-c.done:
-		return c.err
-	default:
+	if !notify.Closed(c.done) {
 		return nil
 	}
+	return c.err
 }
 
 // Pids lists the container's processes, as the node sees them.

@@ -75,12 +75,10 @@ func (m *machine) running() *run {
 	if r == nil {
 		return nil
 	}
-	select {
-	case <-r.ended:
+	if notify.Closed(r.ended) {
 		return nil
-	default:
-		return r
 	}
+	return r
 }
 
 func (m *machine) status() Machine {

@@ -18,13 +18,19 @@ func ClientAt(address string) string {
 	if !strings.Contains(address, ":") {
 		return address
 	}
-	ip, err := netip.ParseAddr(address)
-	if err != nil {
-		withPort, _ := netip.ParseAddrPort(address)
-		ip = withPort.Addr()
-	}
-	if ip = ip.Unmap(); ip.Is4() {
+	ip := ParseAddress(address)
+	if ip.Is4() {
 		return ip.String()
 	}
 	return netip.PrefixFrom(ip, 64).Masked().String()
+}
+
+// ParseAddress reads an IP address, with or without a port. If that is malformed it
+// returns the zero address, which no network contains.
+func ParseAddress(text string) netip.Addr {
+	if withPort, err := netip.ParseAddrPort(text); err == nil {
+		return withPort.Addr().Unmap().WithZone("")
+	}
+	address, _ := netip.ParseAddr(text)
+	return address.Unmap().WithZone("")
 }

@@ -3,7 +3,6 @@ package exchange
 import (
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -17,60 +16,53 @@ const (
 	kindUnknown
 )
 
-// encodeRequest writes all but the body.
-func encodeRequest(w *wire.Writer, req *Request) {
-	w.Text(req.Service.Name)
-	w.Uint(uint64(req.Service.Incarnation))
-	w.Text(req.Method)
-	w.Text(req.URI)
-	w.Text(req.Host)
-	encodeHeader(w, req.Header)
-	w.Uint(uint64(req.Release))
-	w.Bool(req.Write)
-	w.Text(req.Key)
-	w.Uint(uint64(req.Need.MinVersion))
-	w.Int(int64(req.Need.MaxStaleness))
-	w.Bool(req.Need.Linearizable)
-	w.Bool(req.Nearby)
-	w.Int(int64(req.MaxWait))
-	w.Text(string(req.Unreachable))
-	w.Text(string(req.RelayTo))
+// code covers all but the body.
+func (req *Request) code(c wire.Codec) {
+	wire.Text(c, &req.Service.Name)
+	wire.Number(c, &req.Service.Incarnation)
+	wire.Text(c, &req.Method)
+	wire.Text(c, &req.URI)
+	wire.Text(c, &req.Host)
+	codeHeader(c, &req.Header)
+	wire.Number(c, &req.Release)
+	c.Flags(&req.Write)
+	wire.Text(c, &req.Key)
+	wire.Number(c, &req.Need.MinVersion)
+	wire.Signed(c, &req.Need.MaxStaleness)
+	c.Flags(&req.Need.Linearizable, &req.Nearby)
+	wire.Signed(c, &req.MaxWait)
+	wire.Text(c, &req.Unreachable)
+	wire.Text(c, &req.RelayTo)
 }
 
 func decodeRequest(r *wire.Reader) *Request {
 	req := &Request{}
-	req.Service.Name = r.Text()
-	req.Service.Incarnation = id.Incarnation(r.Uint())
-	req.Method = r.Text()
-	req.URI = r.Text()
-	req.Host = r.Text()
-	req.Header = decodeHeader(r)
-	req.Release = id.Release(r.Uint())
-	req.Write = r.Bool()
-	req.Key = r.Text()
-	req.Need.MinVersion = id.Version(r.Uint())
-	req.Need.MaxStaleness = time.Duration(r.Int())
-	req.Need.Linearizable = r.Bool()
-	req.Nearby = r.Bool()
-	req.MaxWait = time.Duration(r.Int())
-	req.Unreachable = id.Node(r.Text())
-	req.RelayTo = id.Node(r.Text())
+	req.code(wire.Codec{R: r})
 	return req
 }
 
-// encodeAnswer writes all but the body.
-func encodeAnswer(w *wire.Writer, a *Answer) {
-	w.Byte(kindAnswer)
-	w.Uint(uint64(a.Status))
-	encodeHeader(w, a.Header)
-	w.Uint(uint64(a.Version))
-	w.Bool(a.Replayed)
-	w.Text(string(a.ServedBy))
-	w.Text(string(a.Primary))
-	w.Text(string(a.PrimaryNode))
-	w.Int(int64(a.Timing.Queue))
-	w.Int(int64(a.Timing.App))
-	w.Int(int64(a.Timing.Commit))
+// code covers all but the body.
+func (a *Answer) code(c wire.Codec) {
+	wire.Number(c, &a.Status)
+	codeHeader(c, &a.Header)
+	wire.Number(c, &a.Version)
+	c.Flags(&a.Replayed)
+	wire.Text(c, &a.ServedBy)
+	wire.Text(c, &a.Primary)
+	wire.Text(c, &a.PrimaryNode)
+	wire.Signed(c, &a.Timing.Queue)
+	wire.Signed(c, &a.Timing.App)
+	wire.Signed(c, &a.Timing.Commit)
+}
+
+func (e *Refused) code(c wire.Codec) {
+	wire.Text(c, &e.Code)
+	wire.Text(c, &e.Reason)
+	wire.Text(c, &e.Primary)
+	wire.List(c, &e.Members, func(member *id.Node) { wire.Text(c, member) })
+	wire.Number(c, &e.Version)
+	wire.Number(c, &e.Release)
+	wire.Text(c, &e.Spec)
 }
 
 // encodeError writes any error that it does not know as an [Unknown], which is
@@ -78,16 +70,7 @@ func encodeAnswer(w *wire.Writer, a *Answer) {
 func encodeError(w *wire.Writer, err error) {
 	if refused, ok := errors.AsType[*Refused](err); ok {
 		w.Byte(kindRefused)
-		w.Text(string(refused.Code))
-		w.Text(refused.Reason)
-		w.Text(string(refused.Primary))
-		w.Uint(uint64(len(refused.Members)))
-		for _, member := range refused.Members {
-			w.Text(string(member))
-		}
-		w.Uint(uint64(refused.Version))
-		w.Uint(uint64(refused.Release))
-		w.Text(refused.Spec)
+		refused.code(wire.Codec{W: w})
 	} else if final, ok := errors.AsType[*Final](err); ok {
 		w.Byte(kindFinal)
 		w.Text(string(final.Code))
@@ -101,28 +84,17 @@ func encodeError(w *wire.Writer, err error) {
 	}
 }
 
-// decodeOutcome reverses encodeAnswer or encodeError. Its result counts only if
+// decodeOutcome reads an answer or an error. Its result counts only if
 // r has no error.
 func decodeOutcome(r *wire.Reader) (*Answer, error) {
 	switch r.Byte() {
 	case kindAnswer:
-		return &Answer{
-			Status:      int(r.Uint()),
-			Header:      decodeHeader(r),
-			Version:     id.Version(r.Uint()),
-			Replayed:    r.Bool(),
-			ServedBy:    id.Site(r.Text()),
-			Primary:     id.Site(r.Text()),
-			PrimaryNode: id.Node(r.Text()),
-			Timing:      Timing{Queue: time.Duration(r.Int()), App: time.Duration(r.Int()), Commit: time.Duration(r.Int())},
-		}, nil
+		answer := &Answer{}
+		answer.code(wire.Codec{R: r})
+		return answer, nil
 	case kindRefused:
-		refused := &Refused{Code: Code(r.Text()), Reason: r.Text(), Primary: id.Node(r.Text())}
-		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			refused.Members = append(refused.Members, id.Node(r.Text()))
-		}
-		refused.Version = id.Version(r.Uint())
-		refused.Release, refused.Spec = id.Release(r.Uint()), r.Text()
+		refused := &Refused{}
+		refused.code(wire.Codec{R: r})
 		return nil, refused
 	case kindFinal:
 		return nil, &Final{Code: Code(r.Text()), Version: id.Version(r.Uint())}
@@ -134,29 +106,22 @@ func decodeOutcome(r *wire.Reader) (*Answer, error) {
 	}
 }
 
-// encodeHeader keeps names without values, by which net/http is told not to add
+// codeHeader keeps names without values, by which net/http is told not to add
 // a field of its own.
-func encodeHeader(w *wire.Writer, header http.Header) {
-	w.Uint(uint64(len(header)))
-	for name, values := range header {
-		w.Text(name)
-		w.Uint(uint64(len(values)))
-		for _, value := range values {
-			w.Text(value)
+func codeHeader(c wire.Codec, header *http.Header) {
+	text := func(value *string) { wire.Text(c, value) }
+	if c.W != nil {
+		c.W.Uint(uint64(len(*header)))
+		for name, values := range *header {
+			c.W.Text(name)
+			wire.List(c, &values, text)
 		}
+		return
 	}
-}
-
-func decodeHeader(r *wire.Reader) http.Header {
-	fields := r.Count()
-	header := make(http.Header, min(fields, 64))
-	for ; fields > 0 && r.Err() == nil; fields-- {
-		name := r.Text()
-		var values []string
-		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			values = append(values, r.Text())
-		}
-		header[name] = values
+	fields := c.R.Count()
+	for *header = make(http.Header, min(fields, 64)); fields > 0 && c.R.Err() == nil; fields-- {
+		name, values := c.R.Text(), []string(nil)
+		wire.List(c, &values, text)
+		(*header)[name] = values
 	}
-	return header
 }

@@ -187,7 +187,7 @@ func TestForwardKeepsFatesApart(t *testing.T) {
 
 func FuzzDecodeRequest(f *testing.F) {
 	var seed wire.Writer
-	encodeRequest(&seed, sampleRequest())
+	sampleRequest().code(wire.Codec{W: &seed})
 	f.Add([]byte(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
@@ -196,7 +196,7 @@ func FuzzDecodeRequest(f *testing.F) {
 			return
 		}
 		var w wire.Writer
-		encodeRequest(&w, req)
+		req.code(wire.Codec{W: &w})
 		if again := decodeRequest(wire.NewReader(w)); !reflect.DeepEqual(again, req) {
 			t.Errorf("%+v came back as %+v", req, again)
 		}
@@ -216,7 +216,7 @@ func FuzzDecodeReply(f *testing.F) {
 
 func FuzzReadUpload(f *testing.F) {
 	var head, seed wire.Writer
-	encodeRequest(&head, sampleRequest())
+	sampleRequest().code(wire.Codec{W: &head})
 	seed.Fixed64(uint64(len(head)))
 	seed.Fixed64(4)
 	f.Add(append(append([]byte(seed), head...), "body"...))

@@ -53,7 +53,7 @@ func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byt
 		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, err)
 	}
 	w := make(wire.Writer, 0, headRoomBytes+len(body))
-	encodeRequest(&w, req)
+	req.code(wire.Codec{W: &w})
 	w.Bytes(body)
 	return mesh.Call(ctx, to, serveMethod, w)
 }
@@ -66,7 +66,7 @@ func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]b
 	defer func() { _ = stream.Close() }()
 
 	var head, w wire.Writer
-	encodeRequest(&head, req)
+	req.code(wire.Codec{W: &head})
 	w.Fixed64(uint64(len(head)))
 	w.Fixed64(uint64(req.Body.Len()))
 	w.Raw(head)

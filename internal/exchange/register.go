@@ -114,7 +114,8 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 		encodeError(&w, err)
 		return w
 	}
-	encodeAnswer(&w, answer)
+	w.Byte(kindAnswer)
+	answer.code(wire.Codec{W: &w})
 	if size := answer.Body.Len(); size > smallBytes {
 		w.Uint(e.park(answer.Body))
 		w.Int(size)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // PrioritySemaphore lets a few through at a time, the busiest first. Each turn looks at all
@@ -31,18 +33,14 @@ func (t *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (l
 	t.waiting = append(t.waiting, w)
 	t.admit()
 	t.mu.Unlock()
-	select {
-	case <-w.admitted:
-	case <-ctx.Done():
-	}
+	notify.Await(ctx, w.admitted)
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		select {
-		case <-w.admitted:
+		if notify.Closed(w.admitted) {
 			t.free++
 			t.admit()
-		default:
+		} else {
 			t.remove(w)
 		}
 	}

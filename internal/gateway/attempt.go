@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -120,17 +121,14 @@ func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
 
 // keepSpacing stops one request from spinning on a node that fails it at once.
 // An attempt that the member held has already done its waiting, and the route
-// paces probes.
+// spaces out probes.
 func (d *delivery) keepSpacing(ctx context.Context, t target) {
 	if t.node != d.last.node || t.probe {
 		d.spacing = 0
 		return
 	}
 	d.spacing = min(max(2*d.spacing, minSpacing), maxSpacing)
-	select {
-	case <-time.After(d.spacing - time.Since(d.lastStart)):
-	case <-ctx.Done():
-	}
+	notify.Sleep(ctx, d.spacing-time.Since(d.lastStart))
 }
 
 // attempt shares nothing that its delivery changes, so it can run beside it.

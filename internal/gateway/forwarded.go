@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/driftwell/driftwell/internal/exchange"
 )
 
 // Proxies are the networks of the operator's load balancers. Only they are
@@ -16,20 +18,15 @@ func (p Proxies) include(address netip.Addr) bool {
 	return slices.ContainsFunc(p, func(network netip.Prefix) bool { return network.Contains(address) })
 }
 
-func senderOf(r *http.Request) netip.Addr {
-	sender, _ := netip.ParseAddrPort(r.RemoteAddr) // no network contains the zero address
-	return sender.Addr().Unmap().WithZone("")
-}
-
 // isSecure reports whether the client used HTTPS, which a proxy may have ended.
 func (p Proxies) isSecure(r *http.Request) bool {
-	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" && p.include(senderOf(r))
+	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" && p.include(exchange.ParseAddress(r.RemoteAddr))
 }
 
 // setForwarded makes h, a copy of r's header, say where r came from, and removes
 // all that a client could have put there to pose as Driftwell or as a proxy.
 func (p Proxies) setForwarded(h http.Header, r *http.Request) {
-	sender := senderOf(r)
+	sender := exchange.ParseAddress(r.RemoteAddr)
 	trusted := p.include(sender)
 	for name := range h {
 		plain := strings.Map(asInCGI, name)
@@ -69,24 +66,14 @@ func (p Proxies) chain(claimed []string, sender netip.Addr) string {
 	}
 	hops := []string{sender.String()}
 	for _, text := range slices.Backward(strings.Split(strings.Join(claimed, ","), ",")) {
-		earlier, ok := parseHop(strings.TrimSpace(text))
-		if !ok || !p.include(sender) {
+		earlier := exchange.ParseAddress(strings.TrimSpace(text))
+		if !earlier.IsValid() || !p.include(sender) {
 			break
 		}
 		hops, sender = append(hops, earlier.String()), earlier
 	}
 	slices.Reverse(hops)
 	return strings.Join(hops, ", ")
-}
-
-// parseHop reads an address, to which some load balancers add the port.
-func parseHop(text string) (netip.Addr, bool) {
-	address, err := netip.ParseAddr(text)
-	if err != nil {
-		withPort, _ := netip.ParseAddrPort(text)
-		address = withPort.Addr()
-	}
-	return address.Unmap().WithZone(""), address.IsValid()
 }
 
 // isFromProxy reports whether apps take a field for the word of a proxy in front of them.

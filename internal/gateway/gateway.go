@@ -136,7 +136,6 @@ type Observation struct {
 	// Code is the Driftwell-Error, or empty if the answer was the app's.
 	Code     exchange.Code
 	Duration time.Duration
-	Attempts int
 	// Answered marks an outcome that the client waited for, and after which it will not try again.
 	// So it is set for just one of a client's tries at a request.
 	Answered bool
@@ -312,7 +311,6 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 		d := newDelivery(v.cfg, v.svc, v.tenant, req)
 		answer, p := d.run(v.r.Context())
 		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
-		v.seen.Attempts += d.attempts
 		if answer != nil && !d.choice.anyCopy {
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}

@@ -104,10 +104,6 @@ func (r *route) setPrimary(node id.Node) {
 	if node != "" && r.members[node] == nil {
 		r.listMembers()
 	}
-	r.announce()
-}
-
-func (r *route) announce() {
 	notify.Wake(r.news)
 }
 
@@ -253,7 +249,7 @@ func (r *route) refused(t target, refusal *exchange.Refused) {
 	case refusal.Code == exchange.CanRelay && t.unreachable == r.primary:
 		if !r.primaryAlive() {
 			r.relay = t.node
-			r.announce()
+			notify.Wake(r.news)
 		}
 	case refusal.Code == exchange.Unreachable && t.via != "":
 		if t.via == r.relay {

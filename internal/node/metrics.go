@@ -2,7 +2,11 @@ package node
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -12,54 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/capture"
-)
-
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("driftwell_"+name, help, labels, nil)
-}
-
-var (
-	memberRole    = describe("member_role", "1 for the role of this node's member.", "service", "role")
-	memberAsleep  = describe("member_asleep", "1 while this node's member sleeps.", "service")
-	memberVersion = describe("member_version", "The committed version at this node.", "service")
-	memberLag     = describe("member_lag_entries", "Committed entries that a member of this primary lacks.", "service", "member")
-	redundant     = describe("service_redundant", "At a primary, 1 if the service could lose f members.", "service")
-	writtenBytes  = describe("written_bytes_total", "The app's changed blocks, summed over this primary's cuts.", "service")
-	shippedBytes  = describe("shipped_bytes_total", "Bytes that those writes became in the log.", "service")
-	stateBytes    = describe("state_bytes", "The size of this node's copy.", "service")
-	diskBytes     = describe("disk_bytes", "The disk that this node's copy takes.", "service")
-	logBytes      = describe("log_bytes", "The log that this node keeps.", "service")
-	indexBytes    = describe("index_bytes", "The memory that the delta index takes.", "service")
-	indexReady    = describe("index_ready", "1 once the delta index covers the whole state.", "service")
-	standbyBytes  = describe("standby_bytes", "The page cache that this copy keeps filled, in case it becomes the primary.", "service")
-	fallbacks     = describe("delta_fallbacks_total", "Deltas that did not decode, and were sent as plain bytes. Each is a bug.", "service")
-	ledgerBytes   = describe("ledger_bytes", "The size of request IDs and saved answers, at a primary.", "service")
-	cuts          = describe("cuts_total", "Cuts that this primary took.", "service")
-	overloaded    = describe("overloaded", "1 while this node's member refuses requests for want of capacity, by what it has run out of.", "service", "bottleneck")
-	queued        = describe("queued_requests", "Requests that wait for their turn in this primary's app.", "service")
-	unquietCuts   = describe("unquiet_cuts_total", "Cuts that were taken while a write was running.", "service")
-
-	readerStarts   = describe("reader_starts_total", "Containers that this node started to answer reads.", "service")
-	readerAdvances = describe("reader_advances_total", "Times that a live reader moved on to a later version.", "service")
-	readerServed   = describe("reader_served_total", "Reads that this node's reader answered.", "service")
-	readerRefused  = describe("reader_refused_total", "Reads that this node's reader had to pass on.", "service")
-	readerRefusals = describe("reader_refusals_total", "The same reads, by why they were passed on.", "service", "reason")
-
-	peerUp       = describe("peer_up", "1 if a peer answers heartbeats.", "peer")
-	peerRTT      = describe("peer_rtt_seconds", "The last round trip to a peer.", "peer")
-	peerDowns    = describe("peer_downs_total", "Times that a peer stopped answering.", "peer")
-	peerSent     = describe("peer_sent_bytes_total", "Bytes sent on connections dialled to a peer.", "peer")
-	peerReceived = describe("peer_received_bytes_total", "Bytes received on connections dialled to a peer.", "peer")
-	peerDropped  = describe("peer_dropped_messages_total", "Messages for a peer that never left this node.", "peer")
-
-	mountRequests = describe("mount_requests_total", "Requests from the kernel to the mounts of this node's apps.", "operation")
-
-	spoolBytes  = describe("spool_bytes", "Buffered bodies of requests and answers.", "medium")
-	memoryBytes = describe("memory_bytes", "The memory of the node's process, without what the kernel can take back.")
-	diskFree    = describe("disk_free_bytes", "Free space on the node's disk.")
-	expiry      = describe("certificate_expiry_timestamp_seconds", "When the node's own certificate, or a file for HTTPS, expires.", "certificate")
-	nodeInfo    = describe("node_info", "1, with the node's name, site and program.", "node", "site", "version")
-	catalogUp   = describe("catalog_up", "1 if the catalog answers.")
 )
 
 // metrics counts requests as they finish, and reads all else when it is scraped.
@@ -111,81 +67,78 @@ func (m *metrics) observeDNS(code string, site id.Site) {
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	sample := func(kind prometheus.ValueType) func(*prometheus.Desc, float64, ...string) {
-		return func(desc *prometheus.Desc, value float64, labels ...string) {
-			metric, err := prometheus.NewConstMetric(desc, kind, value, labels...)
-			if err != nil {
-				metric = prometheus.NewInvalidMetric(desc, err)
-			}
-			out <- metric
-		}
-	}
-	gauge, counter := sample(prometheus.GaugeValue), sample(prometheus.CounterValue)
+	node := scope{out: out}
 
 	for _, member := range m.node.host.Stats() {
-		service := member.Service.Name
-		gauge(memberRole, 1, service, cmp.Or(string(member.Role), "none"))
-		gauge(memberAsleep, oneIf(member.Asleep), service)
-		gauge(memberVersion, float64(member.Version), service)
-		gauge(stateBytes, float64(member.StateBytes), service)
-		gauge(diskBytes, float64(member.DiskBytes), service)
-		gauge(logBytes, float64(member.LogBytes), service)
+		service := node.with("service", member.Service.Name)
+		service.with("role", cmp.Or(string(member.Role), "none")).report("member_role", 1, "1 for the role of this node's member.")
+		service.report("member_asleep", oneIf(member.Asleep), "1 while this node's member sleeps.")
+		service.report("member_version", float64(member.Version), "The committed version at this node.")
+		service.report("state_bytes", float64(member.StateBytes), "The size of this node's copy.")
+		service.report("disk_bytes", float64(member.DiskBytes), "The disk that this node's copy takes.")
+		service.report("log_bytes", float64(member.LogBytes), "The log that this node keeps.")
 		if member.Role == status.RolePrimary {
-			gauge(redundant, oneIf(member.Redundant), service)
+			service.report("service_redundant", oneIf(member.Redundant), "At a primary, 1 if the service could lose f members.")
 		}
 		if member.Asleep {
 			continue // the rest describes work, and would swamp a scrape of thousands of members
 		}
-		gauge(indexBytes, float64(member.IndexBytes), service)
-		gauge(standbyBytes, float64(member.StandbyBytes), service)
-		gauge(indexReady, oneIf(member.IndexReady), service)
-		counter(fallbacks, float64(member.DeltaFallbacks), service)
-		gauge(ledgerBytes, float64(member.LedgerBytes), service)
-		gauge(queued, float64(member.Queued), service)
+		service.report("index_bytes", float64(member.IndexBytes), "The memory that the delta index takes.")
+		service.report("standby_bytes", float64(member.StandbyBytes), "The page cache that this copy keeps filled, in case it becomes the primary.")
+		service.report("index_ready", oneIf(member.IndexReady), "1 once the delta index covers the whole state.")
+		service.report("delta_fallbacks_total", float64(member.DeltaFallbacks),
+			"Deltas that did not decode, and were sent as plain bytes. Each is a bug.")
+		service.report("ledger_bytes", float64(member.LedgerBytes), "The size of request IDs and saved answers, at a primary.")
+		service.report("queued_requests", float64(member.Queued), "Requests that wait for their turn in this primary's app.")
 		if member.Overload != "" {
-			gauge(overloaded, 1, service, string(member.Overload))
+			service.with("bottleneck", string(member.Overload)).report("overloaded", 1,
+				"1 while this node's member refuses requests for want of capacity, by what it has run out of.")
 		}
-		counter(cuts, float64(member.Cuts), service)
-		counter(unquietCuts, float64(member.UnquietCuts), service)
-		counter(writtenBytes, float64(member.BytesWritten), service)
-		counter(shippedBytes, float64(member.BytesShipped), service)
-		counter(readerStarts, float64(member.Reader.Starts), service)
-		counter(readerAdvances, float64(member.Reader.Advances), service)
-		counter(readerServed, float64(member.Reader.Served), service)
-		counter(readerRefused, float64(member.Reader.Refused), service)
+		service.report("cuts_total", float64(member.Cuts), "Cuts that this primary took.")
+		service.report("unquiet_cuts_total", float64(member.UnquietCuts), "Cuts that were taken while a write was running.")
+		service.report("written_bytes_total", float64(member.BytesWritten), "The app's changed blocks, summed over this primary's cuts.")
+		service.report("shipped_bytes_total", float64(member.BytesShipped), "Bytes that those writes became in the log.")
+		service.report("reader_starts_total", float64(member.Reader.Starts), "Containers that this node started to answer reads.")
+		service.report("reader_advances_total", float64(member.Reader.Advances), "Times that a live reader moved on to a later version.")
+		service.report("reader_served_total", float64(member.Reader.Served), "Reads that this node's reader answered.")
+		service.report("reader_refused_total", float64(member.Reader.Refused), "Reads that this node's reader had to pass on.")
 		for reason, count := range member.Reader.Refusals {
-			counter(readerRefusals, float64(count), service, reason)
+			service.with("reason", reason).report("reader_refusals_total", float64(count), "The same reads, by why they were passed on.")
 		}
 		for other, lag := range member.Lag {
-			gauge(memberLag, float64(lag), service, string(other))
+			service.with("member", string(other)).report("member_lag_entries", float64(lag), "Committed entries that a member of this primary lacks.")
 		}
 	}
 	for _, peer := range m.node.peers.Stats() {
-		name := string(peer.Node)
-		gauge(peerUp, oneIf(peer.Alive), name)
-		gauge(peerRTT, peer.RTT.Seconds(), name)
-		counter(peerDowns, float64(peer.Downs), name)
-		counter(peerSent, float64(peer.SentBytes), name)
-		counter(peerReceived, float64(peer.ReceivedBytes), name)
-		counter(peerDropped, float64(peer.DroppedMessages), name)
+		link := node.with("peer", string(peer.Node))
+		link.report("peer_up", oneIf(peer.Alive), "1 if a peer answers heartbeats.")
+		link.report("peer_rtt_seconds", peer.RTT.Seconds(), "The last round trip to a peer.")
+		link.report("peer_downs_total", float64(peer.Downs), "Times that a peer stopped answering.")
+		link.report("peer_sent_bytes_total", float64(peer.SentBytes), "Bytes sent on connections dialled to a peer.")
+		link.report("peer_received_bytes_total", float64(peer.ReceivedBytes), "Bytes received on connections dialled to a peer.")
+		link.report("peer_dropped_messages_total", float64(peer.DroppedMessages), "Messages for a peer that never left this node.")
 	}
 	for operation, count := range capture.Requests() {
-		counter(mountRequests, float64(count), operation)
+		node.with("operation", operation).report("mount_requests_total", float64(count), "Requests from the kernel to the mounts of this node's apps.")
 	}
 	spool := m.node.spool.Stats()
-	gauge(spoolBytes, float64(spool.MemoryBytes), "memory")
-	gauge(spoolBytes, float64(spool.DiskBytes), "disk")
-	gauge(memoryBytes, float64(ownMemoryBytes()))
-	gauge(catalogUp, oneIf(m.node.catalog.Connected()))
-	gauge(nodeInfo, 1, string(m.node.name), string(m.node.Site), m.node.Version)
-	if free, err := (disk.OS{}).Free(m.node.Dir); err == nil {
-		gauge(diskFree, float64(free))
+	for medium, bytes := range map[string]int64{"memory": spool.MemoryBytes, "disk": spool.DiskBytes} {
+		node.with("medium", medium).report("spool_bytes", float64(bytes), "Buffered bodies of requests and answers.")
 	}
-	gauge(expiry, float64(m.node.Credentials.Certificate().NotAfter.Unix()), "node")
+	node.report("memory_bytes", float64(ownMemoryBytes()), "The memory of the node's process, without what the kernel can take back.")
+	node.report("catalog_up", oneIf(m.node.catalog.Connected()), "1 if the catalog answers.")
+	node.with("node", string(m.node.name)).with("site", string(m.node.Site)).with("version", m.node.Version).report("node_info", 1,
+		"1, with the node's name, site and program.")
+	if free, err := (disk.OS{}).Free(m.node.Dir); err == nil {
+		node.report("disk_free_bytes", float64(free), "Free space on the node's disk.")
+	}
+	expiries := map[string]time.Time{"node": m.node.Credentials.Certificate().NotAfter}
 	if source := m.node.front.certificates; source != nil {
-		for file, expires := range source.Expiries() {
-			gauge(expiry, float64(expires.Unix()), file)
-		}
+		maps.Copy(expiries, source.Expiries())
+	}
+	for name, expires := range expiries {
+		node.with("certificate", name).report("certificate_expiry_timestamp_seconds", float64(expires.Unix()),
+			"When the node's own certificate, or a file for HTTPS, expires.")
 	}
 }
 
@@ -194,4 +147,27 @@ func oneIf(condition bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+// scope reports metrics that have some labels in common.
+type scope struct {
+	out            chan<- prometheus.Metric
+	labels, values []string
+}
+
+func (s scope) with(label, value string) scope {
+	return scope{s.out, append(slices.Clip(s.labels), label), append(slices.Clip(s.values), value)}
+}
+
+// report sends a counter if the name ends in _total, and otherwise a gauge.
+func (s scope) report(name string, value float64, help string) {
+	desc, kind := prometheus.NewDesc("driftwell_"+name, help, s.labels, nil), prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	metric, err := prometheus.NewConstMetric(desc, kind, value, s.values...)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	s.out <- metric
 }

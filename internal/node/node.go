@@ -38,6 +38,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/port"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica"
@@ -322,9 +323,6 @@ func (n *node) followNodes(ctx context.Context) {
 			}
 			n.peers.SetPeers(addrs)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		notify.Await(ctx, changed)
 	}
 }

@@ -42,9 +42,7 @@ func (s *Signal) Until(ctx context.Context, done func() bool) error {
 		if done() {
 			return nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !Await(ctx, changed) {
 			return context.Cause(ctx)
 		}
 	}

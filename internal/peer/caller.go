@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -91,15 +92,6 @@ func startCaller(s *session, conn *tls.Conn) *caller {
 	return c
 }
 
-func (c *caller) hasEnded() bool {
-	select {
-	case <-c.ended:
-		return true
-	default:
-		return false
-	}
-}
-
 func (c *caller) receive(r *bufio.Reader) error {
 	for {
 		f, err := receiveCallFrame(r)
@@ -132,7 +124,7 @@ func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if c.hasEnded() {
+	if notify.Closed(c.ended) {
 		return c.err
 	}
 	return f.sendTo(ctx, &c.writer, c.session.remote.mesh.server, f)

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -92,10 +93,8 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 }
 
 func (w *frameWriter) await(ctx context.Context, waiting *waiter) error {
-	select {
-	case <-waiting.taken:
+	if notify.Await(ctx, waiting.taken) {
 		return nil
-	case <-ctx.Done():
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

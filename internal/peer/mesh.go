@@ -37,6 +37,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -89,7 +90,7 @@ type Mesh struct {
 	mu       sync.RWMutex
 	remotes  map[id.Node]*remote
 	watchers []func(id.Node)
-	changed  chan struct{} // closed and replaced at each change of liveness
+	changed  notify.Signal // at each change of liveness
 
 	suspicionWatchers []func(id.Node)
 }
@@ -107,7 +108,6 @@ func New(cfg Config) (*Mesh, error) {
 		network:     cmp.Or[Network](cfg.Network, tcpNetwork{}),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		changed:     make(chan struct{}),
 	}
 	if cfg.SourceIP != "" {
 		ip := net.ParseIP(cfg.SourceIP)
@@ -221,11 +221,10 @@ func (m *Mesh) OnChange(fn func(id.Node)) {
 }
 
 func (m *Mesh) announce(node id.Node) {
-	m.mu.Lock()
+	m.mu.RLock()
 	watchers := m.watchers
-	close(m.changed)
-	m.changed = make(chan struct{})
-	m.mu.Unlock()
+	m.mu.RUnlock()
+	m.changed.Broadcast()
 	for _, fn := range watchers {
 		fn(node)
 	}
@@ -233,21 +232,12 @@ func (m *Mesh) announce(node id.Node) {
 
 // Await returns once node is alive.
 func (m *Mesh) Await(ctx context.Context, node id.Node) error {
-	for {
-		m.mu.RLock()
-		changed := m.changed
-		m.mu.RUnlock()
-		if m.Alive(node) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("wait for node %s: %w", node, ctx.Err())
-		case <-m.ctx.Done():
-			return fmt.Errorf("wait for node %s: %w", node, net.ErrClosed)
-		}
+	waiting, stop := notify.Either(ctx, m.ctx)
+	defer stop()
+	if m.changed.Until(waiting, func() bool { return m.Alive(node) }) != nil {
+		return fmt.Errorf("wait for node %s: %w", node, cmp.Or(ctx.Err(), net.ErrClosed))
 	}
+	return nil
 }
 
 // Callers lists the nodes that have a connection to this one, even those that are not its peers.

@@ -63,10 +63,7 @@ func (o *outbox) next(ctx context.Context) []message {
 		if batch := o.take(); batch != nil {
 			return batch
 		}
-		select {
-		case <-o.filled:
-		case <-ctx.Done():
-		}
+		notify.Await(ctx, o.filled)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -86,9 +87,7 @@ func (r *remote) run(ctx context.Context) {
 			r.goDown(err)
 		}
 		r.outbox.expire(keepUnsent)
-		select {
-		case <-pause.C:
-		case <-ctx.Done():
+		if !notify.Await(ctx, pause.C) {
 			return
 		}
 	}

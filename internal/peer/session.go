@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // bulkLanes is the most TCP connections that streams to one peer are spread over.
@@ -36,21 +38,14 @@ type dialing struct {
 }
 
 func (d *dialing) failed() bool {
-	select {
-	case <-d.done:
-		return d.err != nil || d.link != nil && d.link.ctx.Err() != nil || d.caller != nil && d.caller.hasEnded()
-	default:
-		return false
-	}
+	return notify.Closed(d.done) && (d.err != nil || d.link != nil && d.link.ctx.Err() != nil || d.caller != nil && notify.Closed(d.caller.ended))
 }
 
 func (d *dialing) wait(ctx context.Context) error {
-	select {
-	case <-d.done:
-		return d.err
-	case <-ctx.Done():
+	if !notify.Await(ctx, d.done) {
 		return ctx.Err()
 	}
+	return d.err
 }
 
 // handshake makes one more connection, to a peer whose distance may be known.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // Method asks the primary of an [id.Service] for an [Index].
@@ -73,12 +74,10 @@ func (b *Batcher) Get(ctx context.Context, primary id.Node) (Index, error) {
 		go b.send(q, primary, b.lastSent.Add(minGap))
 	}
 	b.mu.Unlock()
-	select {
-	case <-q.answered:
-		return q.index, q.err
-	case <-ctx.Done():
+	if !notify.Await(ctx, q.answered) {
 		return Index{}, ctx.Err()
 	}
+	return q.index, q.err
 }
 
 func (b *Batcher) send(q *question, primary id.Node, due time.Time) {

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
@@ -87,10 +88,7 @@ func (h *Host) followNodes(ctx context.Context) {
 				m.NodeChanged(node)
 			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		notify.Await(ctx, changed)
 	}
 }
 

@@ -9,6 +9,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,9 +161,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	if config.Clock == nil {
 		config.Clock = bootclock.Now
 	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.OnEvent == nil {
 		config.OnEvent = func(string, string) {}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 const durableFormat = 1
@@ -32,24 +33,24 @@ type durable struct {
 	proofs        []proof
 }
 
-func (d *durable) code(c codec) {
+func (d *durable) code(c wire.Codec) {
 	format := durableFormat
-	if number(c, &format); format != durableFormat {
-		c.r.Fail()
+	if wire.Number(c, &format); format != durableFormat {
+		c.R.Fail()
 	}
-	number(c, &d.term)
-	number(c, &d.vote)
-	number(c, &d.commit)
-	c.configuration(&d.configuration)
-	c.configurations(&d.pending)
-	c.flags(&d.lost, &d.removed)
-	number(c, &d.claim.boot)
-	number(c, &d.claim.member)
-	list(c, &d.claim.holders, func(node *id.Node) { text(c, node) })
-	list(c, &d.proofs, func(p *proof) {
-		text(c, &p.node)
-		number(c, &p.boot)
-		number(c, &p.usedBy)
+	wire.Number(c, &d.term)
+	wire.Number(c, &d.vote)
+	wire.Number(c, &d.commit)
+	codeConfiguration(c, &d.configuration)
+	codeConfigurations(c, &d.pending)
+	c.Flags(&d.lost, &d.removed)
+	wire.Number(c, &d.claim.boot)
+	wire.Number(c, &d.claim.member)
+	wire.List(c, &d.claim.holders, func(node *id.Node) { wire.Text(c, node) })
+	wire.List(c, &d.proofs, func(p *proof) {
+		wire.Text(c, &p.node)
+		wire.Number(c, &p.boot)
+		wire.Number(c, &p.usedBy)
 	})
 }
 

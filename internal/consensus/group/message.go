@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 // Packet is an encoded message for another node's Group.
@@ -69,22 +70,22 @@ var bodies = [...]func() body{
 	tagRemovalNotice:       func() body { return new(removalNotice) },
 }
 
-func (m *message) code(c codec) {
+func (m *message) code(c wire.Codec) {
 	var tag uint8
-	if c.w != nil {
+	if c.W != nil {
 		tag = m.body.tag()
 	}
-	number(c, &tag)
-	if c.r != nil {
+	wire.Number(c, &tag)
+	if c.R != nil {
 		if tag == 0 || int(tag) >= len(bodies) {
-			c.r.Fail()
+			c.R.Fail()
 			return
 		}
 		m.body = bodies[tag]()
 	}
-	number(c, &m.from)
-	number(c, &m.to)
-	number(c, &m.term)
+	wire.Number(c, &m.from)
+	wire.Number(c, &m.to)
+	wire.Number(c, &m.term)
 	m.body.code(c)
 }
 
@@ -111,17 +112,17 @@ type appendEntries struct {
 }
 
 func (*appendEntries) tag() uint8 { return tagAppend }
-func (b *appendEntries) code(c codec) {
+func (b *appendEntries) code(c wire.Codec) {
 	b.prev.code(c)
-	number(c, &b.commit)
-	c.flags(&b.relayed)
+	wire.Number(c, &b.commit)
+	c.Flags(&b.relayed)
 	index := b.prev.Index
-	list(c, &b.entries, func(e *wal.Entry) {
+	wire.List(c, &b.entries, func(e *wal.Entry) {
 		index++
 		e.Index = index
-		number(c, &e.Term)
-		number(c, &e.Type)
-		c.bytes(&e.Data)
+		wire.Number(c, &e.Term)
+		wire.Number(c, &e.Type)
+		c.Bytes(&e.Data)
 	})
 }
 
@@ -132,9 +133,9 @@ type ack struct {
 }
 
 func (*ack) tag() uint8 { return tagAck }
-func (b *ack) code(c codec) {
-	number(c, &b.index)
-	c.flags(&b.voter)
+func (b *ack) code(c wire.Codec) {
+	wire.Number(c, &b.index)
+	c.Flags(&b.voter)
 }
 
 // reject refuses the entries that follow index, and hints where the logs meet.
@@ -144,16 +145,16 @@ type reject struct {
 }
 
 func (*reject) tag() uint8 { return tagReject }
-func (b *reject) code(c codec) {
-	number(c, &b.index)
+func (b *reject) code(c wire.Codec) {
+	wire.Number(c, &b.index)
 	b.hint.code(c)
 }
 
 // commitNotice tells of a commit that no append has carried. It has no reply.
 type commitNotice struct{ commit Position }
 
-func (*commitNotice) tag() uint8     { return tagCommit }
-func (b *commitNotice) code(c codec) { b.commit.code(c) }
+func (*commitNotice) tag() uint8          { return tagCommit }
+func (b *commitNotice) code(c wire.Codec) { b.commit.code(c) }
 
 // ping brings a follower up to date with the leader and asks for its progress.
 type ping struct {
@@ -165,10 +166,10 @@ type ping struct {
 }
 
 func (*ping) tag() uint8 { return tagPing }
-func (b *ping) code(c codec) {
+func (b *ping) code(c wire.Codec) {
 	b.commit.code(c)
-	c.configuration(&b.configuration)
-	c.flags(&b.restart, &b.offer)
+	codeConfiguration(c, &b.configuration)
+	c.Flags(&b.restart, &b.offer)
 }
 
 // progress is what a follower tells its leader about itself.
@@ -187,24 +188,24 @@ type readiness struct {
 }
 
 func (*progress) tag() uint8 { return tagProgress }
-func (b *progress) code(c codec) {
-	number(c, &b.commit)
-	number(c, &b.applied)
-	number(c, &b.configuration)
-	number(c, &b.checkpoint)
-	c.flags(&b.hasCopy, &b.caughtUp, &b.electable)
+func (b *progress) code(c wire.Codec) {
+	wire.Number(c, &b.commit)
+	wire.Number(c, &b.applied)
+	wire.Number(c, &b.configuration)
+	wire.Number(c, &b.checkpoint)
+	c.Flags(&b.hasCopy, &b.caughtUp, &b.electable)
 }
 
 // leaseAsk carries the leader's own time, which leaseGrant returns unread.
 type leaseAsk struct{ at time.Duration }
 
-func (*leaseAsk) tag() uint8     { return tagLeaseAsk }
-func (b *leaseAsk) code(c codec) { number(c, &b.at) }
+func (*leaseAsk) tag() uint8          { return tagLeaseAsk }
+func (b *leaseAsk) code(c wire.Codec) { wire.Number(c, &b.at) }
 
 type leaseGrant struct{ at time.Duration }
 
-func (*leaseGrant) tag() uint8     { return tagLeaseGrant }
-func (b *leaseGrant) code(c codec) { number(c, &b.at) }
+func (*leaseGrant) tag() uint8          { return tagLeaseGrant }
+func (b *leaseGrant) code(c wire.Codec) { wire.Number(c, &b.at) }
 
 // pre-vote says that the sender has no leader, and whom it would vote for.
 type preVote struct {
@@ -221,13 +222,13 @@ type preVote struct {
 }
 
 func (*preVote) tag() uint8 { return tagPreVote }
-func (b *preVote) code(c codec) {
+func (b *preVote) code(c wire.Codec) {
 	b.last.code(c)
 	b.minLog.code(c)
-	c.configuration(&b.configuration)
-	number(c, &b.resigned)
-	number(c, &b.distance)
-	c.flags(&b.hasCopy, &b.free, &b.settled)
+	codeConfiguration(c, &b.configuration)
+	wire.Number(c, &b.resigned)
+	wire.Number(c, &b.distance)
+	c.Flags(&b.hasCopy, &b.free, &b.settled)
 }
 
 type voteRequest struct {
@@ -236,9 +237,9 @@ type voteRequest struct {
 }
 
 func (*voteRequest) tag() uint8 { return tagVote }
-func (b *voteRequest) code(c codec) {
+func (b *voteRequest) code(c wire.Codec) {
 	b.last.code(c)
-	c.flags(&b.handover)
+	c.Flags(&b.handover)
 }
 
 // voteReply carries the end of the voter's log, and is good only for a candidate whose log
@@ -249,16 +250,16 @@ type voteReply struct {
 }
 
 func (*voteReply) tag() uint8 { return tagVoteReply }
-func (b *voteReply) code(c codec) {
-	c.flags(&b.granted)
+func (b *voteReply) code(c wire.Codec) {
+	c.Flags(&b.granted)
 	b.last.code(c)
 }
 
 // configurationNotice carries a committed configuration to a node that lacks it.
 type configurationNotice struct{ configuration *Configuration }
 
-func (*configurationNotice) tag() uint8     { return tagConfigurationNotice }
-func (b *configurationNotice) code(c codec) { c.configuration(&b.configuration) }
+func (*configurationNotice) tag() uint8          { return tagConfigurationNotice }
+func (b *configurationNotice) code(c wire.Codec) { codeConfiguration(c, &b.configuration) }
 
 // removalNotice tells its receiver that it has been removed. The reply is an absence.
 type removalNotice struct{ configurationNotice }
@@ -273,10 +274,10 @@ type hello struct {
 }
 
 func (*hello) tag() uint8 { return tagHello }
-func (b *hello) code(c codec) {
-	number(c, &b.boot)
-	number(c, &b.round)
-	number(c, &b.claim)
+func (b *hello) code(c wire.Codec) {
+	wire.Number(c, &b.boot)
+	wire.Number(c, &b.round)
+	wire.Number(c, &b.claim)
 }
 
 // report is what a node's disk says, in answer to a hello.
@@ -294,14 +295,14 @@ type report struct {
 }
 
 func (*report) tag() uint8 { return tagReport }
-func (b *report) code(c codec) {
+func (b *report) code(c wire.Codec) {
 	b.answers.code(c)
-	number(c, &b.boot)
-	number(c, &b.term)
+	wire.Number(c, &b.boot)
+	wire.Number(c, &b.term)
 	b.last.code(c)
-	c.configuration(&b.configuration)
-	c.configurations(&b.pending)
-	c.flags(&b.lost, &b.votes, &b.leads, &b.vouches)
+	codeConfiguration(c, &b.configuration)
+	codeConfigurations(c, &b.pending)
+	c.Flags(&b.lost, &b.votes, &b.leads, &b.vouches)
 }
 
 // stopNotice asks the receiver to keep proof that the sender has stopped cleanly.
@@ -312,20 +313,20 @@ type stopNotice struct {
 }
 
 func (*stopNotice) tag() uint8 { return tagStopNotice }
-func (b *stopNotice) code(c codec) {
-	number(c, &b.boot)
-	c.configuration(&b.configuration)
-	number(c, &b.resigned)
+func (b *stopNotice) code(c wire.Codec) {
+	wire.Number(c, &b.boot)
+	codeConfiguration(c, &b.configuration)
+	wire.Number(c, &b.resigned)
 }
 
 // stopAck says that the proof is on the sender's disk.
 type stopAck struct{ boot Boot }
 
-func (*stopAck) tag() uint8     { return tagStopAck }
-func (b *stopAck) code(c codec) { number(c, &b.boot) }
+func (*stopAck) tag() uint8          { return tagStopAck }
+func (b *stopAck) code(c wire.Codec) { wire.Number(c, &b.boot) }
 
 // absence says that no member runs on the sending node.
 type absence struct{}
 
-func (*absence) tag() uint8 { return tagAbsence }
-func (*absence) code(codec) {}
+func (*absence) tag() uint8      { return tagAbsence }
+func (*absence) code(wire.Codec) {}

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -104,10 +105,7 @@ func (c *Catalog) enforceRevocations(s *session) {
 		if err != nil {
 			s.end(err)
 		}
-		select {
-		case <-came:
-		case <-s.ctx.Done():
-		}
+		notify.Await(s.ctx, came)
 	}
 }
 

@@ -58,12 +58,10 @@ func (c *clock) sleepThen(ctx context.Context, until time.Time, first func()) er
 		c.arm()
 	}
 	c.mu.Unlock()
-	select {
-	case <-s.wake:
-		return nil
-	case <-ctx.Done():
+	if !notify.Await(ctx, s.wake) {
 		return ctx.Err()
 	}
+	return nil
 }
 
 func (c *clock) run() {

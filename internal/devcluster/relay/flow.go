@@ -149,12 +149,7 @@ func (f *flow) push(p piece) {
 }
 
 func (f *flow) deliver(ctx context.Context) {
-	for {
-		select {
-		case <-f.added:
-		case <-ctx.Done():
-			return
-		}
+	for notify.Await(ctx, f.added) {
 		f.mu.Lock()
 		pieces := f.inFlight
 		f.inFlight = nil

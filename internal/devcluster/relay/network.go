@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // Host is one end of connections.
@@ -254,9 +256,7 @@ func (p *path) await(ctx context.Context) (*pathState, error) {
 		if state.open() {
 			return state, nil
 		}
-		select {
-		case <-state.replaced:
-		case <-ctx.Done():
+		if !notify.Await(ctx, state.replaced) {
 			return nil, ctx.Err()
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // ticksUntilHung divides [Config.Timeout] into the time between probes.
@@ -40,12 +41,7 @@ type Config struct {
 func Run(ctx context.Context, config Config) {
 	ticker := time.NewTicker(config.Timeout / ticksUntilHung)
 	defer ticker.Stop()
-	for hung := false; ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for hung := false; notify.Await(ctx, ticker.C); {
 		began, ticks, done := time.Now(), 0, make(chan error, 1)
 		go func() { done <- probe(config.FS, config.Path) }()
 		for waiting := true; waiting; {

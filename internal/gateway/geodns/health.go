@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -67,10 +68,7 @@ func (h *health) watch(ctx context.Context, config Config) {
 				config.Logger.Info("a gateway's place in DNS changed", "peer", node.Name, "offered", passed[i])
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-tick:
-		}
+		notify.Await(ctx, tick)
 	}
 }
 

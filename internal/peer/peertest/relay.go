@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // chunksInFlight bounds what one direction of a connection holds back.
@@ -34,19 +36,10 @@ func (p *path) opened() chan struct{} {
 	return p.open
 }
 
-func isClosed(c chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
 func (p *path) cut() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if isClosed(p.open) {
+	if notify.Closed(p.open) {
 		p.open = make(chan struct{})
 	}
 }
@@ -54,7 +47,7 @@ func (p *path) cut() {
 func (p *path) heal() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !isClosed(p.open) {
+	if !notify.Closed(p.open) {
 		close(p.open)
 	}
 }
@@ -82,9 +75,7 @@ func (p *path) carry(ctx context.Context, dst io.Writer, src io.Reader) {
 	}()
 	for c := range chunks {
 		<-time.After(time.Until(c.due))
-		select {
-		case <-p.opened():
-		case <-ctx.Done():
+		if !notify.Await(ctx, p.opened()) {
 			return
 		}
 		if _, err := dst.Write(c.data); err != nil {
@@ -131,7 +122,7 @@ func (r *relay) serve(ctx context.Context, client net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
-	if !isClosed(r.out.opened()) || !isClosed(r.back.opened()) {
+	if !notify.Closed(r.out.opened()) || !notify.Closed(r.back.opened()) {
 		_, _ = io.Copy(io.Discard, client)
 		return
 	}

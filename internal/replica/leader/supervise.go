@@ -26,12 +26,7 @@ const giveUpInterval = 5 * time.Minute
 // supervise first repairs the image of an app that keeps failing, if it is damaged,
 // and then lets another copy try. It wakes only when the app fails.
 func (l *Leader) supervise() {
-	for checked := false; ; {
-		select {
-		case <-l.appFailed:
-		case <-l.ctx.Done():
-			return
-		}
+	for checked := false; notify.Await(l.ctx, l.appFailed); {
 		p := l.Primary()
 		if p == nil {
 			continue

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"path/filepath"
@@ -84,12 +85,8 @@ type Node struct {
 
 // NewNode prepares the node's directory.
 func NewNode(cfg Config) (*Node, error) {
-	if cfg.Disk == nil {
-		cfg.Disk = disk.OS{}
-	}
-	if cfg.Platform == nil {
-		cfg.Platform = sandbox.Linux{}
-	}
+	cfg.Disk = cmp.Or[disk.FS](cfg.Disk, disk.OS{})
+	cfg.Platform = cmp.Or[sandbox.Platform](cfg.Platform, sandbox.Linux{})
 	if cfg.Clock == nil {
 		cfg.Clock = bootclock.Now
 	}

@@ -135,7 +135,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	}
 	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
 	defer func() {
-		s.bury(current)
+		s.cleanUp(current)
 		err = withLimits(err, started.Err())
 	}()
 
@@ -167,7 +167,7 @@ func withLimits(err, end error) error {
 	return err
 }
 
-func (s *supervisor) bury(dying *run) {
+func (s *supervisor) cleanUp(dying *run) {
 	s.setHealthy(nil)
 	if err := dying.Close(); err != nil {
 		s.report("app-stuck", fmt.Sprintf("cleaning up after the app: %v", err))

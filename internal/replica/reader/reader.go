@@ -34,6 +34,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -127,9 +128,7 @@ type Reader struct {
 
 // New returns a Reader that has nothing to show until [Reader.Committed] is called.
 func New(cfg Config) *Reader {
-	if cfg.Logger == nil {
-		cfg.Logger = slog.New(slog.DiscardHandler)
-	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: new(tamper.Findings), reported: make(map[string]time.Time)}
 	r.gate = newGate(spec.Default().Limits.RequestTimeout)
 	r.stats.Refusals = make(map[string]uint64)

@@ -29,10 +29,7 @@ func (r *Reconciler) keepPublishing() {
 			notify.Sleep(r.ctx, retryDelay)
 			continue
 		}
-		select {
-		case <-changed:
-		case <-r.ctx.Done():
-		}
+		notify.Await(r.ctx, changed)
 	}
 }
 

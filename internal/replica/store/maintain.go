@@ -39,12 +39,10 @@ func (s *Store) maintain(prepared id.Release) {
 }
 
 func (s *Store) watchVolume() error {
-	select {
-	case <-s.Volume.Failed():
-		return s.Volume.Err()
-	case <-s.ctx.Done():
+	if !notify.Await(s.ctx, s.Volume.Failed()) {
 		return nil
 	}
+	return s.Volume.Err()
 }
 
 func (s *Store) buildIndex() error {

@@ -44,7 +44,7 @@ type fileSystem struct {
 	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done
 	cutting   atomic.Bool   // a cut will cover them, so they are no news
 	activity  signal
-	valve     valve
+	writeGate writeGate
 	failure   atomic.Pointer[error]
 	unmounted chan struct{}
 
@@ -88,7 +88,7 @@ func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	case fusedev.OpOpen:
 		return fs.advancing.Load() || fs.prefetch.diskBound.Load()
 	case fusedev.OpWrite:
-		return fs.valve.isShut()
+		return fs.writeGate.isShut()
 	}
 	return false
 }
@@ -96,7 +96,7 @@ func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 // AwaitTurn implements [fusedev.FileSystem].
 func (fs *fileSystem) AwaitTurn(op fusedev.Op) {
 	if op == fusedev.OpWrite {
-		fs.valve.pass()
+		fs.writeGate.pass()
 	}
 }
 

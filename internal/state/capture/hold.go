@@ -19,13 +19,13 @@ const maxDirtyBytes = 32 << 20
 // Hold stops the mount taking data from the kernel until release is called. An
 // app that goes on writing is then made to wait, as it would be by a slow disk.
 // There can be one hold at a time, and it must end before a Cut.
-func (m *Mount) Hold() (release func()) { return m.fs.valve.shut() }
+func (m *Mount) Hold() (release func()) { return m.fs.writeGate.shut() }
 
 // HeldFor returns how long the mount has been held in all, up to now.
-func (m *Mount) HeldFor() time.Duration { return m.fs.valve.shutFor() }
+func (m *Mount) HeldFor() time.Duration { return m.fs.writeGate.shutFor() }
 
-// valve holds back writes. The zero value is open.
-type valve struct {
+// writeGate holds back writes. The zero value is open.
+type writeGate struct {
 	opened atomic.Pointer[chan struct{}] // nil while open
 
 	mu     sync.Mutex
@@ -33,7 +33,7 @@ type valve struct {
 	total  time.Duration
 }
 
-func (v *valve) shut() (open func()) {
+func (v *writeGate) shut() (open func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.shutAt = time.Now()
@@ -41,7 +41,7 @@ func (v *valve) shut() (open func()) {
 	return v.open
 }
 
-func (v *valve) open() {
+func (v *writeGate) open() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if opened := v.opened.Swap(nil); opened != nil {
@@ -50,15 +50,15 @@ func (v *valve) open() {
 	}
 }
 
-func (v *valve) isShut() bool { return v.opened.Load() != nil }
+func (v *writeGate) isShut() bool { return v.opened.Load() != nil }
 
-func (v *valve) pass() {
+func (v *writeGate) pass() {
 	if opened := v.opened.Load(); opened != nil {
 		<-*opened
 	}
 }
 
-func (v *valve) shutFor() time.Duration {
+func (v *writeGate) shutFor() time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.isShut() {

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -101,9 +102,7 @@ func New(dir string, view *volume.View, opts Options) (*Mount, error) {
 }
 
 func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount, error) {
-	if opts.Logger == nil {
-		opts.Logger = slog.New(slog.DiscardHandler)
-	}
+	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	m := &Mount{
 		dir:     dir,
 		fs:      newFileSystem(view, opts),
@@ -218,7 +217,7 @@ func (m *Mount) Close() error { return m.close() }
 
 func (m *Mount) shutDown() error {
 	m.fs.fail(ErrClosed)
-	m.fs.valve.open()
+	m.fs.writeGate.open()
 	close(m.closing)
 	err := abort(m.dir)
 	// If someone detached the mount first, it is out of reach and lasts until its

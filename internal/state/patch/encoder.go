@@ -2,6 +2,7 @@ package patch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,7 @@ func NewEncoder(v *volume.Volume, options Options) *Encoder {
 	if options.Workers <= 0 {
 		options.Workers = min(threads.Most(), 8)
 	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Encoder{options: options, index: options.Index.trackerFor(v)}
 }
 

@@ -170,9 +170,7 @@ func (w *Watch) Check(ctx context.Context, lastRead *exchange.Request, maxWait t
 	defer cancel()
 	for _, c := range changes {
 		if !w.disposable(c.Path) {
-			select {
-			case <-w.experimentOn(c.Path, lastRead):
-			case <-ctx.Done():
+			if !notify.Await(ctx, w.experimentOn(c.Path, lastRead)) {
 				return ErrUndecided
 			}
 		}

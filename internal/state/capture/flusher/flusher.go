@@ -4,7 +4,7 @@
 // The server cannot make them itself. A thread that waits for a FUSE reply
 // ignores SIGKILL and keeps its process's descriptors open, /dev/fuse among
 // them, so a node killed in mid-flush would wait for itself for ever. The
-// flusher never holds /dev/fuse. It is also the node's undertaker: when the
+// flusher never holds /dev/fuse. It also cleans up after the node: when the
 // node starts to die it aborts all of the node's mounts, which frees any thread
 // that was stuck on one for another reason, such as a cache notification.
 //
@@ -78,7 +78,7 @@ func Attach(dir string, mode Mode) (*Link, error) {
 	}
 	l := &Link{conn: newConn(ours), mode: mode}
 	var hello reply
-	if err = errors.Join(handOver(dir, theirs), theirs.Close()); err == nil {
+	if err = errors.Join(sendLink(dir, theirs), theirs.Close()); err == nil {
 		hello, err = l.conn.readReply()
 	}
 	if err != nil {
@@ -154,8 +154,8 @@ func (l *Link) call(r request) ([]locks.Lock, error) {
 	return answer.locks, err
 }
 
-// handOver sends one end of a new link to the flusher, starting one if need be.
-func handOver(dir string, link *os.File) error {
+// sendLink sends one end of a new link to the flusher, starting one if need be.
+func sendLink(dir string, link *os.File) error {
 	shared.Lock()
 	defer shared.Unlock()
 	send := func() error {

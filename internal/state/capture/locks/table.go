@@ -3,6 +3,8 @@ package locks
 import (
 	"slices"
 	"sync"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // Table is the flock locks of one mount. Each belongs to an open file, named by
@@ -13,7 +15,7 @@ type Table struct {
 	files   map[uint64]map[uint64]bool // by inode and handle; true for a write lock
 	proxies []Lock
 	taken   History
-	freed   chan struct{} // closed when a lock goes; nil while nobody waits
+	freed   notify.Signal // when a lock goes
 }
 
 func wholeFile(inode uint64, write bool) Lock {
@@ -28,11 +30,11 @@ func (t *Table) Acquire(inode, handle uint64, write bool) (retry <-chan struct{}
 	t.release(inode, handle)
 	for _, otherWrites := range t.files[inode] {
 		if write || otherWrites {
-			return t.conflict()
+			return t.freed.Wait()
 		}
 	}
 	if write && slices.Contains(t.proxies, wholeFile(inode, false)) {
-		return t.conflict()
+		return t.freed.Wait()
 	}
 	if t.files == nil {
 		t.files = make(map[uint64]map[uint64]bool)
@@ -45,13 +47,6 @@ func (t *Table) Acquire(inode, handle uint64, write bool) (retry <-chan struct{}
 		t.taken.add(wholeFile(inode, true))
 	}
 	return nil
-}
-
-func (t *Table) conflict() <-chan struct{} {
-	if t.freed == nil {
-		t.freed = make(chan struct{})
-	}
-	return t.freed
 }
 
 // Release drops a handle's lock, if it has one.
@@ -68,14 +63,7 @@ func (t *Table) release(inode, handle uint64) {
 	if delete(t.files[inode], handle); len(t.files[inode]) == 0 {
 		delete(t.files, inode)
 	}
-	t.wake()
-}
-
-func (t *Table) wake() {
-	if t.freed != nil {
-		close(t.freed)
-		t.freed = nil
-	}
+	t.freed.Broadcast()
 }
 
 // SetProxies replaces the read locks that are held for an app on another machine.
@@ -83,7 +71,7 @@ func (t *Table) SetProxies(held []Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.proxies = held
-	t.wake()
+	t.freed.Broadcast()
 }
 
 // Held returns the local app's locks.
