@@ -38,6 +38,32 @@ started again until the member wakes. An operator's command keeps a sleeping cop
 The guess was that it would shrink, and that was wrong. A part that cannot reach its parent has to be given what it needs, and each
 `Config` is written twice: where it is declared and where it is filled in. A decision and the code that carries it out are two pieces where they were one.
 
+The aim was a product with fewer lines than before. **That is missed by 230 lines.** These are the lines of Go under `internal/` and `cmd/`
+that each commit added, less those that it removed, without tests. Features and fixes of the same period are left out.
+
+| The redesign | Lines |
+|---|---|
+| Moving packages so that `control` no longer imports `replica` | +13 |
+| One back-off | +42 |
+| The words, comments and scripted tests of `consensus` | +38 |
+| One owner for a member | +882 |
+| The commit pipeline, counted whole, although its admission controller is new behaviour | +400 |
+| What `test/inprocess` needs to replace the disk, the clock and the kernel | +24 |
+| [Four mechanisms deleted](deletions.md) | −497 |
+| **In all** | **+902** |
+
+| The simplifications that followed | Lines |
+|---|---|
+| One way for a command to fetch a result and print it | −74 |
+| One `Config` for a leader's three parts, no interfaces with a single implementation there, and helpers for what `admin` and `control` repeated | −304 |
+| One way each to replace a file, lock one, and find the data in a sparse one | −106 |
+| One meter of progress, one form of a development command, and renames | −51 |
+| One description of each forwarded message, one way to wait for a channel, and metrics named where they are read | −137 |
+| **In all** | **−672** |
+
+Tools found almost nothing: no dead code, no unused parameters, and duplicates that were mostly lists of imports. All of the above came from reading,
+which yielded one or two lines in a hundred. Only `consensus/group` and `state/delta` were not read for it.
+
 ## Testing it
 
 **Scripts** in `lifecycle_test.go` take each machine through one story. They found the one bug that the rewrite is known to have had: a command was read from its

@@ -97,8 +97,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 ## Code and tests
 
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
-- **Reshaping package `replica` made it longer,** 6,177 lines against 5,312 ([why](lifecycle.md#what-it-cost)). To try: one `Config` for a leader's three
-  parts, and moving the decisions of `rollout` and of the permits into pure code, where the simulation would reach them too.
+- **The redesign of `replica` left the product 230 lines longer,** where it should have made it shorter ([the figures](lifecycle.md#what-it-cost)).
+  To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.
+- The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.
+- Three old words remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
