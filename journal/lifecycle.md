@@ -62,7 +62,7 @@ that each commit added, less those that it removed, without tests. Features and 
 | **In all** | **−672** |
 
 Tools found almost nothing: no dead code, no unused parameters, and duplicates that were mostly lists of imports. All of the above came from reading,
-which yielded one or two lines in a hundred. Only `consensus/group` and `state/delta` were not read for it.
+which yielded one or two lines in a hundred. Only `state/delta` and a third of `consensus/group` were not read for it.
 
 ## Testing it
 

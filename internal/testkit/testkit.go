@@ -43,7 +43,7 @@ func Await(t testing.TB, what string, holds func() bool) {
 // Polling says how often a condition is looked at, and for how long.
 type Polling struct{ Every, For time.Duration }
 
-// Await is the package's [Await], at this pace.
+// Await is the package's [Await], with these times.
 func (p Polling) Await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	deadline, poll := time.After(p.For), time.Tick(p.Every)

@@ -311,7 +311,7 @@ const (
 	maxRetryInterval = 2 * time.Second
 )
 
-// retry paces the repeats of a message. The zero value is due at once.
+// retry spaces out the repeats of a message. The zero value is due at once.
 type retry struct{ at, wait time.Duration }
 
 func (r *retry) reset() { *r = retry{} }

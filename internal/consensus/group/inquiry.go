@@ -28,7 +28,7 @@ import (
 const (
 	// findingsLifetime is how long after its end an inquiry may be acted on.
 	findingsLifetime = 10 * time.Second
-	// idleInquiryInterval paces the inquiries of a member that could not go on
+	// idleInquiryInterval separates the inquiries of a member that could not go on
 	// anyway. They only serve to find a group that has left it behind.
 	idleInquiryInterval = 30 * time.Second
 )

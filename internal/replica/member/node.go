@@ -93,7 +93,7 @@ func NewNode(cfg Config) (*Node, error) {
 	cpus := threads.Most()
 	n := &Node{
 		Config: cfg, Logs: Logs{disk: cfg.Disk, dir: filepath.Join(cfg.Dir, "log")},
-		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")},
+		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")}, // so named in the disk's format
 		opens:    fair.NewPrioritySemaphore(max(4, cpus)), starts: fair.NewPrioritySemaphore(max(2, cpus)), fetches: fair.NewPrioritySemaphore(maxFetches),
 	}
 	n.standbyMemory.MachineBytes = container.MachineBytes()
