@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"flag"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/load"
 )
+
+var crowdFault = flag.Duration("crowd-fault", 0, "cut the primary's power this long after the flash crowd has arrived")
 
 // crowdOn is the reference day's demand at the peak of one continent.
 func crowdOn(continent int, site string) float64 {
@@ -99,6 +103,10 @@ func BenchmarkFlashCrowd(b *testing.B) {
 				Hold(b, stay)
 				moved.from = d.clients.Elapsed()
 				crowd.Store(int32(continent))
+				if *crowdFault > 0 && len(d.faults) == 0 {
+					Hold(b, *crowdFault)
+					d.strike("loses power", d.stage.powerOff)
+				}
 				for status := (status.Service{}); ContinentOf(string(status.Primary.Site)) != continent; Hold(b, statusEvery/4) {
 					if _ = d.Cluster.TryJSON(&status, "status", d.Name); d.clients.Elapsed()-moved.from > fullDay/2 {
 						b.Fatalf("the primary never followed the crowd: %+v", status)
@@ -111,17 +119,27 @@ func BenchmarkFlashCrowd(b *testing.B) {
 			Hold(b, stay/4)
 			d.end()
 
-			started, copied := d.marks("copy-started"), d.marks("copied")
-			if len(started) == 0 || len(copied) == 0 {
+			started, copied := d.marks("copy-started"), d.firstCopyOn(1)
+			if len(started) == 0 || copied == 0 {
 				b.Fatal("the primary moved without a copy")
 			}
 			table.Notef("from the crowd to the start of its copy", "%.1f s", (started[0].At - out.from).Seconds())
-			table.Notef("the copy", "%.1f s", (copied[0].At - started[0].At).Seconds())
-			table.AtMost("from the copy's end to the primary", "%.1f s", (out.to - copied[0].At).Seconds(), 30)
+			table.Notef("the copy", "%.1f s", (copied - started[0].At).Seconds())
+			table.AtMost("from the copy's end to the primary", "%.1f s", (out.to - copied).Seconds(), 10)
 			table.AtMost("from a crowd beside a copy to the primary", "%.1f s", back.length().Seconds(), 30)
 			d.reportMoves(table, "crowd-"+level)
 		})
 	}
+}
+
+// firstCopyOn returns when a continent first had a whole copy, or zero.
+func (d *day) firstCopyOn(continent int) time.Duration {
+	for _, e := range d.events {
+		if site, _, _ := strings.Cut(string(e.Node), "-"); e.Kind == "copied" && ContinentOf(site) == continent {
+			return e.Time.Sub(d.began)
+		}
+	}
+	return 0
 }
 
 func (d *day) reportMoves(table *Table, name string) {
@@ -129,6 +147,7 @@ func (d *day) reportMoves(table *Table, name string) {
 	d.moveFigures(figures)
 	table.Notef("moves", "%.0f, stopping writes for at most %.0f ms", figures["moves"], figures["move stop"])
 	table.AtMost("attempts failed by moves", "%.0f", figures["move failures"], 0)
+	table.Notef("requests unanswered or in doubt", "%.0f of %.0f", figures["unanswered"], figures["requests"])
 	table.AtMost("broken promises", "%.0f", figures["broken"], 0)
 	table.AtMost("generator's p99 lateness", "%.2f ms", figures["lateness"], maxLateMillis)
 	draw(d.b, name, machineConditions(), []picture{d.picture()})
