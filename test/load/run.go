@@ -18,8 +18,11 @@ import (
 )
 
 const (
-	closingStalls      = 200 // in one read
-	closingPage        = 2000
+	closingStalls = 200 // in one read
+	closingPage   = 2000
+	// After this many bookings, each page is asked for at the site that served the last.
+	// Fetching a whole day's from across oceans would take many minutes.
+	roamingBookings    = 100 * closingPage
 	closingConcurrency = 32
 	closingBackoff     = 100 * time.Millisecond
 )
@@ -233,10 +236,15 @@ func (r *Run) awaitConvergence(g *gateway, closing int64) {
 func (r *Run) list(c *client, closing int64) ([]Booking, error) {
 	var final []Booking
 	after, goal := min(r.opening, closing)-1, r.newest.Load()
+	var servedBy string
 	for after < goal {
 		var page []booking
 		err := r.insist(func() (err error) {
-			if page, err = r.page(c, after); err == nil && (len(page) == 0 || page[len(page)-1].Ticket <= after) {
+			at := anyOf(r.sites)
+			if i := slices.IndexFunc(r.sites, func(s *site) bool { return s.name == servedBy }); i >= 0 && len(final) > roamingBookings {
+				at = r.sites[i]
+			}
+			if page, servedBy, err = r.page(c, at, after); err == nil && (len(page) == 0 || page[len(page)-1].Ticket <= after) {
 				err = errEmptyPage
 			}
 			return err
@@ -256,18 +264,18 @@ func (r *Run) list(c *client, closing int64) ([]Booking, error) {
 
 var errEmptyPage = errors.New("there are none")
 
-func (r *Run) page(c *client, after int64) ([]booking, error) {
+func (r *Run) page(c *client, at *site, after int64) (_ []booking, servedBy string, _ error) {
 	header := http.Header{}
 	c.present(header)
 	path := fmt.Sprintf("/bookings?after=%d&limit=%d", after, closingPage)
-	resp, body, err := r.roundTrip(r.route(anyOf(r.sites)), message{method: http.MethodGet, path: path, host: r.config.Host, header: header}, r.config.AttemptTimeout)
+	resp, body, err := r.roundTrip(r.route(at), message{method: http.MethodGet, path: path, host: r.config.Host, header: header}, r.config.AttemptTimeout)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %.200s", resp.Status, body)
+		return nil, "", fmt.Errorf("%s: %.200s", resp.Status, body)
 	}
 	var page struct{ Bookings []booking }
 	err = json.Unmarshal(body, &page)
-	return page.Bookings, err
+	return page.Bookings, resp.Header.Get("Driftwell-Served-By"), err
 }
