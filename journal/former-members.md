@@ -45,6 +45,11 @@ up to 2 s more if a node is down, and 2 s more if the catalog is.
 - *"The leader knows which voters the catalog lists."* It knows its mirror. With f = 0, a service moved from a to b, and back while the catalog was down.
   The mirror at a still listed a, so b was removed, though the catalog listed only b. An old disk of b's would have passed for the group. A new
   leader without the catalog now asks its members for the latest record (`TestALeaderWithAnOldMirrorKeepsTheVotersThatTheCatalogLists`).
+- *"If a read of the catalog succeeds, the catalog has answered."* A read goes on from the mirror when etcd knows less, so that no incarnation is
+  used twice. After the catalog had been rebuilt, a former member's old mirror therefore vouched for itself. An inquiry now takes only what etcd holds.
+- *"A mirror lists all the nodes that it once knew."* Damage to its cache costs single records. Without those of the present members, nobody
+  seemed silent. The count now needs a whole mirror, the asker's or another node's. A second independent attack found this and the last, and
+  `TestAFormerLoneMemberDoesNotReviveTheGroup` had a second primary in both cases.
 
 ## Evidence
 

@@ -18,7 +18,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Former members can still form a second group** in the four cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
   nothing then makes one of the two give way. To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork.
   The fourth case would go if a configuration said since when each member has voted, because a leader could then count only those that have voted
-  ever since the record that it knows. That changes the log's format.
+  ever since the record that it knows. That changes the log's format. The second would be brief if each leader wrote its voters back to a catalog that has been restored.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
 - **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
   has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.

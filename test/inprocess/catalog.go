@@ -74,7 +74,7 @@ func (m mirror) write(change func(*catalog.Service) bool) error {
 	return nil
 }
 
-func (m mirror) Fetch(_ context.Context, name string) (catalog.Service, error) {
+func (m mirror) FetchStored(_ context.Context, name string) (catalog.Service, error) {
 	if !m.connected() {
 		return catalog.Service{}, catalog.ErrUnavailable
 	}
@@ -107,6 +107,7 @@ func (r *registry) Nodes() []catalog.Node                         { return r.nod
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
 func (*registry) NodesChanged() <-chan struct{}                   { return nil }
 func (*registry) Revoked(id.Node) bool                            { return false }
+func (*registry) Loaded() bool                                    { return true }
 func (*registry) Draining() bool                                  { return false }
 func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }

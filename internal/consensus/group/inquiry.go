@@ -43,6 +43,8 @@ type Findings struct {
 	Ended bool
 	// Silent lists the cluster's nodes, and the recorded voters, that did not answer.
 	Silent []id.Node
+	// NodesUnknown says that nobody had a whole list of the cluster's nodes, so any number may be missing from Silent.
+	NodesUnknown bool
 	// CatalogRead says that the catalog itself answered, and not a node's mirror of
 	// it. RecordedVoters are those that it lists.
 	CatalogRead    bool
@@ -101,10 +103,12 @@ func (g *Group) objection(f *Findings) string {
 		return "the service has been deleted or recovered"
 	case !known:
 		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
-	case len(f.Silent) <= g.configuration.F, f.CatalogRead && !recordedVoterSilent:
+	case len(f.Silent) <= g.configuration.F && !f.NodesUnknown, f.CatalogRead && !recordedVoterSilent:
 		return ""
 	case f.CatalogRead:
 		return "after a restart it must make sure that the group has not moved, and has not heard from " + listNodes(f.Silent)
+	case f.NodesUnknown:
+		return "after a restart it must make sure that the group has not moved, and needs the catalog because its list of the nodes is not whole"
 	}
 	return "after a restart it must make sure that the group has not moved, and has heard neither from the catalog nor from " + listNodes(f.Silent)
 }

@@ -35,6 +35,12 @@ func (c *Catalog) Fetch(ctx context.Context, name string) (Service, error) {
 	return c.update(ctx, name, func(*Service) error { return errUnchanged })
 }
 
+// FetchStored is [Catalog.Fetch] for a caller that must not be told what it knew already. It
+// fails if etcd has less than the mirror, as it may after it has been rebuilt or restored.
+func (c *Catalog) FetchStored(ctx context.Context, name string) (Service, error) {
+	return c.apply(ctx, change{name: name, storedOnly: true, edit: func(*Service) error { return errUnchanged }})
+}
+
 // Create claims a free name and the spec's hosts for a new incarnation, in the
 // state [Creating]. The owner is empty for a service of the operator's own.
 func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
@@ -167,7 +173,11 @@ func (s *Service) expect(service id.Service) error {
 // update applies edit to the record under a name, atomically with its claims on
 // hosts, and returns the result, which the mirror then holds too.
 func (c *Catalog) update(ctx context.Context, name string, edit func(*Service) error) (Service, error) {
-	change := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name, edit: edit}
+	return c.apply(ctx, change{name: name, edit: edit})
+}
+
+func (c *Catalog) apply(ctx context.Context, change change) (Service, error) {
+	change.catalog, change.key = c, recordsPrefix+serviceKind+change.name
 	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		for {
 			if done, err := change.try(ctx, kv); done || err != nil {
@@ -189,6 +199,8 @@ type change struct {
 	catalog   *Catalog
 	name, key string
 	edit      func(*Service) error
+	// storedOnly forbids going on from the mirror's record.
+	storedOnly bool
 	// inDoubt is what a try sent without learning whether it was stored.
 	inDoubt []byte
 	result  Service
@@ -215,6 +227,9 @@ func (c *change) try(ctx context.Context, kv clientv3.KV) (done bool, err error)
 	// An etcd that was rebuilt or restored may know less than the mirror. Going
 	// on from the later record keeps incarnations from being used twice.
 	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
+		if c.storedOnly {
+			return false, conflictf("the catalog has an older record of %s than this node has", c.name)
+		}
 		before = known
 	}
 

@@ -36,9 +36,10 @@ const (
 
 // Catalog is the node's mirror, and its way to read the catalog itself.
 type Catalog interface {
-	Fetch(ctx context.Context, name string) (catalog.Service, error)
+	FetchStored(ctx context.Context, name string) (catalog.Service, error)
 	Service(name string) (catalog.Service, bool)
 	Nodes() []catalog.Node
+	Loaded() bool
 	Revoked(id.Node) bool
 }
 
@@ -64,7 +65,7 @@ type request struct {
 
 type question struct {
 	Services []id.Service
-	// WantNodes is set if the asker could not read the catalog, so that its list of nodes may be old.
+	// WantNodes is set if the asker could not read the catalog, or has no whole mirror, so that its list of nodes may be old or short.
 	WantNodes bool
 }
 
@@ -72,6 +73,8 @@ type answer struct {
 	// Latest has an element for each service that the node knows anything of, by its place in the question.
 	Latest map[int]sighting
 	Nodes  []id.Node
+	// Loaded says that Nodes come from a whole mirror.
+	Loaded bool
 }
 
 // sighting is a committed configuration that somebody knows of, and the nodes that may have it.
@@ -139,6 +142,7 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 		}
 	}
 	if q.WantNodes {
+		a.Loaded = s.catalog.Loaded()
 		a.Nodes = s.knownNodes()
 	}
 	return a, nil
@@ -170,14 +174,18 @@ func (s *Service) runRound() {
 		return
 	}
 
-	var q question
 	var recorded []id.Node
 	findings := s.readCatalog(requests)
+	loaded := s.catalog.Loaded()
+	q := question{WantNodes: !loaded}
 	for i, r := range requests {
 		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead
 		recorded = append(recorded, findings[i].RecordedVoters...)
 	}
 	answers, nodes := s.askNodes(q, recorded)
+	for _, a := range answers {
+		loaded = loaded || a.Loaded
+	}
 	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
 	for i, r := range requests {
 		seen := s.mirrored(r.service)
@@ -186,6 +194,7 @@ func (s *Service) runRound() {
 		}
 		f := findings[i]
 		f.Latest, f.Contacts, f.Ended, f.Silent = seen.At, seen.Nodes, seen.Ended, silent
+		f.NodesUnknown = !loaded
 		r.done(f)
 	}
 }
@@ -199,7 +208,7 @@ func (s *Service) readCatalog(requests []request) []group.Findings {
 	reads.SetLimit(maxCatalogReads)
 	for i, r := range requests {
 		reads.Go(func() error {
-			if record, err := s.catalog.Fetch(ctx, r.service.Name); err == nil && record.ID == r.service {
+			if record, err := s.catalog.FetchStored(ctx, r.service.Name); err == nil && record.ID == r.service {
 				findings[i] = group.Findings{CatalogRead: true, RecordedVoters: record.Voting.Voters}
 			}
 			return nil

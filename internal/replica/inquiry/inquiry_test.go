@@ -24,12 +24,15 @@ type node struct {
 	lists     []id.Node
 	catalog   bool
 	brokenLog bool
+	// damagedCache has left its mirror without some records.
+	damagedCache bool
 }
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
+func (n node) Loaded() bool                           { return !n.damagedCache }
 func (n node) Revoked(name id.Node) bool              { return name == "revoked" }
 
-func (n node) Fetch(context.Context, string) (catalog.Service, error) {
+func (n node) FetchStored(context.Context, string) (catalog.Service, error) {
 	if !n.catalog {
 		return catalog.Service{}, catalog.ErrUnavailable
 	}
@@ -53,6 +56,7 @@ func (n node) log() (*wal.WAL, error) {
 func TestWhatAnInquiryFinds(t *testing.T) {
 	moved := catalog.Service{ID: shop, Members: []id.Node{"x"}, Voting: catalog.Voting{Voters: []id.Node{"x"}, Index: 9, Term: 2}}
 	latest := group.Position{Index: 9, Term: 2}
+	damaged := node{damagedCache: true}
 	// Node a asks. Node c is connected to it, and on nobody's list.
 	for name, test := range map[string]struct {
 		a, b, c node
@@ -70,6 +74,12 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 		"a recorded voter that is not listed is silent": {
 			a:    node{mirror: moved, catalog: true},
 			want: group.Findings{Latest: latest, Contacts: moved.Members, Silent: moved.Members, CatalogRead: true, RecordedVoters: moved.Members},
+		},
+		"nodes cannot be counted without a whole list": {
+			a: damaged, b: damaged, c: damaged, want: group.Findings{NodesUnknown: true},
+		},
+		"another node's whole list will do": {
+			a: damaged, b: node{lists: []id.Node{"d"}}, c: damaged, want: group.Findings{Silent: []id.Node{"d"}},
 		},
 		"a later incarnation outweighs any configuration": {
 			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true},

@@ -35,7 +35,7 @@ const (
 	RetainedReserveBytes = 1 << 30
 )
 
-// Catalog is the node's mirror of the catalog. Its reads never block, except Fetch.
+// Catalog is the node's mirror of the catalog. Its reads never block, except FetchStored.
 type Catalog interface {
 	inquiry.Catalog
 	reconcile.Catalog

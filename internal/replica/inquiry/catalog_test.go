@@ -1,0 +1,55 @@
+package inquiry_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/replica/inquiry"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// A catalog that was rebuilt knows nothing of the group. If the asker's own mirror
+// stood in for it, a former member on an old disk would vouch for itself.
+func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T) {
+	t.Parallel()
+	members, ctx := controltest.NewCluster(t, 1), t.Context()
+	c := catalog.Open(members.Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, c.Run)
+	testkit.Await(t, "the catalog answers", c.Connected)
+	declared := spec.Default()
+	declared.Name = shop.Name
+	testkit.Must(c.Create(ctx, "", declared, "sha256:0", "a"))
+	publish := func() {
+		testkit.Await(t, "the voters are published", func() bool {
+			return c.PublishMembers(ctx, shop, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}) == nil
+		})
+	}
+	s := inquiry.New(peertest.New(t, "a").Mesh("a"), c, node{}.log)
+	t.Cleanup(s.Stop)
+	catalogRead := func() bool {
+		found := make(chan group.Findings, 1)
+		s.Inquire(shop, func(f group.Findings) { found <- f })
+		return (<-found).CatalogRead
+	}
+	publish()
+	testkit.Await(t, "the catalog vouches", catalogRead)
+
+	members.Stop(0)
+	testkit.Check(t, os.RemoveAll(members.Members[0].Dir))
+	members.Start(0)
+	testkit.Await(t, "the empty catalog answers", func() bool {
+		_, err := c.Fetch(ctx, shop.Name)
+		return err == nil
+	})
+	if catalogRead() {
+		t.Error("an empty catalog vouched for the voters in the asker's own mirror")
+	}
+	publish()
+	testkit.Await(t, "the catalog vouches again", catalogRead)
+}
