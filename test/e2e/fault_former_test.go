@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -21,18 +24,41 @@ type comeback struct {
 	cutOff, noCatalog bool
 	// cleanStop has all their disks saved after a clean stop, so that they hold each other's proofs of it.
 	cleanStop bool
+	// emptyCatalog has the catalog rebuilt on empty disks. damagedCache spoils the former members' records of the present nodes.
+	emptyCatalog, damagedCache bool
 }
 
 func upWithShortDeadline(t *testing.T, topology devcluster.Topology) *rig.Cluster {
 	return rig.UpWith(t, devcluster.Options{Topology: topology, Extra: devcluster.Extra{Flags: []string{"--request-deadline", "3s"}}})
 }
 
+// spoilNodeRecords breaks the checksums of some nodes' records in a node's cache of the catalog.
+func spoilNodeRecords(c *rig.Cluster, at devcluster.Machine, nodes []string) {
+	path := filepath.Join(at.Dir, "catalog-cache", "records")
+	records := string(testkit.Must(os.ReadFile(path)))
+	for _, node := range nodes {
+		records = strings.ReplaceAll(records, " node."+node+" {", " node."+node+" ?")
+	}
+	c.Must(os.WriteFile(path, []byte(records), 0o600))
+}
+
 // play starts the former members together under load, and demands that they never serve, and are cleaned up.
 func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []string) {
 	c, ctx := s.Cluster, s.Cluster.T.Context()
 	clients.Writes(20)
-	if how.noCatalog {
+	if how.noCatalog || how.emptyCatalog {
 		c.Must(c.PowerOff(ctx, devcluster.Catalog))
+	}
+	if how.emptyCatalog {
+		for _, member := range testkit.Must(c.Status(ctx)).Catalog {
+			c.Must(os.RemoveAll(member.Dir))
+		}
+		c.Must(c.Start(ctx, devcluster.Catalog))
+	}
+	for _, node := range c.Nodes() {
+		if how.damagedCache && slices.Contains(former, node.Name) {
+			spoilNodeRecords(c, node, present)
+		}
 	}
 	if how.cutOff {
 		for _, from := range former {
@@ -52,6 +78,9 @@ func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []st
 		})
 		s.Expect("503 unavailable", former[0], "GET /stalls/1", "")
 		c.Must(c.Heal(ctx))
+	}
+	if how.damagedCache { // only the catalog can tell them where the present members are
+		c.Must(c.Start(ctx, devcluster.Catalog))
 	}
 	faults.AwaitCleanup(s, former...)
 	clients.Writes(50)
@@ -120,6 +149,8 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 		{name: "cut off", cutOff: true},
 		{name: "with no catalog", noCatalog: true},
 		{name: "with no catalog, cut off", noCatalog: true, cutOff: true},
+		{name: "with an empty catalog, cut off", emptyCatalog: true, cutOff: true},
+		{name: "with a damaged cache and no catalog, cut off", damagedCache: true, noCatalog: true, cutOff: true},
 	} {
 		t.Run(how.name, func(t *testing.T) {
 			t.Parallel()
