@@ -197,16 +197,16 @@ func readFrames(file disk.File, visit func(frame []byte, end int64) error) error
 	return nil
 }
 
-// load returns the last checkpoint, and readies the index for more.
-func (x *index) load() (last checkpoint, err error) {
+// load returns the first and last checkpoints, and readies the index for more.
+func (x *index) load() (first, last checkpoint, err error) {
 	file, err := x.fs.Open(x.path(indexName))
 	if err != nil {
-		return last, err
+		return first, last, err
 	}
 	defer closeSynced(file)
 	floor, err := readHeader(file)
 	if err != nil {
-		return last, err
+		return first, last, err
 	}
 	d := newDraft(&state{}, nil)
 	err = readFrames(file, func(frame []byte, end int64) error {
@@ -216,22 +216,25 @@ func (x *index) load() (last checkpoint, err error) {
 		}
 		if stamp != nil {
 			last, x.size = checkpoint{&snapshot{state: d.freeze(), version: stamp.version}, stamp.mark}, end
+			if first.snapshot == nil {
+				first = last
+			}
 		}
 		return nil
 	})
 	if err != nil {
-		return last, err
+		return first, last, err
 	}
 	if last.snapshot == nil || x.size < floor {
-		return last, fmt.Errorf("the records are unreadable after byte %d: %w", x.size, ErrDamaged)
+		return first, last, fmt.Errorf("the records are unreadable after byte %d: %w", x.size, ErrDamaged)
 	}
 	if err := x.settle(file, max(floor, headerBytes)); err != nil {
-		return last, err
+		return first, last, err
 	}
 	if err := x.fs.RemoveAll(x.path(newIndexName)); err != nil {
-		return last, err
+		return first, last, err
 	}
-	return last, x.fs.SyncDir(x.dir)
+	return first, last, x.fs.SyncDir(x.dir)
 }
 
 // settle makes the records above the floor durable, as they must be before the

@@ -9,7 +9,8 @@ func (v *Volume) Age() {
 
 // Recent returns up to maxBlocks of the app's blocks that have changed in this
 // period or the last, in order. They are the best guess at what it will use next.
-// The first period began when the volume was opened, or when its copy did.
+// The first period began when the volume was opened, or when its copy did. The one
+// before that is what the index still tells of, if it has ever been rewritten.
 func (v *Volume) Recent(maxBlocks int) []Extent {
 	v.mu.Lock()
 	then, now := v.periods[0], v.committed.state

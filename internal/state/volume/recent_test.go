@@ -3,6 +3,8 @@ package volume
 import (
 	"slices"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 )
 
 func TestRecentCoversTwoPeriods(t *testing.T) {
@@ -28,4 +30,26 @@ func TestRecentCoversTwoPeriods(t *testing.T) {
 	expect(100, Extent{ino, Range{2, 1}}, Extent{ino, Range{7, 1}})
 	v.Age()
 	expect(100, Extent{ino, Range{2, 1}})
+}
+
+func TestRecentOutlivesAReopeningOnceTheIndexHasBeenRewritten(t *testing.T) {
+	fsys := crashdisk.New(1)
+	v, head := newHead(t, fsys, Options{})
+	ino := writeFile(head, RootInode, "f", filled(1, 10))
+	reopen := func(want ...Extent) {
+		t.Helper()
+		commit(v, head)
+		must(v.Checkpoint())
+		check(v.Close())
+		v = must(Open(fsys, v.index.dir, Options{}))
+		head = must(v.Head())
+		if got := v.Recent(100); !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	reopen()
+	check(v.index.rewrite(v.durable))
+	must(head.WriteAt(ino, filled(2, 1), 7*BlockSize, 0))
+	reopen(Extent{ino, Range{7, 1}})
+	check(v.Close())
 }

@@ -127,7 +127,7 @@ func makeDir(fsys disk.FS, dir string) error {
 // a copy, and with [ErrDamaged] if the index cannot be trusted.
 func Open(fsys disk.FS, dir string, o Options) (*Volume, error) {
 	x := &index{fs: fsys, dir: dir}
-	last, err := x.load()
+	first, last, err := x.load()
 	if err != nil {
 		return nil, fmt.Errorf("open volume %s: index: %w", dir, err)
 	}
@@ -142,7 +142,11 @@ func Open(fsys disk.FS, dir string, o Options) (*Volume, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open volume %s: %w", dir, err), file.Close())
 	}
-	return newVolume(x, newStore(file, lastSlot, used, o.memoryBytes()), last, o), nil
+	v := newVolume(x, newStore(file, lastSlot, used, o.memoryBytes()), last, o)
+	if first.version > 0 { // Everything has changed since the volume was created, which says nothing.
+		v.periods[0] = first.state
+	}
+	return v, nil
 }
 
 // slotsOf returns the slots of a checkpoint, and the last one in its block file.

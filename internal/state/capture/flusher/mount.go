@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -89,6 +90,10 @@ func (f *file) startWriteback() {
 	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // fsync makes up for a failure
 }
 
+// prefetchedAtOnce is enough to overlap the round trips and the disk's reads. With more,
+// the app's own misses and its writeback would queue behind them.
+const prefetchedAtOnce = 16
+
 // prefetch works on a goroutine of its own, because the kernel takes only so many
 // reads at a time, and passes must not wait their turn. An abort cuts it short.
 func (m *mount) prefetch(node uint64, spans []Span) error {
@@ -103,9 +108,11 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 	go func() {
 		defer func() { _ = unix.Close(fd) }()
 		var last [1]byte
-		for _, s := range spans {
-			_ = unix.Fadvise(fd, s.Offset, s.Length, unix.FADV_WILLNEED) // only advice
-			// Waiting for each keeps the app's own misses, and its writeback, from queueing behind many.
+		for some := range slices.Chunk(spans, prefetchedAtOnce) {
+			for _, s := range some {
+				_ = unix.Fadvise(fd, s.Offset, s.Length, unix.FADV_WILLNEED) // only advice
+			}
+			s := some[len(some)-1]
 			if _, err := unix.Pread(fd, last[:], s.Offset+s.Length-1); err != nil {
 				return
 			}
