@@ -67,6 +67,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Cost of a request
 
+- **The steady p99 excess of writes is about 48 ms on separate 8-core machines at 8 GB,** against a target of 25, and 9,000 requests a second leave little to spare
+  ([the stages](write-path.md#on-separate-machines-at-8-gb)). To try: encoding a large cut before it is sealed, which was judged while the encoder's workers
+  still queued for one lock; fewer objects for the collector to mark; more threads for a busy primary.
+- A primary that wakes with no standby is warmed only if its volume's index tells of recent changes. If not, it takes some 25 s to catch up with the peak.
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
 

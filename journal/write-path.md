@@ -141,3 +141,72 @@ no change of p99 stood out from the noise in 15 runs.
 - **Check a delta only for its syntax** where its sources were verified by checksum a moment before. That is up to 8% of encoding (an estimate).
 - **Releasing an answer at the gateway** was not built. It would help only clients at other sites, and half of a busy continent's are at the primary's,
   so it cannot move a p99.
+
+## On separate machines, at 8 GB
+
+Twelve 8-core virtual machines, Quaystall at `session`, a fifth of the requests writes, and the nearest other voter 10 ms away. These
+machines changed speed by up to 1.7 times from one minute to the next, which hides any gain between two runs. So a temporary patch
+switched between variants every 1.7 s within one run of about a minute, and timed each stage. Compare within a table, and a column, only.
+
+**Where the time goes** at 6,000 requests a second, in ms, with the changes below:
+
+| | Median | p99 |
+|---|---|---|
+| A cut waits for running writes (the p99 is SQLite's checkpoint) | 1.0 | 15.5 |
+| Flush and seal: an ordinary cut; a checkpoint's 850 blocks | 1.0; 2.9 | 3.8; 10.7 |
+| Encoding: the same two | 2.3; 12.5 | 8.4; 19.5 |
+| From proposal to commit, of which 10 is the round trip | 11.0 | 15.5 |
+| **A write, from its arrival at the primary to its release** | **22** | **58** |
+
+So the p99 excess is still about 48 ms against a target of 25. It is a checkpoint's stall, flush and encoding, one after another.
+
+### The encoder's workers waited for one lock
+
+A checkpoint's cut took 20 ms to encode with eight workers, though it needs only about 40 ms of CPU. The CPU profile showed nothing, but an execution
+trace did: in 2 s the workers spent 0.9 s asleep on the lock of the volume's block cache, and 1.2 s waiting to run after it. Encoding is one stage
+for all cuts, and it was busy for two thirds of the time, so it also set the capacity. The cache now has 64 locks. In the same change the list of a cut's
+blocks, which takes about 1 ms for a large one, is made after the gate has opened.
+
+| Requests a second | 6,000 | 8,000 | 9,000 |
+|---|---|---|---|
+| A write's mean and p99 in ms, with one lock around each read of the cache | 33, 70 | 63, 135 | 107, 182 |
+| with 64 | **26, 58** | **46, 97** | **67, 115** |
+| Encoding a large cut, median | 22 → 12.5 | 27 → 17 | 36 → 21 |
+
+The run at 9,000 lasted 62 s, and every request was answered. That is close to the limit: a write waits three times as long as at 6,000.
+
+### A primary that wakes cold
+
+After a restart or a sleep, a new mount knew of no hot blocks, so the app missed nearly four times in each write and made about 700 a second.
+But the volume's index is a journal, and the difference between its first record and its last is what has changed lately. That is now what a
+reopened volume calls recent, and the flusher asks for 16 spans at a time instead of one. Waking straight into 6,000 requests a second, one run each on
+the same machine, with 16 spans in both:
+
+| | Writes a second, from 2 to 6 s | The median write queues for under 5 ms after |
+|---|---|---|
+| No hot blocks | 730 | 24 s, when the load ended |
+| From the index | 1,360 | 4 s |
+
+The index knows nothing just after it has been rewritten, and is not asked if it goes back to the volume's creation. Those starts are as cold as before.
+
+### Wrong guesses, and what was not kept
+
+| Tried | A write's mean time in ms, without → with | |
+|---|---|---|
+| No early writeback | 40 → 50 | A checkpoint's flush takes about 20 ms. It stays. |
+| Cuts 5 ms apart | 40 → 48 | |
+| Cutting on while the encoder is behind | 40 → 46 | |
+| No parts below 256 blocks | 30 → 33 | Small cuts gain from their parts too, now that those run side by side. |
+| 8 ms between cuts under a backlog, not 20 | 46 → 44 | Within the noise. |
+| The self-check reuses the sources that the search read | 46 → 43 | Too little to weaken the check for. |
+| A volume's checkpoint is due by the bytes in memory, not by the bytes written | 26 → 27; 46 → 42; 67 → 61 | Half as many checkpoints, but no better at p99, and a flood of rewrites would lengthen the log. |
+| Four threads for Go code, not eight | 26 → 29; 46 → 58 | The price of the CPU that `internal/threads` saves. |
+| Short time slices for the app and the flusher | 30 → 29; 47 → 51 | |
+| 32 times the CPU weight for the containers; two cores for the app alone | 29 → 31; 29 → 29 | |
+
+- The last two rows followed from seeing the app wait in the kernel's run queue for longer than it ran, with a third of the cores idle.
+  They shortened the app's own part by a sixth at best, and lengthened the encoder's.
+- The logs' syncs were suspected too. They take 0.6 ms at the median and 3 at p99.
+- A higher `GOGC` seemed to help, but switching back to the usual value starts a collection, so that comparison was worthless. Collections do matter:
+  at 8,000 requests a second there is one every 2.6 s, and most coincide with a burst of slow writes. No source has a tenth of the allocations,
+  and a larger heap would break the [bounds on memory](bounds.md).
