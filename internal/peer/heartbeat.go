@@ -30,8 +30,8 @@ const (
 	hearingBit = 1 << 63
 	// beatsUntilDown divides Config.DownAfter into the time between heartbeats.
 	beatsUntilDown = 6
-	// maxExcused is how many beats of one silence a process may blame on its own
-	// want of CPU. It bounds how late a starved node notices a death.
+	// maxExcused is how many beats of one silence a process may blame on its own want
+	// of CPU, or on a stream. It bounds how late such a node notices a death.
 	maxExcused = 4 * beatsUntilDown
 	// rttSamples is how many of the latest round trips the estimate is taken from.
 	rttSamples = 16
@@ -128,18 +128,23 @@ func (p *heartbeats) beatQuickly(interval time.Duration) error {
 	return err
 }
 
-// spendBeat returns how many are left. Once a pong is overdue, a beat is excused if
-// the pong could be waiting for a core here: a timer's goroutine runs at once,
-// while one that the network wakes waits in the queue that Gosched joins.
+// spendBeat returns how many are left. Once a pong is overdue, a beat is excused if the
+// process is starved, or if a stream is still arriving, which may have filled the link.
 func (p *heartbeats) spendBeat(interval time.Duration) int64 {
-	if p.beatsLeft.Load() < beatsUntilDown-1 && p.excused.Load() < maxExcused {
-		yielded := time.Now()
-		if runtime.Gosched(); time.Since(yielded) > interval/4 {
-			p.excused.Add(1)
-			return p.beatsLeft.Load()
-		}
+	streamed := p.session.remote.streamed.Swap(false)
+	if p.beatsLeft.Load() < beatsUntilDown-1 && p.excused.Load() < maxExcused && (streamed || starved(interval/4)) {
+		p.excused.Add(1)
+		return p.beatsLeft.Load()
 	}
 	return p.beatsLeft.Add(-1)
+}
+
+// starved reports whether a pong could be waiting for a core here. A timer's goroutine
+// runs at once, while one that the network wakes waits in the queue that Gosched joins.
+func starved(longestWait time.Duration) bool {
+	yielded := time.Now()
+	runtime.Gosched()
+	return time.Since(yielded) > longestWait
 }
 
 // ping cannot block: far fewer go unanswered than the socket holds.

@@ -43,6 +43,8 @@ type remote struct {
 
 	suspected        atomic.Bool // see [Mesh.Suspects]
 	pongsUntilSteady atomic.Int64
+	// streamed is set when a stream brings bytes from the peer, and cleared at each beat.
+	streamed atomic.Bool
 }
 
 func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {

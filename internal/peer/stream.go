@@ -32,7 +32,7 @@ const (
 // [*RemoteError] otherwise.
 func (m *Mesh) HandleStream(method string, fn func(ctx context.Context, from id.Node, stream io.ReadWriter) error) {
 	m.server.handle(streamPrefix+method, func(from id.Node, stream grpc.ServerStream) error {
-		if err := fn(stream.Context(), from, &pipe{frames: stream}); err != nil {
+		if err := fn(stream.Context(), from, &pipe{frames: stream, from: m.remote(from)}); err != nil {
 			return status.Error(codeHandlerFailed, err.Error())
 		}
 		return nil
@@ -70,7 +70,7 @@ func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, 
 		cancel()
 		return nil, notSent(to, err)
 	}
-	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client}}
+	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client, from: s.remote}}
 	// Releasing at once lets the caller's next stream have this warm connection.
 	stream.cancel = func() { cancel(); release() }
 	return stream, nil
@@ -130,6 +130,7 @@ func (s *Stream) Close() error {
 // pipe makes a byte stream of frames.
 type pipe struct {
 	frames frames
+	from   *remote // nil if the other end is not a peer
 
 	mu     sync.Mutex // guards the reading side
 	unread mem.BufferSlice
@@ -143,7 +144,9 @@ func (p *pipe) Read(b []byte) (n int, err error) {
 		if p.err != nil {
 			return 0, p.err
 		}
-		p.err = p.frames.RecvMsg(&p.unread)
+		if p.err = p.frames.RecvMsg(&p.unread); p.err == nil && p.from != nil {
+			p.from.streamed.Store(true)
+		}
 	}
 	for len(p.unread) > 0 && n < len(b) {
 		copied, rest := mem.ReadUnsafe(b[n:], p.unread[0]) // frees a buffer that it empties
