@@ -535,3 +535,10 @@ See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotRe
   the two elected a leader without a committed entry. A report now uses up its sender's proof, as a hello does.
 - **Found by** reading. The simulation seldom restores two disks that were copied during the same stop.
 - **Test:** the script `proof_on_restored_disk`.
+
+## leader: writes that a handover had held ran in the deposed primary
+
+- **What.** The drain was undone when the term ended, a moment before the primary was stopped. The writes never committed there, but the app
+  may have called out for them, and their gateways lost a round trip.
+- **Found by** tracing the slowest write of a move in virtual time.
+- **Test:** `TestAMoveAcrossAnOceanStopsWritesForTwoRoundTripsAtMost`.

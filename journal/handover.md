@@ -154,6 +154,33 @@ on five 8-core virtual machines with real TCP, 225 to 240 ms across the ocean, a
 
 `make moves` passed at c01458c and again at e40acc8: all 90 faults, and 100 handovers in a row.
 
+## Counting in virtual time
+
+With a warm standby, writes still stopped for 561 ms in Asia and 802 ms in Europe. `test/inprocess` runs the real hosts and gateways on a
+fake clock, so it shows round trips and nothing else (`go test ./test/inprocess -run AMoveAcross -v -alone -story`, 4 to 8 runs a row). The ocean is
+225 ms, and the app starts in up to 50.
+
+| | Stop in Seoul | Stop in Amsterdam | Longest write |
+|---|---|---|---|
+| At first | 491–617 ms | 710–713 ms | 737 ms |
+| The handover waits for the catalog | 110–151 ms | 302–352 ms | 562 ms |
+| Held writes stay out of the old primary | 80–116 ms | 293–333 ms | 347 ms |
+
+- **The swap was being dropped.** Since [former members](former-members.md), no vote is taken away unless f+1 voters remain that the catalog
+  lists. The handover came a moment after the transferee's promotion, which the catalog had yet to record. So the new primary led four voters,
+  and its first commits crossed the ocean. The mover now waits for the record, and for the incoming voter's log to reach the floor, while writes flow.
+- **The drain ended too soon.** It was undone as the term ended, just before the primary was stopped, so held writes ran there. Their
+  outcome was then unknown, and their gateways asked the old primary again.
+- **Wrong guess:** that gateways should be told beforehand. What is left in Europe is one crossing each way, the app's start and a near commit.
+  A request that bounces off the old primary arrives with the offer, so it could not have run sooner.
+
+**The index.** A handover to a fresh copy of 8 GiB waited 18 s while the delta index read it all again. The index is now fed the blocks as they arrive,
+also across a change of source. A copy that reuses an older one's blocks still has that wait.
+
+**CPU.** Under cgroup v1, all of a node's containers together had the weight of one of its threads. They now have that of four, which is about
+what v2 gives them, and a primary has four times a reader's. The gain was not measured apart from other changes. There are no weights for the disk:
+an app's I/O is done by the node's own process, which also does the copies and scrubs, so those are paced instead.
+
 ## A stopping node
 
 A primary that got SIGTERM under heavy load once took 11 s, 8 of them before its handover began, because the node first

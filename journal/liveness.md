@@ -61,6 +61,42 @@ So 600 ms stays. Of the 1.7 s, about 0.7 go on noticing, 0.25 on the election, 0
 the first commit and the answer, which cross the ocean. The next things to try are heartbeats over UDP, where a loss costs one beat
 and not a round trip, and a lease that is as short as the quorum is near, since 500 ms is otherwise the floor for `linearizable`.
 
+## Suspecting a peer before it is down
+
+One timeout served two ends: starting an election, where haste pays, and ending every call and copy in flight, where it does harm. They are now apart. A
+peer is **suspected** at half the timeout. That ends nothing, but a follower of a service in use takes its leader for lost, and a gateway
+looks for the next. Two things keep this from causing false failovers.
+
+- **Only a steady link suspects.** One silence of over 200 ms, whichever end caused it, gives that link the whole timeout for the next 10 minutes.
+- **An election takes a quorum**, so two links must have fallen silent together.
+
+In virtual time, at `linearizable`, with the reference round trips (`go test ./test/inprocess -run AFailover -v`, three runs each):
+
+| | Without suspicion | With it |
+|---|---|---|
+| The standby is near: elected after | 700–769 ms | 536–542 ms |
+| Writes stop, on its continent and on the other | 0.78–0.94 s, 0.94–1.10 s | 0.69–0.73 s, 0.70–0.72 s |
+| The standby is across the ocean: elected after | 951–1,010 ms | 722–803 ms |
+| The longest write | 1.54–1.64 s | 1.32–1.43 s |
+
+The price is paid by a primary whose first stall in 10 minutes is a long one. Failovers in eight such stalls:
+
+| Length of the stall | 250 ms | 350 ms | 450 ms | 550 ms | 650 ms | 700 ms |
+|---|---|---|---|---|---|---|
+| With suspicion | 0 | 0 | 2 | 8 | 8 | |
+| Without, as after a recent silence | | | | 0 | 6 | 8 |
+
+There the lease holds the election back until about 450 ms. A service that needs no lease should gain some 100 ms more, and fail over at
+stalls that much shorter; that was not measured. A shorter lease was not built, because it would give up that margin. Nor was ending the calls to a suspected primary, which
+still wait for the whole timeout: the new primary is seldom ready sooner.
+
+On twelve virtual machines, over six minutes with two copies of 8 GiB and three handovers, a peer was suspected five times. All five were between
+Tokyo and the source of a copy, and none caused an election. The other links had ten silences, of 200 to 336 ms. But that copy lost so many heartbeats that its
+source was taken for down, and it had to go on from another. So a beat is now excused while a stream from the peer is arriving, for at most 2.4 s.
+
+**After the election**, the new leader chose its first change of voters before any member had answered, and that held up a better one. It now
+waits for its first commit. Across an ocean, its commits are near ones 0.72 s after the election, where they took 1.2 s.
+
 ## gRPC, and where it was too dear
 
 gRPC gives flow control, framing and streams. It is handed one finished TLS connection and can never dial another, so it

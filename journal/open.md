@@ -64,6 +64,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   wait for distant voters. `TestAHandoverCarriesTheQuorumAcrossInOneTrip` misses its count of trips at about one seed in 150. To try: hold the floor back during a move.
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
+- A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
+- A copy's pacer heeds delay and not loss, so it overshoots a link with a short queue, and heartbeats and requests on that link then stall for a round trip or two.
+- A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
+- Nothing gives the primary's writes priority on the disk. Copies and scrubs are only paced.
 
 ## Cost of a request
 
