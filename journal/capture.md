@@ -123,6 +123,8 @@ two or three runs each on a busy machine, with an app that is built normally:
 | no opens sent at all (a trial, unsafe) | 31–35 | 21–22 | | |
 | a plain directory | | 12–14 | | |
 
+On a quiet machine, three runs gave 72–82 cold and 54–58 warm on a primary's mount, 75–79 and 48–55 on a reader's, and 13–14 in a plain directory.
+
 **Why opens are still sent.** The kernel can be told to stop, but only for a whole mount and for good, and it then sends no releases either. A cut needs both, to
 know which files can have dirty pages. So does a reader, to find its app's stores through mmap, and `flock` needs the release. Other ways to learn of dirty files were
 weighed and not built:
@@ -146,6 +148,16 @@ Requests for each booking of an app that opens SQLite anew each time, from `drif
 
 The reasons are from reading the kernel, and were not traced. Two flushes have gone. The rest is the kernel's own policy under the writeback cache, which no answer of the
 server's changes. Without `default_permissions` the directory's getattrs would go, but the server would have to check permissions itself, and the mount could not be ID-mapped.
+
+Bookings a second from 32 clients that each wait for their answer, in a throwaway benchmark with three nodes on one machine and no readers:
+
+| | Bare, syncs off | ee1446f | After the changes above |
+|---|---|---|---|
+| 16 cores of a quiet machine, three runs in turn | 1,370–1,570 | 495–531 | **380–417** |
+| 12 cores of a shared machine, two runs in turn | | 312, 344 | 328, 344 |
+
+**The fall on the quiet machine is not explained.** The commit pipeline and its admission were rewritten between the same two commits. On the shared machine, which does not
+show the fall, the server's staying on its thread during a run of opens mostly gained a tenth. Leaving out only the lock to that thread and the short slice was level or up to a fifth faster.
 
 ## Errors
 

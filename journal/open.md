@@ -78,11 +78,12 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
 
-- **A warm small file takes about five times as long to read as on a plain directory,** against a target of three. All of it is the one round trip for the open
+- **A warm small file takes over four times as long to read as on a plain directory,** against a target of three. All of it is the one round trip for the open
   ([why it is still made](capture.md#round-trips-for-a-small-file)). Under the race detector 20,000 files take 2 to 3 s, so the soak's audit has a margin of only about two.
   Listing a directory still takes three round trips, since the kernel may not cache listings whose offsets shift.
 - **An app that opens SQLite for each request, with a rollback journal,** makes [17 round trips for each write](capture.md#round-trips-for-a-rollback-journal), and
-  misses its target of 0.6 of the bare rate by far. To try: FUSE over io_uring, where the kernel allows it.
+  reaches 0.27 of the bare rate on a quiet machine, against a target of 0.6. **At ee1446f it reached 0.35,** and the cause of the fall is not known. To try: bisect there, first
+  the commit pipeline and then `shortenSlice`; and FUSE over io_uring, where the kernel allows it.
 
 ## Placement and the main job
 
