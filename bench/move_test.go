@@ -190,8 +190,8 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(after), 0)
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
-		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 2000)
-		m.table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 5000)
+		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 1500)
+		m.table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 4000)
 	}
 }
 
