@@ -127,7 +127,7 @@ hard because with a writeback cache the kernel keeps a file's size and times to 
 
 A planned handover also waits for the transferee's delta index now, which puts it off by 18 s after a copy of 8 GiB.
 
-## Where it stands
+## Where it stood with a cold mount
 
 8 GiB at 6,000 requests/s, `session`, at 9a3e1e1. One run each, and the checker passed in both. The first is `make bench-move` on 18 quiet
 cores, **with its disks in memory** (`TMPDIR` on a tmpfs), since the machine had no room for them. The second is the same benchmark with `-cluster`,
@@ -180,6 +180,28 @@ also across a change of source. A copy that reuses an older one's blocks still h
 **CPU.** Under cgroup v1, all of a node's containers together had the weight of one of its threads. They now have that of four, which is about
 what v2 gives them, and a primary has four times a reader's. The gain was not measured apart from other changes. There are no weights for the disk:
 an app's I/O is done by the node's own process, which also does the copies and scrubs, so those are paced instead.
+
+## Where it stands
+
+`BenchmarkMove -cluster … -move-returns 1` at 8 GiB and 6,000 requests/s, `session`, with impatient clients, on twelve 8-core virtual machines. A frozen process
+stands for the power loss. **One run each**, and the second also has other changes to the write path, so it credits no single one.
+
+| | Target | With the warm standby | After the section above, and [suspicion](liveness.md#suspecting-a-peer-before-it-is-down) |
+|---|---|---|---|
+| From the copy's end to the handover | 10 s | 19.5 s | 3.7 s |
+| Write p99, worse during the copy | 10 ms | 11.1 ms | −0.5 ms |
+| Writes stop in Asia and in Europe, worst of three handovers | 500 ms | 561 and 802 ms | 374 and 398 ms |
+| The longest write then | | 1.5 s | 1.2 s |
+| Requests failed or in doubt in the moves | 0 | 1,841 | 0 |
+| p99 excess of `session` reads, in the worst 200 ms of a handover | 50 ms | 752 ms | **615 ms** |
+| Writes resume after the power loss | 1.5 s | 1.39 s | 1.18 s |
+| Backlog gone in Europe and in Asia | 4 s | 5.4 and 11.9 s | 2.4 and **9.8 s** |
+| Requests due after the power loss with no answer | 0 | 8 | **34** |
+
+Nothing was changed for the p99 during a copy, so that row probably shows the noise. Asia's writes were normal 2.4 s after the power loss. It is its
+reads that stayed slow, once they all had to cross the ocean. The unanswered requests were writes without a key, sent to the lost node's own gateway.
+
+`make moves` passed with all of these changes: 90 faults, and 100 handovers in a row.
 
 ## A stopping node
 

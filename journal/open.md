@@ -67,6 +67,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
 - A copy's pacer heeds delay and not loss, so it overshoots a link with a short queue, and heartbeats and requests on that link then stall for a round trip or two.
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
+- **After a continent loses its only copy, its reads are slow for up to 10 s**, with a p99 of 2 to 4 s, though its writes are normal after 2.4 s ([the run](handover.md#where-it-stands)). The cause has not been traced.
+- **`session` reads have a p99 excess of up to 0.6 s for the second after a handover**, against a target of 50 ms. Every live reader of a SQLite app restarts then.
 - Nothing gives the primary's writes priority on the disk. Copies and scrubs are only paced.
 
 ## Cost of a request
