@@ -15,11 +15,13 @@ import (
 )
 
 var (
-	apart    = flag.Bool("apart", true, "BenchmarkCost also sends the reads alone, to tell their cost from that of writes")
-	profiles = flag.String("profiles", "", "a directory in which BenchmarkCost keeps profiles of CPU and allocations from the primary's node, a gateway's and a backup's")
+	apart     = flag.Bool("apart", true, "BenchmarkCost also sends the reads alone, to tell their cost from that of writes")
+	homeCores = flag.Int("home-cores", 0, "confine the nodes at the primary's site in BenchmarkCost to that many cores each")
+	profiles  = flag.String("profiles", "", "a directory in which BenchmarkCost keeps profiles of CPU and allocations from the primary's node, a gateway's and a backup's")
 )
 
-// The primary's neighbour holds no member, because the members of a group are at different sites.
+// costSite is the first of the reference sites. The primary's neighbour there holds no member,
+// because the members of a group are at different sites.
 const costSite = "tokyo"
 
 // BenchmarkCost is the processor time that a request takes at each hop, at the main job's
@@ -50,7 +52,9 @@ type hops struct {
 }
 
 func deployForCost(b *testing.B, level string) hops {
-	c := Up(b, Reference(2), StateBytes())
+	topology := Reference(2)
+	topology.Sites[0].Cores = *homeCores
+	c := Up(b, topology, StateBytes())
 	h := hops{Service: Deploy(c, Quaystall().With(rig.Spec{"consistency": level}), Seed(b, StateBytes()), costSite), b: b}
 	h.AwaitRedundant()
 	for _, site := range []string{"seoul", "paris", "newyork"} {
@@ -160,6 +164,7 @@ func (h hops) report(table *Table, peak, reads cost) {
 		read, write := split(peak, reads, func(c cost) float64 { return c.mountRequests / c.seconds() })
 		table.Notef("round trips to the mount", "%.2f a read, %.2f a write", read, write)
 	}
+	table.Notef("never answered", "%d", len(peak.requests.those(func(r request) bool { return r.Wait == check.Forever })))
 	table.Notef("reads' excess", "%s", percentiles(peak.of(load.Read).those(request.possibleRead).excesses()))
 	table.Notef("writes' excess", "%s", percentiles(peak.of(load.Write).excesses()))
 	table.Notef("the generator's lateness", "%s", percentiles(peak.requests.times(func(r request) time.Duration { return r.Late })))
