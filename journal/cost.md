@@ -1,0 +1,74 @@
+# What a request costs the primary's machine
+
+**Problem.** At the main job's peak Driftwell took about twice the CPU of the app that it served, so an 8-core primary had nothing to spare.
+The aims, against ee1446f, were half the machine's CPU at `linearizable` and a third less at `session`. **Both are missed.**
+
+`make bench-cost` plays the peak of the reference day on twelve nodes, with the primary in Tokyo and a copy in Seoul, Paris and New York.
+Every figure here is from an otherwise idle 32-core AMD EPYC virtual machine that held all nodes, clients and the network. Its host was shared,
+which moved CPU by a few percent and p99 by a third or more.
+
+## Results
+
+@RESULTS@
+
+## Where the time goes
+
+The profile is flat. This is the primary's node at `session`, by `perf`, with the kernel's time included. It was taken at half the peak, on a busy machine.
+
+| Share | |
+|---|---|
+| 26% | Encoding: two thirds is the search, and a fifth is decoding the result to check it. |
+| 15% | Its own gateway's requests, through to the app. Of that, net/http's reading and writing is 4. |
+| 13% | Forwarded requests, through to the app. |
+| 14% | Raft, the log's syncs, and reading and writing peers' connections. |
+| 13% | The mount's requests, and taking cuts. |
+| 10% | Go's scheduler and its monitor thread. |
+| 4% | Moving the reader. |
+
+No function of ours has 3%. All system calls together are 28%, and none of their callers has more than 2.3. So no one change to the hops can
+give a third of the machine, of which the app's containers are more than a third themselves.
+
+## What was tried
+
+A temporary patch let each setting be changed while the cluster ran. The settings took turns for 2 s each, three times, and these are the medians,
+in cores. Compare only within a table.
+
+| First run, 8 threads unless it says otherwise | Node, `session` | `linearizable` | Flusher | Writes' median excess, ms | |
+|---|---|---|---|---|---|
+| as it was | 2.88 | 3.36 | 0.26 | 15.5 | |
+| 32 threads | 3.01 | 3.66 | 0.26 | 12.1 | |
+| 4 threads | 2.58 | 2.70 | 0.26 | 11.6 | **led to the change below** |
+| 3 threads | 2.29 | | 0.24 | 18.3 | too few: p99 was 59 ms, against 42 with 4 |
+| Calls and replies wait 0.5 ms to share a write | 2.85 | 3.32 | 0.26 | 13.7 | no gain, and reads wait longer |
+| Cuts at least 6 ms apart, not 2 | 2.81 | 3.14 | 0.24 | 14.6 | at `linearizable` it added 2 ms to the median |
+| Cuts at least 10 ms apart | 2.76 | | 0.21 | 15.6 | |
+| Each cut encoded as one part | 2.72 | | 0.26 | 15.7 | 13% fewer bytes, but a checkpoint then gets one core |
+| No early writeback | 2.86 | | 0.24 | 13.0 | no gain |
+| No self-check of deltas | 2.75 | | 0.27 | 10.6 | only a bound: a wrong delta would stop every backup |
+
+- **Wrong guess: that batching the hops would pay.** A cut releases three or four answers, to as many as twelve gateways, so there is next to nothing to put
+  in one write. Frames that meet already share one.
+- **Wrong guess: that cuts have a large fixed cost.** Half as many saved 4%. The cost is by the page, and a booking dirties 12.
+- **The number of threads matters most.** Each hand-over between goroutines wakes a thread if a processor is idle, which is dear in a virtual machine.
+
+| Second run, `session` | Primary's node | A gateway's | A backup's | Writes' excess: median, p99 | |
+|---|---|---|---|---|---|
+| 32 threads | 3.03 | 0.70 | 1.65 | 12.1, 37 | |
+| At least 8, as before | 2.81 | 0.70 | 1.58 | 14.1, 46 | |
+| Fitted to the load, at least 2 | 2.52 | 0.59 | 1.46 | 12.0, 40 | **kept** |
+| The same, with larger parts | 2.46 | 0.60 | 1.46 | 14.0, 41 | |
+| That, and at least 1 | 2.53 | 0.44 | 1.49 | 22.3, 51 | |
+
+`internal/threads` now aims at threads that are busy 65% of the time, and acts on 8-core machines too, where it used to do nothing. One thread saves a
+gateway another quarter. But writes waited longer in all four settings that allowed it, and one slow system call would hold up a node's heartbeats.
+
+**A faster HTTP library.** A server that slept 0.3 ms in its handler and wrote 400 bytes took 468 to 474 µs of CPU for each request with net/http. With fasthttp 1.80 it
+took 358 to 408, and 430 to 435 behind its adaptor for `http.Handler`. That is about 0.1 core at the primary's own gateway, or 2% of its machine. fasthttp has no HTTP/2, and does not
+notice a client that leaves, by which queued requests are cancelled. It was not adopted. Parsing the app's answers is 2% of the node, with their reads, so that was left too.
+
+**Small savings,** each too small to time: buffers for Raft's messages and for the app's answers were a fifth of the bytes that the primary allocated,
+and are now reused or sized once. Signatures reuse their HMAC. The free disk is asked for every 5 ms, and not three times for each write (1.2% of the node became 0.3).
+
+## What would reach the aims
+
+@NEXT@
