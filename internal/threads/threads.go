@@ -25,8 +25,8 @@ const (
 	// of the time, or kept a goroutine waiting for maxWait. On a crowded machine only the second shows.
 	fullShare, maxWait = 0.9, 5 * time.Millisecond
 	// After patience intervals without that, they are set so that they would have been busy for usualShare.
-	// A change stops the world.
-	patience, usualShare = 20, 0.65
+	// A change stops the world. A larger share saves CPU, and leaves too few threads for a large cut.
+	patience, usualShare = 20, 0.5
 )
 
 // Most returns how many threads the process may have at work: GOMAXPROCS as it was at the start.

@@ -16,9 +16,9 @@ func TestThreadsComeQuicklyAndGoSlowly(t *testing.T) {
 	hold(0.1, patience, 2)
 	hold(100, 4, 32)
 	hold(6, patience-1, 32)
-	hold(6, 1, 10)
-	hold(6, 3*patience, 10)
-	hold(0, patience-1, 10)
+	hold(6, 1, 12)
+	hold(6, 3*patience, 12)
+	hold(0, patience-1, 12)
 	hold(0, 1, 2)
 }
 
