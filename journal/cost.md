@@ -9,7 +9,25 @@ which moved CPU by a few percent and p99 by a third or more.
 
 ## Results
 
-@RESULTS@
+`make bench-cost BENCHFLAGS='-state-mib 256 -length 8s -apart=false'`, with `DRIFTWELL_BINARY` set to each build in turn, three times, and one generator for both.
+The later build answers [linearizable reads at copies](read-index.md), which is most of its gain at that level. Its threads were fitted to 65%, so the last change
+[below](#what-was-tried) gives back about 2% of the machine. It was not run at 8 GB.
+
+| Cores | `linearizable`: ee1446f | after | `session`: ee1446f | after |
+|---|---|---|---|---|
+| **The primary's machine** | 5.91, 5.80, 5.89 | 4.44, 4.73, 4.38 | 4.61, 4.45, 4.61 | 4.07, 4.35, 4.23 |
+| Change in the median | | **−25%** | | **−8%** |
+| Its node | 3.20, 3.12, 3.22 | 2.51, 2.76, 2.55 | 2.68, 2.57, 2.67 | 2.30, 2.49, 2.40 |
+| Its containers | 2.42, 2.37, 2.35 | 1.67, 1.66, 1.60 | 1.64, 1.62, 1.65 | 1.56, 1.57, 1.58 |
+| A gateway's node, at 1,350 requests/s | 0.56, 0.56, 0.57 | 0.57, 0.60, 0.56 | 0.57, 0.57, 0.57 | 0.55, 0.60, 0.58 |
+| Writes' p99 excess, ms | 41, 33, 26 | 47, 27, 63 | 26, 41, 27 | 91, 31, 55 |
+| Seconds that the run's cores waited for the host's | 95, 134, 22 | 175, 8, 189 | the same | the same |
+
+The p99 follows the last row, and the generator was over 2 ms late in six of the twelve runs. In each build's quietest run it is 26 to 31 ms, so it has not improved, and misses 25.
+A gateway is no cheaper than it was, although fewer threads save it 15%. Something else has made it dearer since ee1446f, and that was not traced.
+
+**Half as much again,** on a primary confined to 8 cores (`-load 1.5 -home-cores 8`, 10 s, one run each): all 8,760 requests a second were answered at both levels, with
+5.5 and 5.0 cores. Writes' p99 excess was 71 ms at `linearizable` and 35 at `session`.
 
 ## Where the time goes
 
@@ -55,11 +73,20 @@ in cores. Compare only within a table.
 |---|---|---|---|---|---|
 | 32 threads | 3.03 | 0.70 | 1.65 | 12.1, 37 | |
 | At least 8, as before | 2.81 | 0.70 | 1.58 | 14.1, 46 | |
-| Fitted to the load, at least 2 | 2.52 | 0.59 | 1.46 | 12.0, 40 | **kept** |
+| Fitted to the load, at least 2 | 2.52 | 0.59 | 1.46 | 12.0, 40 | |
 | The same, with larger parts | 2.46 | 0.60 | 1.46 | 14.0, 41 | |
 | That, and at least 1 | 2.53 | 0.44 | 1.49 | 22.3, 51 | |
 
-`internal/threads` now aims at threads that are busy 65% of the time, and acts on 8-core machines too, where it used to do nothing. One thread saves a
+Those runs fitted the threads to be busy 65% of the time, which gives the primary four or five. Its tail was in doubt, so a third run took seven turns:
+
+| Third run, `session` | Primary's node | A gateway's | Writes' excess: median, p99 | |
+|---|---|---|---|---|
+| At least 8 | 2.83 | 0.73 | 13.1, 34 | |
+| At least 2, busy 65% | 2.68 | 0.63 | 12.4, 43 | |
+| At least 2, busy 50% | 2.77 | 0.63 | 13.7, 36 | **kept** |
+
+The second and third runs disagree about the tail, but a database's checkpoint is encoded on all threads, so a price is likely. The p99 matters more than 2% of a machine.
+`internal/threads` now acts on 8-core machines too, where it used to do nothing. One thread saves a
 gateway another quarter. But writes waited longer in all four settings that allowed it, and one slow system call would hold up a node's heartbeats.
 
 **A faster HTTP library.** A server that slept 0.3 ms in its handler and wrote 400 bytes took 468 to 474 µs of CPU for each request with net/http. With fasthttp 1.80 it
@@ -71,4 +98,7 @@ and are now reused or sized once. Signatures reuse their HMAC. The free disk is 
 
 ## What would reach the aims
 
-@NEXT@
+- **Take the reads off the primary's machine.** Sent alone, the peak's reads cost it 344 µs for each, or 1.6 cores of about 4.3 (one run, on a crowded host).
+  Those are the reads of its own site. A second copy at that site would take them, but would be one of only five. Sending them to the next site adds 30 ms to each.
+- **Learn what an app wrote, and not which pages.** Encoding, the mount, the flusher and moving the reader are about 1.3 cores, and all work on the 50 KB of pages that
+  a booking of 200 bytes dirties. Nothing that knows no file format was found to avoid that.

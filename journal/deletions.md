@@ -29,3 +29,32 @@ Busy polling is the only clear winner, and only for an app that makes and remove
 
 **The last row of the first table is worse without in all three pairs,** by 3 to 9 ms at p99 and 1 to 3% of CPU. That is less than the spread
 between two runs of one binary in most other rows, but it may be a real price for some 500 lines.
+
+## Fitting the threads to the load
+
+`internal/threads` was switched while a cluster of twelve nodes ran the main job's peak on 32 cores, three times each way in each run.
+
+| Cores of the primary's node, medians | 32 threads, as without it | 8, its old floor | Fitted, down to 2 |
+|---|---|---|---|
+| `session` | 3.01 | 2.88 | |
+| `session`, another run | 3.03 | 2.81 | 2.52 |
+| `linearizable` | 3.66 | 3.36 | |
+
+It wins in all three, so it is **kept**, and its floor is lower. [cost.md](cost.md) has the rest, with its price in the tail.
+
+## gRPC between nodes
+
+`peer` uses gRPC only for streams of bytes: full copies and large bodies. A throw-away benchmark sent the same bytes over loopback through a stream, and through
+a new TLS connection for each, alternately. CPU is both ends'.
+
+| | gRPC | gRPC with pooled buffers | A TLS connection for each stream |
+|---|---|---|---|
+| 2 GiB, seconds of CPU | 10.9, 10.9, 11.0 | 6.8, 6.8 | 3.6, 3.4, 3.4 |
+| 512 KiB, ms of CPU | 3.4, 4.0, 3.7 | 2.2, 2.3 | 5.8, 6.0, 5.3 |
+| 512 KiB, ms until the end | 1.7, 1.9, 1.8 | 1.1, 1.1 | 4.3, 4.4, 3.9 |
+
+The middle column is from another machine, where plain TLS took 3.7 to 3.8 s and 5.9 ms.
+
+gRPC loses for bulk and wins for short streams, where a new connection would also add two round trips and TCP's slow start to every large body. It is **kept**,
+because a node of ee1446f can fetch or serve a copy in no other way. To be upgraded one node at a time, a cluster would need both for a release, which is more code and not less.
+etcd links gRPC in any case. A third of its cost was ours, from allocating every frame at both ends, and that is gone.

@@ -73,6 +73,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Cost of a request
 
+- **The primary's machine takes a quarter less CPU than at ee1446f at `linearizable`, and under a tenth less at `session`,** against aims of a half and a third
+  ([cost.md](cost.md)). Its node still takes 1.5 times what its containers do. A gateway gained 15% from fewer threads and lost as much to something not traced.
+- **Streams between nodes take nearly twice the CPU of plain TLS,** because they [go through gRPC](deletions.md#grpc-between-nodes), which older nodes require.
 - **The steady p99 excess of writes is about 48 ms on separate 8-core machines at 8 GB,** against a target of 25, and 9,000 requests a second leave little to spare
   ([the stages](write-path.md#on-separate-machines-at-8-gb)). To try: encoding a large cut before it is sealed, which was judged while the encoder's workers
   still queued for one lock; fewer objects for the collector to mark; more threads for a busy primary.
