@@ -25,6 +25,7 @@ The later build answers [linearizable reads at copies](read-index.md), which is 
 
 The p99 follows the last row, and the generator was over 2 ms late in six of the twelve runs. In each build's quietest run it is 26 to 31 ms, so it has not improved, and misses 25.
 A gateway is no cheaper than it was, although fewer threads save it 15%. Something else has made it dearer since ee1446f, and that was not traced.
+The guess is the [deleted](deletions.md) socket calls that bypassed Go's scheduler, which [once saved](read-path.md#waking-is-the-cost) such a node up to 0.06 core.
 
 **Half as much again,** on a primary confined to 8 cores (`-load 1.5 -home-cores 8`, 10 s, one run each): all 8,760 requests a second were answered at both levels, with
 5.5 and 5.0 cores. Writes' p99 excess was 71 ms at `linearizable` and 35 at `session`.
