@@ -31,7 +31,8 @@ threads can see it, before it reaches the server.
 | Files that the app write-locks at start-up and then shares | Covers SQLite and LMDB. But an app may guard its data in just that way. |
 | Files that the app truncates at start-up | Wrong for an app that reads the file first and writes it back (the ticker `rebuilt`). |
 | Files that it truncates unread | Wrong for an app that copies between two files in turn (the ticker `alternating`). |
-| **Files that it truncates unread at two starts in a row** | Chosen. |
+| Names that it truncates unread at two starts in a row | Wrong if those two files then exchange their names (the ticker `swapped`). A third independent attack found this. |
+| **Files that it truncates unread at two starts in a row**, told apart by inode | Chosen. |
 
 The experiment runs when a store is first seen, beside the reader, which keeps its answers back meanwhile. It costs two
 starts, once for each release at each copy. Running it beforehand would cost every app those starts, and would miss an
@@ -55,4 +56,4 @@ writes at the start and then rests for over 12 s. It cannot be told from recover
 
 ## Can the tests fail?
 
-`TestAReaderNeverShowsItsOwnBackgroundWrites` runs five kinds of background writer, at two speeds, under both kinds of reader.
+`TestAReaderNeverShowsItsOwnBackgroundWrites` runs six kinds of background writer, at two speeds, under both kinds of reader.

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // EnvTicker gives any app a background writer. Its value is one of [TickerMeans] and a period,
@@ -30,6 +32,7 @@ var TickerMeans = []string{
 	"mapped",      // by stores to a mapping, whose file is closed
 	"rebuilt",     // the same, in a file that each start reads, truncates and fills again
 	"alternating", // the same, in one of two files; each start truncates the other unread, and moves to it
+	"swapped",     // the same, but the two files then exchange their names
 	"written",     // by pwrite
 	"linked",      // as a new symbolic link each
 }
@@ -79,6 +82,8 @@ func openTicker(dir, means string) (*ticker, error) {
 		return mappedTicker(dir, "ticks")
 	case "alternating":
 		return alternatingTicker(dir)
+	case "swapped":
+		return swappedTicker(dir)
 	case "written":
 		f, err := openOrCreate(dir, "ticks")
 		return &ticker{
@@ -117,6 +122,23 @@ func alternatingTicker(dir string) (*ticker, error) {
 		return nil, err
 	}
 	return mappedTicker(dir, to)
+}
+
+// swappedTicker truncates a file of the same name at every start, but never the same file twice in a row.
+func swappedTicker(dir string) (*ticker, error) {
+	if err := copyTicks(dir, "ticks", "spare"); err != nil {
+		return nil, err
+	}
+	spare, current := filepath.Join(dir, "spare"), filepath.Join(dir, "ticks")
+	err := unix.Renameat2(unix.AT_FDCWD, spare, unix.AT_FDCWD, current, unix.RENAME_EXCHANGE)
+	if errors.Is(err, fs.ErrNotExist) { // at the first start
+		err = os.WriteFile(current, nil, 0o644)
+		err = errors.Join(err, os.Truncate(spare, tickFileBytes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return mappedTicker(dir, "ticks")
 }
 
 // linkedTicker changes no file that exists. The latest tick is the number of links.

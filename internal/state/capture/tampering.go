@@ -25,6 +25,8 @@ const (
 
 // A Tampering is what the app on a following mount has done to one file.
 type Tampering struct {
+	// Inode identifies the file, whatever it has been called since.
+	Inode volume.Inode
 	// Path is relative to the mount.
 	Path string
 	// Verb names the first change by a system call, as in "wrote to". It is empty if there was none.
@@ -111,7 +113,7 @@ func (fs *fileSystem) record(inode volume.Inode) *Tampering {
 	}
 	t := l.files[inode]
 	if t == nil {
-		t = new(Tampering)
+		t = &Tampering{Inode: inode}
 		l.files[inode] = t
 	}
 	if t.Verb == "" && !t.Mapped {

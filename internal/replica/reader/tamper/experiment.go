@@ -46,18 +46,19 @@ func (w *Watch) experimentOn(path string, lastRead *exchange.Request) <-chan str
 }
 
 // startTwice notes as disposable the files that one start makes anew and the next discards.
+// It must be the same file both times, since two files can take turns under one name.
 func (w *Watch) startTwice(dir string, view *volume.View, read *exchange.Request) {
 	first, err := w.startAndKill(dir, view, read)
 	if err != nil {
 		return
 	}
-	madeAnew := map[string]bool{}
+	madeAnew := map[volume.Inode]bool{}
 	for _, c := range first {
-		madeAnew[c.Path] = c.Created || c.Discarded
+		madeAnew[c.Inode] = c.Created || c.Discarded
 	}
 	second, _ := w.startAndKill(dir, view, read)
 	for _, c := range second {
-		if madeAnew[c.Path] && c.Discarded && !c.Created {
+		if madeAnew[c.Inode] && c.Discarded && !c.Created {
 			w.cfg.Findings.disposable.Store(c.Path, nil)
 		}
 	}

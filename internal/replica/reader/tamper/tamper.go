@@ -14,7 +14,7 @@
 // Stores through mmap into a disposable file do not count. Stores that share a database
 // between processes make those in order to read. A file is disposable if the spec says so,
 // or if an experiment does: the app is started on a private copy, killed and started again,
-// and both times it creates or truncates the file without having read it. Nothing that is
+// and both times it creates or truncates the same file without having read it. Nothing that is
 // stored in such a file survives kill -9, so to an app that recovers from kill -9 it is
 // memory and not state. The second start tells it from a file that is rebuilt for keeps,
 // such as one of two that are used in turn. A snapshot reader must also have discarded the
