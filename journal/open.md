@@ -6,6 +6,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **A snapshot reader can show a background job's first run,** if that writes by system calls during start-up and the job then rests for over 12 s
   ([tampering.md](tampering.md#start-up)). Next: a spec key that forbids all recovery, which `check` would recommend for apps that need none.
+- **It can do so for a job of any period, if the job had nothing to write while the first reader was observed.** The 12 s are spent once for each release
+  at each copy, and later readers are watched only for as long as they took to start. To see it, take an app that writes a pid file at start-up, and has a job
+  that runs at start-up and every 3 s but appends a random token only after some write has enabled it. Let one reader answer, enable the job, and alternate writes with
+  session reads. Of 84 answers, 84 showed a token that the primary never saved, and no reader lived long enough to be caught. Observing each file anew would
+  catch this app, but not one whose recovery and job share a database. The same spec key would close both.
 
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has

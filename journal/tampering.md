@@ -53,6 +53,7 @@ That was not enough. We had thought of tickers, which wait before their first ru
 Now the first reader that wrote while starting is observed for 12 s, and files that any reader has changed after its start-up lose the allowance for
 that release. The price is that an app which writes one file both at start-up and later, as PostgreSQL does, gets no use from readers. What remains is a job that
 writes at the start and then rests for over 12 s. It cannot be told from recovery that shows, and only comparing answers, as `driftwell check` does, finds it.
+A third attack showed that a job of any period passes too, if it had nothing to write while that first reader was observed ([open.md](open.md)).
 
 ## Can the tests fail?
 

@@ -30,10 +30,10 @@
 //
 // What an app keeps only in a disposable file is like what it keeps only in memory: that
 // readers agree with the primary about it is the tenant's word. So is a job that writes by
-// system calls during a snapshot's start-up and not again within twelve seconds, until a reader
-// has lived to see its second run. The experiment is misled by an app that discards a file at
-// two starts in a row and relies on it at a later one, or that keeps state in the three bytes
-// that a truncation may leave.
+// system calls during a snapshot's start-up, and either rests for over twelve seconds or had
+// nothing to write while the first reader was idle, until a reader has lived to see its second
+// run. The experiment is misled by an app that discards a file at two starts in a row and relies
+// on it at a later one, or that keeps state in the three bytes that a truncation may leave.
 //
 // A [Watch] has a goroutine while an experiment runs.
 package tamper
