@@ -149,6 +149,9 @@ type Gateway struct {
 	draining atomic.Bool
 	diskHung atomic.Bool
 	requests *fair.Pool
+	// refusingUntil counts from began. See [Gateway.Refusing].
+	began         time.Time
+	refusingUntil atomic.Int64
 
 	mu      sync.RWMutex
 	tenants map[string]*tenant
@@ -164,6 +167,13 @@ type tenant struct {
 	reads, writes throttle
 }
 
+func (t *tenant) throttle(write bool) *throttle {
+	if write {
+		return &t.writes
+	}
+	return &t.reads
+}
+
 // New returns a gateway that is ready for requests.
 func New(cfg Config) *Gateway {
 	cfg.Deadline = cmp.Or(cfg.Deadline, DefaultDeadline)
@@ -173,7 +183,10 @@ func New(cfg Config) *Gateway {
 	if cfg.Clock == nil {
 		cfg.Clock = bootclock.Now
 	}
-	return &Gateway{cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)), tenants: map[string]*tenant{}}
+	return &Gateway{
+		cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)),
+		began: time.Now(), tenants: map[string]*tenant{},
+	}
 }
 
 // Server returns an HTTP server for g, with limits fit for the open internet.
@@ -212,6 +225,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		p.write(w, r)
 		linger(w, r)
 		v.seen.Status, v.seen.Code = p.Status, p.Code
+		if p.Code == exchange.Overloaded {
+			g.noteRefusal()
+		}
 	}
 	if g.cfg.Observe != nil {
 		v.seen.Service, v.seen.Duration = svc.ID.Name, time.Since(start)
@@ -256,10 +272,7 @@ func (v *clientRequest) serve() *problem {
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
-	throttle := &v.tenant.reads
-	if route.Write {
-		throttle = &v.tenant.writes
-	}
+	throttle := v.tenant.throttle(route.Write)
 	if p := throttle.refuse(v.r.Context()); p != nil {
 		return p
 	}

@@ -63,12 +63,21 @@ func (t *throttle) full() (full bool, refusing float64) {
 		t.window, t.refusing = 0, 0
 	}
 	const weight = 0.01
-	if t.refusing *= 1 - weight; t.window == 0 || float64(t.inProgress) < t.window {
+	if t.refusing *= 1 - weight; t.fits() {
 		return false, t.refusing
 	}
 	t.window, t.refusing, t.fullAt = t.window+perOwnRefusal, t.refusing+weight, time.Now()
 	return true, min(t.refusing, 1-weight)
 }
+
+func (t *throttle) hasRoom() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fits()
+}
+
+// fits reports whether the window can take another request. The caller holds t.mu.
+func (t *throttle) fits() bool { return t.window == 0 || float64(t.inProgress) < t.window }
 
 func (t *throttle) enter() {
 	t.mu.Lock()

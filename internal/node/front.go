@@ -128,7 +128,9 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 	f, plain := &n.front, n.gateway.Server()
 	plain.Handler = f.servers.Count(plain.Handler)
 	f.servers.Add(plain)
+	var screen port.Screen = n.gateway
 	if f.secure != nil {
+		screen = nil // It would refuse challenges and redirects too.
 		if n.HTTPS.Only {
 			plain.Handler = gateway.RedirectToHTTPS(plain.Handler, n.TrustedProxies)
 		}
@@ -142,7 +144,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(f.secure, "", "")) })
 	}
-	clients := port.ExplainRefusals(plain, f.plain)
+	clients := port.ExplainRefusals(plain, f.plain, screen)
 	port.ShedIdle(plain, f.crowdedAt())
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {

@@ -2,6 +2,6 @@
 //
 // No crowd of clients can take the descriptors that the node's members need, or
 // keep others out by saying nothing. A malformed request gets Driftwell's own error,
-// and a port stays open until its last request has finished. The package's only
-// goroutines each close one connection.
+// the excess of an overload is refused cheaply, and a port stays open until its last request
+// has finished. The package's only goroutines each close one connection.
 package port

@@ -9,15 +9,16 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 // ExplainRefusals turns the plain-text errors with which net/http refuses a
 // malformed request, before any handler sees it, into Driftwell's problem JSON.
-// server must serve the listener that is returned.
+// server must serve the listener that is returned. If screen is not nil, it may refuse well-formed requests too.
 //
 // net/http has no hook for this. Its own errors are told from an app's answers
 // by being written while no handler has the connection's current request.
-func ExplainRefusals(server *http.Server, listener net.Listener) net.Listener {
+func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) net.Listener {
 	type connKey struct{}
 	handler := server.Handler
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -30,24 +31,34 @@ func ExplainRefusals(server *http.Server, listener net.Listener) net.Listener {
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
 			conn.(*explainingConn).handled.Store(false)
+			conn.(*explainingConn).begun.Store(false)
 		}
 	}
-	return explainingListener{listener}
+	return explainingListener{listener, screen, server.IdleTimeout}
 }
 
-type explainingListener struct{ net.Listener }
+type explainingListener struct {
+	net.Listener
+	screen      Screen
+	idleTimeout time.Duration
+}
 
 func (l explainingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &explainingConn{Conn: conn}, nil
+	return &explainingConn{Conn: conn, screen: l.screen, idleTimeout: l.idleTimeout}, nil
 }
 
 type explainingConn struct {
 	net.Conn
-	handled atomic.Bool
+	screen      Screen
+	idleTimeout time.Duration
+	// begun is set once the server has read for its current request, and handled once a handler has it.
+	begun, handled atomic.Bool
+	// bufferSize is how much the server's first read asked for.
+	bufferSize int
 }
 
 func (c *explainingConn) Write(p []byte) (int, error) {
