@@ -36,6 +36,20 @@ up to 2 s more if a node is down, and 2 s more if the catalog is.
 
 [docs/guarantees.md](../docs/guarantees.md#former-members) lists what remains possible.
 
+## Which record to keep to
+
+A leader cannot know what the catalog lists. It knows some earlier record, and that records never go back. So it counts only the nodes that have
+voted in every configuration since the record that it knows (`record.go`). Each member notes the changes of voters as they enter its log. If it
+cannot vouch for all of them, because it has restarted or its log began later, it counts nobody. A leader that does not count all its voters
+writes the record again at once, so that no later removal has to wait. That is one more write when a primary restarts and leads again.
+
+| Instead | Why not |
+|---|---|
+| Ask the members for the latest record | It was the first fix, and stays because a later record allows more. But they may all have missed it. |
+| Trust a record that the catalog confirmed in this term | A write that timed out, or a deposed leader's, may be stored afterwards. |
+| Note changes as configurations are adopted | A member may adopt one ahead of its log, and skip others. The log skips none. |
+| Say in each configuration since when each member has voted | It would outlast restarts, but it changes the log's format. |
+
 ## Wrong guesses
 
 - *"Once former members have given up their copies, the matter is closed."* With the catalog down, their mirrors named only each other, so their
@@ -45,6 +59,7 @@ up to 2 s more if a node is down, and 2 s more if the catalog is.
 - *"The leader knows which voters the catalog lists."* It knows its mirror. With f = 0, a service moved from a to b, and back while the catalog was down.
   The mirror at a still listed a, so b was removed, though the catalog listed only b. An old disk of b's would have passed for the group. A new
   leader without the catalog now asks its members for the latest record (`TestALeaderWithAnOldMirrorKeepsTheVotersThatTheCatalogLists`).
+  That was not enough when their mirrors were old too (`TestALeaderKeepsTheVotersOfARecordThatNoMemberKnows`), hence the rule above.
 - *"If a read of the catalog succeeds, the catalog has answered."* A read goes on from the mirror when etcd knows less, so that no incarnation is
   used twice. After the catalog had been rebuilt, a former member's old mirror therefore vouched for itself. An inquiry now takes only what etcd holds.
 - *"A mirror lists all the nodes that it once knew."* Damage to its cache costs single records. Without those of the present members, nobody

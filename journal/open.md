@@ -20,11 +20,12 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 - **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
 
-- **Former members can still form a second group** in the four cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
+- **Former members can still form a second group** in the three cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
   nothing then makes one of the two give way. To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork.
-  The fourth case would go if a configuration said since when each member has voted, because a leader could then count only those that have voted
-  ever since the record that it knows. That changes the log's format. The second would be brief if each leader wrote its voters back to a catalog that has been restored.
+  The second would be brief if each leader wrote its voters back to a catalog that has been restored.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
+  A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
+  To try: save it beside the log, or ask the other members for theirs.
 - **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
   has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change

@@ -18,6 +18,15 @@ import (
 // A service moves from a to b. While the catalog is down it moves back to a, whose mirror missed the first move.
 // The catalog lists b alone, so b must keep its vote. If it did not, an old disk of b's could pass for the group.
 func TestALeaderWithAnOldMirrorKeepsTheVotersThatTheCatalogLists(t *testing.T) {
+	moveAwayAndBack(t, false)
+}
+
+// The same holds if no member can tell a what the catalog lists.
+func TestALeaderKeepsTheVotersOfARecordThatNoMemberKnows(t *testing.T) {
+	moveAwayAndBack(t, true)
+}
+
+func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
 		a, b := c.machines[0], c.machines[1]
@@ -38,6 +47,9 @@ func TestALeaderWithAnOldMirrorKeepsTheVotersThatTheCatalogLists(t *testing.T) {
 		testkit.Check(t, ask(mover.MovePrimary, b.Site))
 		testkit.Check(t, ask(mover.DropCopyAt, a.Site))
 		second := recordOf(b.Name)
+		if bothMirrorsOld {
+			second.Voting = first.Voting
+		}
 
 		a.oldRecord.Store(&first)
 		b.oldRecord.Store(&second)

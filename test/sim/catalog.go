@@ -30,12 +30,13 @@ func (w *world) publishVoters() {
 		return
 	}
 	c, configuration := &w.catalog, leader.group.Summary().Configuration
-	if configuration.At.Index > c.at.Index && !slices.Equal(configuration.VoterNodes(), c.voters) {
+	inDoubt := slices.ContainsFunc(leader.group.Status().Members, func(m group.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
+	if configuration.At.Index > c.at.Index && (inDoubt || !slices.Equal(configuration.VoterNodes(), c.voters)) {
 		c.at, c.voters = configuration.At, configuration.VoterNodes()
 	}
-	voters := c.voters
+	index, voters := c.at.Index, c.voters
 	leader.later(w.upTo(100*time.Millisecond), func() {
-		leader.step(func(g *group.Group) { g.Recorded(leader.now(), voters) })
+		leader.step(func(g *group.Group) { g.Recorded(leader.now(), index, voters) })
 	})
 }
 

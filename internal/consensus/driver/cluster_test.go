@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -165,7 +166,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 	for _, node := range n.c.nodes {
 		everyone = append(everyone, node.name)
 	}
-	d.Recorded(everyone)
+	d.Recorded(math.MaxInt64, everyone) // a record that is never out of date
 	n.change(func() { n.wal, n.driver = w, d })
 }
 

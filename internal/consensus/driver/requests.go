@@ -108,10 +108,10 @@ func (d *Driver) Checkpointed(mark []byte) {
 	d.with(func(now time.Duration) { d.group.Checkpointed(now, mark) })
 }
 
-// Recorded says which voters the catalog lists. Demote and Remove wait rather than
-// leave fewer than f+1 of them.
-func (d *Driver) Recorded(voters []id.Node) {
-	d.with(func(now time.Duration) { d.group.Recorded(now, voters) })
+// Recorded says that the catalog has listed the voters of the configuration at an index. Demote
+// and Remove wait rather than leave fewer than f+1 of those that it is sure to list still.
+func (d *Driver) Recorded(index id.Index, voters []id.Node) {
+	d.with(func(now time.Duration) { d.group.Recorded(now, index, voters) })
 }
 
 // Add makes a node a member that does not vote, or changes the kind of one that

@@ -80,7 +80,7 @@ func (c *cluster) form(f int, voters, witnesses, spares []id.Node) {
 	}
 	c.runFor(time.Second, c.settle)
 	for _, name := range voters {
-		c.node(name).step(func(g *Group) { g.Recorded(c.now, voters) })
+		c.node(name).step(func(g *Group) { g.Recorded(c.now, g.configuration.At.Index, voters) })
 	}
 	c.output = []string{founder.describe()}
 }

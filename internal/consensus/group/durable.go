@@ -70,6 +70,10 @@ func (g *Group) load() {
 	}
 	g.commit = max(min(g.commit, g.log.Last()), g.base())
 	g.prunePending()
+	g.history.after = max(g.configuration.At.Index, g.base())
+	for _, r := range g.pending {
+		g.history.add(r)
+	}
 }
 
 func (g *Group) save() { g.wrote(g.log.SetState(encode(&g.durable))) }
@@ -105,6 +109,7 @@ func (g *Group) prunePending() {
 
 // append writes entries to the log, and notes the configurations among them.
 func (g *Group) append(entries []wal.Entry) {
+	g.history.truncate(entries[0].Index)
 	for _, e := range entries {
 		if e.Type != entryConfiguration {
 			continue
@@ -114,6 +119,7 @@ func (g *Group) append(entries []wal.Entry) {
 			g.fail(err)
 			return
 		}
+		g.history.add(r)
 		if r.At.Index > g.configuration.At.Index {
 			g.dropProofs(r)
 			g.pending = append(g.pending, r)
@@ -132,6 +138,7 @@ func (g *Group) reset(p Position) {
 	g.save()
 	g.wrote(g.log.Reset(p.Index, p.Term))
 	g.damaged, g.commit, g.pending = false, p.Index, nil
+	g.history = voterHistory{after: p.Index}
 }
 
 // Retain replaces [Options.RetainBytes].

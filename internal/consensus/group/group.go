@@ -89,7 +89,8 @@ type Group struct {
 	election    election
 	rejoin      rejoin
 	inquiry     inquiry
-	recorded    []id.Node  // the voters that the catalog lists
+	recorded    voterSet // the latest that the catalog is known to have listed
+	history     voterHistory
 	stopping    *cleanStop // nil until Leave
 	copy        localCopy
 	catchUp     catchUp

@@ -12,7 +12,7 @@ package group
 //   - At most f nodes were silent. The present group has 2f+1 voters, so one that has a
 //     sound disk has answered.
 //   - The catalog answered, and so did the voters that it lists. A leader always keeps f+1
-//     of those as voters (see keepsRecordedVoters), so again one with a sound disk has answered.
+//     of those as voters (see record.go), so again one with a sound disk has answered.
 //
 // docs/guarantees.md says where this ends.
 
@@ -135,19 +135,6 @@ func listNodes(nodes []id.Node) string {
 		names = append(names, fmt.Sprintf("and %d more", len(nodes)-most))
 	}
 	return strings.Join(names, ", ")
-}
-
-// Recorded tells the Group which voters the catalog lists.
-func (g *Group) Recorded(now time.Duration, voters []id.Node) {
-	g.run(now, func() { g.recorded = voters })
-}
-
-// keepsRecordedVoters reports whether f+1 of the voters that the catalog lists
-// would remain. So a group never gets so far ahead of its record that former
-// members could take the record for proof that they are still the group.
-func (g *Group) keepsRecordedVoters(next *Configuration) bool {
-	kept := slices.DeleteFunc(next.VoterNodes(), func(node id.Node) bool { return !slices.Contains(g.recorded, node) })
-	return len(kept) > next.F
 }
 
 // VoterNodes returns the sorted nodes of the voters, and of the members that are

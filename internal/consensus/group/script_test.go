@@ -68,9 +68,9 @@ var commands = map[string]func(*cluster, arguments){
 			testkit.Check(n.cluster.t, err)
 		})
 	}),
-	// record [NODES] voters=(NODES) says which voters the catalog lists.
+	// record [NODES] voters=(NODES) says that the catalog lists those voters, as of the present configuration.
 	"record": eachNode(func(n *node, a arguments) {
-		n.step(func(g *Group) { g.Recorded(n.cluster.now, a.list("voters")) })
+		n.step(func(g *Group) { g.Recorded(n.cluster.now, g.configuration.At.Index, a.list("voters")) })
 	}),
 	// answer-inquiry NODES [catalog=(VOTERS)] [silent=(NODES)] [nodes-unknown] [known-to=NODE] ends the inquiries
 	// that those nodes have begun. Without catalog, the catalog was silent. known-to names the node that knew most.

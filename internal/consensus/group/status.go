@@ -56,6 +56,8 @@ type MemberStatus struct {
 	// Only the leader knows the rest.
 	Match             id.Index
 	HasCopy, CaughtUp bool
+	// Recorded says that the catalog is sure to list it as a voter.
+	Recorded bool
 }
 
 // Summary is cheap enough to call after every input.
@@ -128,7 +130,7 @@ func (g *Group) Status() Status {
 		member := MemberStatus{Member: m, Up: g.live(&m)}
 		if g.lead != nil && g.err == nil {
 			f := g.lead.followers[m.ID]
-			member.Match = f.match
+			member.Match, member.Recorded = f.match, g.surelyRecorded(m.Node)
 			member.HasCopy, member.CaughtUp = f.progress.hasCopy, f.progress.caughtUp
 		}
 		s.Members = append(s.Members, member)

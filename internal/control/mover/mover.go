@@ -76,7 +76,7 @@ type Node struct {
 	Member, Voter, Full, HasCopy, CaughtUp bool
 	// Returning marks a voter that crashed, and has yet to be given its vote back.
 	Returning bool
-	// Unrecorded marks a node that the catalog does not list as a voter. The group
+	// Unrecorded marks a node that the catalog may not list as a voter. The group
 	// takes no vote away unless f+1 voters remain that it does list (I8).
 	Unrecorded bool
 	// BehindFloor marks a member whose log is not known to reach the group's floor, so that it cannot

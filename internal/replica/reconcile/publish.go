@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -34,45 +35,32 @@ func (r *Reconciler) keepPublishing() {
 }
 
 // hints returns the members and the voters, and whether the catalog has them or the primary wrong.
+// A record with the right voters is stale too, if the group cannot tell that they have voted ever since.
+// That can wait while there is only one member, because it has nobody to remove.
 func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bool) {
 	group := r.cfg.Group.Status()
 	members = slices.Sorted(slices.Values(group.Nodes()))
 	voting = catalog.Voting{Voters: group.Configuration.VoterNodes(), Index: group.Configuration.At.Index, Term: group.Configuration.At.Term}
 	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
-	return members, voting, record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
+	inDoubt := len(members) > 1 && slices.ContainsFunc(group.Members, func(m driver.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
+	return members, voting, inDoubt || record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
 }
 
 // askMembersForRecord finds what earlier leaders published, which a mirror that
-// is cut off from the catalog may have missed.
+// is cut off from the catalog may have missed. A later record lets more voters be replaced.
 func (r *Reconciler) askMembersForRecord() {
 	for _, node := range r.cfg.Group.Status().Nodes() {
 		if report, err := status.Ask(r.ctx, r.cfg.Peers, node, r.cfg.Service); err == nil {
-			r.noteRecord(report.Recorded)
+			r.cfg.Group.Recorded(report.Recorded.Index, report.Recorded.Voters)
 		}
-	}
-}
-
-func (r *Reconciler) noteRecord(voting catalog.Voting) {
-	if voting.Index > r.recorded.Index {
-		r.recorded = voting
 	}
 }
 
 // passOnRecord tells the group which voters the catalog lists.
 func (r *Reconciler) passOnRecord() {
 	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); record.ID == r.cfg.Service {
-		r.noteRecord(record.Voting)
+		r.cfg.Group.Recorded(record.Voting.Index, record.Voting.Voters)
 	}
-	r.cfg.Group.Recorded(r.recorded.Voters)
-	r.passedOn.Store(new(r.recorded.Voters))
-}
-
-// recordedVoters is [Facts.Recorded].
-func (r *Reconciler) recordedVoters() []id.Node {
-	if voters := r.passedOn.Load(); voters != nil && r.cfg.Catalog.Connected() {
-		return *voters
-	}
-	return nil
 }
 
 func (r *Reconciler) publishHints() error {

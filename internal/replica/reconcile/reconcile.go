@@ -90,10 +90,6 @@ type Reconciler struct {
 	permits permits
 	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
 	settled, published atomic.Bool
-	// recorded is the latest that the catalog is known to say. It belongs to the goroutine that publishes.
-	recorded catalog.Voting
-	// passedOn is the voters in it, once the group has been told of them.
-	passedOn atomic.Pointer[[]id.Node]
 
 	// The rest belongs to the goroutine that takes the steps.
 	surveyor Surveyor
@@ -116,7 +112,6 @@ func New(ctx context.Context, cfg Config) *Reconciler {
 
 // Run returns when the Reconciler has ended.
 func (r *Reconciler) Run() {
-	r.cfg.Group.Recorded(nil) // what it was told in an earlier term may be out of date
 	var goroutines sync.WaitGroup
 	goroutines.Go(r.keepPlanning)
 	goroutines.Go(r.keepPublishing)
@@ -205,7 +200,7 @@ func (r *Reconciler) survey() mover.Group {
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
 		Members: group.Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
-		Floor: group.Configuration.Floor.Index, Recorded: r.recordedVoters(),
+		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(),
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

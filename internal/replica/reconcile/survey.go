@@ -34,8 +34,8 @@ type Facts struct {
 	Members    []driver.MemberStatus
 	// Floor is the entry up to which logs may be truncated.
 	Floor id.Index
-	// Recorded is the voters that the catalog lists, or nil if it is not worth waiting for.
-	Recorded []id.Node
+	// CatalogConnected says that it is worth waiting for the catalog to record a voter.
+	CatalogConnected bool
 	// Nodes is the whole cluster.
 	Nodes   []catalog.Node
 	Revoked func(id.Node) bool
@@ -75,7 +75,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	g := mover.Group{F: f.Spec.F, MaxCopies: f.Spec.Copies, Primary: f.Self, Plan: f.Plan, LogFilling: f.LogFilling, Nodes: s.nodes(now, f)}
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
-		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), f.Recorded != nil && !slices.Contains(f.Recorded, n.Name)
+		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
+		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), f.CatalogConnected && !recorded
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
