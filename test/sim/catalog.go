@@ -13,6 +13,8 @@ type catalog struct {
 	at        group.Position
 	voters    []id.Node
 	downUntil time.Duration
+	// earlier holds all the records that it has had.
+	earlier []*group.Configuration
 }
 
 func (w *world) catalogUp() bool { return w.now >= w.catalog.downUntil }
@@ -26,18 +28,37 @@ func (w *world) loseCatalog(*node) {
 // publishVoters has the leader bring the record up to date, and then tells it what the record says.
 func (w *world) publishVoters() {
 	leader := w.leader()
-	if leader == nil || leader.paused || !w.catalogUp() {
+	if leader == nil || leader.paused {
 		return
 	}
 	c, configuration := &w.catalog, leader.group.Summary().Configuration
+	w.checkRecordedVotersKept(configuration)
+	if !w.catalogUp() {
+		// Without the catalog, a leader goes by a mirror that has missed the last few writes.
+		if missed := 1 + int(leader.group.Summary().Term%4); missed < len(c.earlier) {
+			old := c.earlier[len(c.earlier)-1-missed]
+			leader.step(func(g *group.Group) { g.Recorded(leader.now(), old.At.Index, old.VoterNodes()) })
+		}
+		return
+	}
 	inDoubt := slices.ContainsFunc(leader.group.Status().Members, func(m group.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
 	if configuration.At.Index > c.at.Index && (inDoubt || !slices.Equal(configuration.VoterNodes(), c.voters)) {
 		c.at, c.voters = configuration.At, configuration.VoterNodes()
+		c.earlier = append(c.earlier, configuration)
 	}
 	index, voters := c.at.Index, c.voters
 	leader.later(w.upTo(100*time.Millisecond), func() {
 		leader.step(func(g *group.Group) { g.Recorded(leader.now(), index, voters) })
 	})
+}
+
+// checkRecordedVotersKept checks what makes the catalog's answer to an inquiry enough.
+func (w *world) checkRecordedVotersKept(r *group.Configuration) {
+	c := &w.catalog
+	kept := slices.DeleteFunc(r.VoterNodes(), func(node id.Node) bool { return !slices.Contains(c.voters, node) })
+	if r.At.Index > c.at.Index && len(kept) < min(r.F+1, len(c.voters)) {
+		w.failf("I8: the catalog lists %v, and too few of them vote %v", c.voters, r)
+	}
 }
 
 // inquire models package inquiry. The catalog answers first, and then each node at a moment of its own.
