@@ -23,6 +23,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Former members can still form a second group** in the three cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
   nothing then makes one of the two give way. To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork.
   The second would be brief if each leader wrote its voters back to a catalog that has been restored.
+  The third needs only that all but f of the nodes that know of the move are newer than the old disks. In `test/inprocess`, a service with f = 1 moved from a, b and c
+  to d, e and f. The first three returned on disks that listed only a to d, cut off from the rest, and elected a second primary. With e listed too, they waited.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.
