@@ -198,6 +198,7 @@ stands for the power loss. **One run each**, and the second also has other chang
 | Backlog gone in Europe and in Asia | 4 s | 5.4 and 11.9 s | 2.4 and **9.8 s** |
 | Requests due after the power loss with no answer | 0 | 8 | **34** |
 
+The two counts of failed requests cannot be compared: the first included attempts that an impatient client abandoned and then retried with success.
 Nothing was changed for the p99 during a copy, so that row probably shows the noise. Asia's writes were normal 2.4 s after the power loss. It is its
 reads that stayed slow, once they all had to cross the ocean. The unanswered requests were writes without a key, sent to the lost node's own gateway.
 

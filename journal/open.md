@@ -12,6 +12,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   session reads. Of 84 answers, 84 showed a token that the primary never saved, and no reader lived long enough to be caught. Observing each file anew would
   catch this app, but not one whose recovery and job share a database. The same spec key would close both.
 
+- Suspected and not tested: a live reader's excuse for storing into a disposable file may survive a rename of that file's directory.
+
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
@@ -68,8 +70,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches all of an imported state, so with no readers its successor is
   warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for an app with `scratch`.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
-- A handover drops its swap of voters if the floor has just risen past what the incoming voter has acknowledged, so the new primary's first commits
-  wait for distant voters. `TestAHandoverCarriesTheQuorumAcrossInOneTrip` misses its count of trips at about one seed in 150. To try: hold the floor back during a move.
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
@@ -110,6 +110,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
+- **WebSockets and endless streams, several `state` directories, sidecars, Compose files, `exec`, `stop_grace` and queued writes are not built.**
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data.
 
@@ -127,4 +128,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
 - The examples DokuWiki, PocketBase and Webdis ask for `readers: snapshot`, and `driftwell check` has not been run on them since it began to judge that.
-- No cluster test covers the withdrawal of readers that a service had by the earlier default. It has a unit test, and was tried once by hand, node by node.
+- No test upgrades a cluster from ee1446f. It was done once by hand at 794b8f5, on twelve machines, node by node, at 1,200 requests/s: every request was answered,
+  every promise held, the copies were identical, and `status` told of the readers that the service had lost.
+- There is no `make release`, and `driftwell version` says "(devel)".
+- Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
+  that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
