@@ -32,8 +32,8 @@ const (
 // throttle keeps an overloaded service's excess at the gateway, where a refusal costs least.
 //
 // Once a member has refused a request as overloaded, only a window of requests may be in
-// progress. It shrinks with each such refusal or client that leaves, and grows with each answer, so it
-// settles at what the service takes from this gateway. It is lifted when nothing has been refused for a while.
+// progress. It shrinks with each such refusal and grows with each answer, so it settles at what
+// the service takes from this gateway. It is lifted when nothing has been refused for a while.
 type throttle struct {
 	mu         sync.Mutex
 	inProgress int
@@ -42,8 +42,6 @@ type throttle struct {
 	refusing float64
 	// refusedAt is when a member last refused a request, and fullAt when the window did.
 	refusedAt, fullAt time.Time
-	// lastTiming is that of the last answer before there was a window.
-	lastTiming exchange.Timing
 }
 
 // refuse returns a refusal, after a delay, if the window has no room for a new request.
@@ -94,14 +92,10 @@ func (t *throttle) leave(answer *exchange.Answer, p *problem) {
 	defer t.mu.Unlock()
 	switch t.inProgress--; {
 	case overloaded && t.window == 0:
-		t.window, t.refusedAt = max(float64(t.inProgress)*workingShare(t.lastTiming), minWindow), time.Now()
+		t.window, t.refusedAt = max(float64(t.inProgress), minWindow), time.Now()
 	case overloaded:
 		t.window, t.refusedAt = max(t.window+perRefusal, minWindow), time.Now()
-	case t.window > 0 && p != nil && p.Code == codeClientLeft:
-		t.window = max(t.window+perRefusal, minWindow)
-	case answer == nil:
-	case t.window == 0:
-		t.lastTiming = answer.Timing
+	case answer == nil || t.window == 0:
 	case answer.Timing.Queue > longQueue:
 		t.window = max(t.window+perRefusal/4, minWindow)
 	case t.window > 2*float64(t.inProgress+1): // A window that is not used earns nothing.
@@ -110,16 +104,4 @@ func (t *throttle) leave(answer *exchange.Answer, p *problem) {
 	default:
 		t.window += perAnswer
 	}
-}
-
-// workingShare returns the share of the requests in progress that are not merely queueing, judged by one
-// answer's timing. It sizes a new window. By the first refusal the queue is long, and a window
-// that had room for all of it would take seconds to shrink, while its clients left.
-func workingShare(timing exchange.Timing) float64 {
-	const leastShare = 0.25 // in case that answer was unusual
-	if timing.Queue <= longQueue {
-		return 1
-	}
-	working := timing.App + timing.Commit
-	return max(float64(working)/float64(working+timing.Queue), leastShare)
 }

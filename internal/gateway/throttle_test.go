@@ -111,27 +111,3 @@ func TestAnOverloadedCopysReadsDoNotGoToThePrimary(t *testing.T) {
 		}
 	})
 }
-
-func TestAWindowLeavesOutRequestsThatOnlyQueueOrWhoseClientsLeave(t *testing.T) {
-	for _, c := range []struct {
-		queue, app time.Duration
-		room       int
-	}{
-		{queue: longQueue, app: time.Millisecond, room: 100},
-		{queue: time.Second, app: time.Second, room: 50},
-		{queue: time.Second, app: time.Millisecond, room: 25},
-	} {
-		var th throttle
-		for range 100 + 2 {
-			th.enter()
-		}
-		th.leave(&exchange.Answer{Timing: exchange.Timing{Queue: c.queue, App: c.app}}, nil)
-		th.leave(nil, refusal(exchange.Overloaded, ""))
-		if int(th.window) != c.room {
-			t.Errorf("after %v in the queue and %v in the app, the window is %v, want %d", c.queue, c.app, th.window, c.room)
-		}
-		if th.leave(nil, refusal(codeClientLeft, "")); th.window >= float64(c.room) {
-			t.Error("a client left, and the window did not shrink")
-		}
-	}
-}
