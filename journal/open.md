@@ -55,9 +55,13 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Overload
 
-- **Refusals can take a small node's CPU.** With one core for a gateway and a quick app, useful answers fall to 2–31% of capacity at four times the load, and for the
-  quickest app to half at 1.5 times ([the table](overload.md#where-it-stands)). To try: answer refusals below `net/http`, or give gateways cores of their own.
-- **A failover at 80% takes 6 to 8 s to be normal again,** or longer, and in three of eight cases on one-core nodes it turned into an overload that refused requests.
+- **Refusals can take a small node's CPU.** With one core for a gateway and a quick app, useful answers fall to 1–67% of capacity at four times the load, and for the
+  quickest app to 22–44% at twice the load ([the tables](overload.md#cheaper-refusals)). A node that serves HTTPS lacks the cheaper refusals. To try: a smaller first window, or cores for gateways alone.
+- **An overload can go unnoticed while clients abandon their attempts.** In one run, begun just after an import, a one-core primary answered and refused almost no write for the whole of each
+  overload. Gateways throttle only after a refusal, so they sent everything on. The cause was not traced, and three repeats did not show it.
+- Live readers were seen to restart during overloads on one-core nodes, when they can least afford it. The cause was not traced.
+- **A failover at 80% takes 6 to 8 s to be normal again,** or longer, and in about half of the runs on one-core nodes it turned into an overload that refused requests.
+  One such run left 591 requests unanswered.
 - **Not measured:** a crowd of 6,000 requests/s from across an ocean at 8 GB, with or without the old primary losing power.
 - **Demand counts a request at the site that answered it,** not the one that it first came to, and leaves out those that were never answered. Nothing marks a read as a retry.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.

@@ -86,6 +86,41 @@ its gateway, member and containers. Each build is offered multiples of its own c
 attempts for each request that is refused. At 15,000 to 20,000 refusals a second that is most of every node's one core. So the targets are about met where
 the app is the bottleneck, and missed where the app is nearly as cheap as a refusal and shares a core with its gateway.
 
+## Cheaper refusals
+
+The table above is from before this work. A profile at twice the mapped app's capacity showed the nodes' own cores to be the limit, while the
+clients' cores were half idle. It was flat: writing the refusal to the socket took 12% of a core, reading 7%, parsing 5%, and the gateway's own steps little more.
+
+These are useful answers at 1.5, 2 and 4 times capacity, from one run each of `make bench-overload`. The capacity found is in brackets. It varies
+by a fifth between runs, and a low one flatters its row. The checker passed in all.
+
+| | Quaystall, linearizable | session | Mapped, linearizable | session |
+|---|---|---|---|---|
+| Before, again | 106, 84, 10% (1,956) | 104, 88, 33% (2,029) | 69, 16, 5% (3,729) | 33, 19, 3% (5,375) |
+| **Refusing below `net/http`'s server** | 121, 128, 67% (1,727) | 89, 86, 30% (2,355) | 39, 22, 1% (3,705) | 53, 44, 16% (4,759) |
+| That, and a first window of a quarter | 127, 128, 68% (1,793) | 112, 106, 73% (2,181) | 83, 72, 18% (3,488) | 65, 58, 22% (4,690) |
+| That, and a first window without the queue | 106, 106, 11% (2,153) | 89, 79, 22% (2,264) | 88, 59, 16% (3,725) | 65, 42, 11% (4,945) |
+
+Those runs alone would not decide it. Prototypes were also compared at fixed rates, each case on one machine:
+
+| | Quaystall, linearizable (2,150) | session (2,250) | Mapped, linearizable (3,800) | session (4,800) |
+|---|---|---|---|---|
+| Before | 84, 80, 1% | 105, 85, 21% | 73, 47, 7% | 59, 30, 8% |
+| A first window of a quarter, and `Retry-After` always up to 10 s | 98, 73, 18% | 103, 101, 36% | 101, 65, 9% | |
+| Those, and refusing below the server | 94, 88, 63% | 107, 100, 75% | 91, 86, 35% | 78, 66, 23% |
+
+- **Refusing below the server is kept** (`port.Screen`). In the prototype's profile a refusal cost about half as much. The version that is kept builds each answer
+  with the gateway's usual code, where the prototype had fixed bytes, and was not profiled. It helps only plain HTTP/1.1. It raises the curve, and does not end the collapse.
+- **A smaller first window is not kept.** The worst seconds are an overload's first four, when the window still has room for the whole queue. Both variants also
+  shrank it for each client that left. A flat quarter did best, but it fails the throttle's own test: where a member refuses without a long queue, a seventh of the
+  answers are lost. Sizing it by the last answer's time in the queue passes, and is in "gateway: try a first window that leaves out the queue, for comparison". Its gain was unclear.
+- **A longer `Retry-After` is not kept.** These clients give up after 3 s, so it gains by sending them away, and it would prolong every mild overload.
+- **Wrong guess: that the gateway's own work mattered.** Skipping the token and the JSON inside the handler gave 51, 17 and 7% for the mapped app at `session`, against 42, 28 and 5%.
+  Holding each refusal for 200 ms as well gave 59, 18 and 2%. A client that ignores `Retry-After` backs off anyway, so by arithmetic that saves one of its seven attempts.
+- **Not built: serving admitted requests first by accepting no connections.** The health check and other tenants share the port.
+
+Recovery did not improve. Of the four failovers in each row of the first table, 2, 3, 3 and 2 had requests refused, and 1, 1, 0 and 1 were normal within 5 s.
+
 ## The commit pipeline
 
 The simulation used to run a copy of the primary's protocol. `primary/pipeline` is now a state machine that both use, with one lock around it in

@@ -11,7 +11,7 @@ import (
 )
 
 // A Screen refuses the excess of an overload before net/http's server has seen it.
-// That halves the cost of a refusal, which on a small node decides how much CPU is left for the rest.
+// That saves much of the cost of a refusal, which on a small node decides how much CPU is left for the rest.
 //
 // It is asked only about HTTP/1.1 requests that arrive whole in one read, and keep their
 // connection. The server's handler must be able to refuse the others.
