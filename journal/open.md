@@ -12,6 +12,15 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   session reads. Of 84 answers, 84 showed a token that the primary never saved, and no reader lived long enough to be caught. Observing each file anew would
   catch this app, but not one whose recovery and job share a database. The same spec key would close both.
 
+- **A snapshot reader shows its own stores through mmap if the app prepares a spare file for its next start.** At each start such an app truncates `spare`, copies its data
+  into it, renames it over the data file, maps it, and creates a new `spare`. The experiment sees one inode created and then truncated unread, and finds the path `spare`
+  disposable. The data file is reported under that path, which it had when it was first changed, so its stores are excused. With a job that stores every 20 ms, 50 of 50
+  answers showed values that the primary never saved, also under `live`, which falls back to snapshots. Without the new `spare`, every reader was caught.
+  To try: never find a file disposable, or excuse it, if the app has renamed it.
+- **A file that is disposable only at first stays excused for the whole release.** Take an app whose first process formats its mapped store at every start until a write has
+  set the service up, and which stores a header into it at every start. Let a live reader answer one read, set the service up, and let a job store every 20 ms. Then 50 of 50 answers showed
+  values that the primary never saved, though the primary's survived `kill -9`. Snapshot readers were caught, because each must discard the file itself.
+  To try: excuse a live reader's stores only into files that the spec declares, or repeat the experiment as the state changes.
 - Suspected and not tested: a live reader's excuse for storing into a disposable file may survive a rename of that file's directory.
 
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
@@ -27,6 +36,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   The second would be brief if each leader wrote its voters back to a catalog that has been restored.
   The third needs only that all but f of the nodes that know of the move are newer than the old disks. In `test/inprocess`, a service with f = 1 moved from a, b and c
   to d, e and f. The first three returned on disks that listed only a to d, cut off from the rest, and elected a second primary. With e listed too, they waited.
+- **A fourth case needs no partition: a rebuilt catalog makes a damaged list of nodes pass for whole.** A mirror counts as loaded once it has read any etcd, even an empty one
+  in which the present members have yet to register. On real processes, a service with f = 0 moved from a to b, b was stopped, and the catalog was rebuilt on empty disks. Then a returned on an old disk
+  whose cached record of b was damaged. It counted nobody as silent, answered a linearizable read without two saved writes, and took a write. Ten seconds after b had returned, each still
+  served its own history. With the record undamaged, a waited. To try: let a list that was read from etcd count only if that etcd also holds the service's record.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.
