@@ -179,7 +179,8 @@ func (m *member) perform(a lifecycle.Action) {
 	done := func() { m.life.Done(n.now(), a.Kind, outcome) }
 	switch a.Kind {
 	case lifecycle.Load:
-		if n.mark, outcome = m.open(); !n.opened(outcome) {
+		var mark []byte
+		if mark, outcome = m.open(); !n.opened(mark, outcome) {
 			return
 		}
 		outcome, m.summary = m.loadOutcome(), group.Summary{}

@@ -142,21 +142,25 @@ func (n *node) boot() {
 }
 
 func (n *node) openMachine() bool {
+	var mark []byte
 	var err error
 	if rng := rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)); n.w.GroupOnly {
-		n.machine, n.mark, err = openChain(n.disk, rng)
+		n.machine, mark, err = openChain(n.disk, rng)
 	} else {
 		n.member = &member{replica: &replica{n: n, w: n.w, rng: rng}}
 		n.machine = n.member.replica
-		n.mark, err = n.member.open()
+		mark, err = n.member.open()
 	}
-	return n.opened(err)
+	return n.opened(mark, err)
 }
 
-// opened checks the state that has just been read from the disk.
-func (n *node) opened(err error) bool {
-	if err == nil && n.mark != nil {
-		n.w.checker.checkDurable(n, markIndex(n.mark))
+// opened checks the state that has just been read from the disk. An error says nothing
+// of what is there, so the last checkpoint stands until a later attempt has looked.
+func (n *node) opened(mark []byte, err error) bool {
+	if err == nil {
+		if n.mark = mark; mark != nil {
+			n.w.checker.checkDurable(n, markIndex(mark))
+		}
 	}
 	return n.check(err)
 }
