@@ -542,3 +542,10 @@ See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotRe
   may have called out for them, and their gateways lost a round trip.
 - **Found by** tracing the slowest write of a move in virtual time.
 - **Test:** `TestAMoveAcrossAnOceanStopsWritesForTwoRoundTripsAtMost`.
+
+## gateway: a 503 for a write that then ran
+
+- **What.** When a client hung up, the gateway stopped waiting for its pending probes and refused the write. A client that had
+  closed only its sending half read that 503, while a probe could still run the write. It now gets a 504.
+- **Found by** [an independent check](independent-check.md).
+- **Test:** `TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending`.

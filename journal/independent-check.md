@@ -1,0 +1,49 @@
+# An independent check of the promises
+
+[test/load](../test/load) and [test/check](../test/check) were written beside the product, and could share its blind spots. So
+the promises in [docs/guarantees.md](../docs/guarantees.md) and [docs/http.md](../docs/http.md) were also checked with another app, other
+clients and another checker. Those are not in this repository. They share only the development cluster with it.
+
+## Method
+
+The app logs the ID of each **attempt** that takes effect, so a 503 is judged for that attempt and not only for its key. It also audits
+its own files in each read. Its stores were a plain log, SQLite with and without WAL, random file operations, and a mapped file beside
+renamed ones whose contents follow from the length of the log.
+
+Clients abandon attempts, retry elsewhere, send twins, send no key, reuse others' keys, and close only their sending half. Bodies
+reach 12 MiB. Ten clusters of four or six nodes cover f of 1 and 2, all three values of `readers`, and four levels at once.
+
+A fault strikes the primary two times in three, and with f of 2 usually a second node too. It is a kill, a clean stop, a power loss, a pause, isolation,
+a cut or flapping link, a hung disk, an empty or old disk, a blackout with old disks, or a crash of the app. Most are
+aimed at a handover, a deploy's switch, a surge of writes or a waking service.
+
+**The check can fail.** Each run plants ten faults in its own record, one at a time, and each must be reported. It also found a product whose
+standby skipped its last refresh, and one whose lease was ten times too long. It missed that lease at first, when nodes were
+only paused or only isolated. It takes both at once, so that the old primary wakes and nobody tells it.
+
+## Result
+
+At the commit "sim: give leaders old mirrors without the catalog, and check that the recorded voters are kept" (4e6c2bb):
+1,012,834 attempts, of which 158,089 wrote, met 386 faults, 132 moves, 55 deploys and 54 surges. Primaries started on a standby 334 times,
+and copies away from the primary answered 95,704 linearizable reads. The verdicts are for these runs: [open.md](open.md) has defects that they do not reach.
+
+| Promise | What was judged | Verdict |
+|---|---|---|
+| Saved | Every answer, at every level, shows a prefix of the final log. The app's files are whole, and the copies are identical. | held |
+| Consistent | `linearizable` reads, also at copies; `session` reads; `bounded-staleness` at 1 s; the order of writes. | held |
+| At most once | One effect for each key; identical replays; `in-doubt` is final; another caller gets nothing. | held |
+| Never wrong | No attempt that got a 503 or a 422 is in the log. A cut-off copy serves the weaker levels, and refuses the others. | held |
+| HTTP | Only documented errors; a token on every answer; `Retry-After`; 400, 404, 413 and 501; health fails within a second of isolation. | held |
+
+## What it found earlier
+
+- **A 503 for a write that ran.** A client that closed its sending half was told `client-left` while one of the gateway's attempts was
+  pending. This was found by reading, and then seen once in 340,000 attempts. It is fixed, and held by `TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending`.
+- **Browsers got errors as JSON.** They now get a page: `TestAClientThatPrefersHTMLGetsErrorsAsAPage`.
+- An app that closes a write's connection and goes on working can have an effect after `in-doubt`. That is now among the stated limits.
+
+## Not covered
+
+Each cluster ran on one machine, with tens of megabytes of state, for four to eight minutes. Not tried: f of 0; more than f lost, and `recover`; former
+members that return as a group; loss of the catalog; full, failing or rotten disks; clocks; the expiry of keys and a full ledger; backups; HTTPS and HTTP/2; tenants;
+and readers of apps that write in the background, which have [a known defect](open.md#promises-and-availability). The six levels that are served as `session` were not run by their own names.
