@@ -12,15 +12,12 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   session reads. Of 84 answers, 84 showed a token that the primary never saved, and no reader lived long enough to be caught. Observing each file anew would
   catch this app, but not one whose recovery and job share a database. The same spec key would close both.
 
-- **A snapshot reader shows its own stores through mmap if the app prepares a spare file for its next start.** At each start such an app truncates `spare`, copies its data
-  into it, renames it over the data file, maps it, and creates a new `spare`. The experiment sees one inode created and then truncated unread, and finds the path `spare`
-  disposable. The data file is reported under that path, which it had when it was first changed, so its stores are excused. With a job that stores every 20 ms, 50 of 50
-  answers showed values that the primary never saved, also under `live`, which falls back to snapshots. Without the new `spare`, every reader was caught.
-  To try: never find a file disposable, or excuse it, if the app has renamed it.
 - **A file that is disposable only at first stays excused for the whole release.** Take an app whose first process formats its mapped store at every start until a write has
   set the service up, and which stores a header into it at every start. Let a live reader answer one read, set the service up, and let a job store every 20 ms. Then 50 of 50 answers showed
   values that the primary never saved, though the primary's survived `kill -9`. Snapshot readers were caught, because each must discard the file itself.
-  To try: excuse a live reader's stores only into files that the spec declares, or repeat the experiment as the state changes.
+  No small rule closes this. A live reader never discards SQLite's `-shm` itself, so asking that of it would end live readers for SQLite in WAL mode. An experiment for each reader
+  would not help, because the same reader lives through the set-up, and repeating it on a timer would only shorten the time of wrong answers.
+  To try: excuse a live reader's stores only into files that the spec declares, and have `check` recommend the declaration. Every live service with a `-shm` would then need it.
 - Suspected and not tested: a live reader's excuse for storing into a disposable file may survive a rename of that file's directory.
 
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its

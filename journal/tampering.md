@@ -32,10 +32,11 @@ threads can see it, before it reaches the server.
 | Files that the app truncates at start-up | Wrong for an app that reads the file first and writes it back (the ticker `rebuilt`). |
 | Files that it truncates unread | Wrong for an app that copies between two files in turn (the ticker `alternating`). |
 | Names that it truncates unread at two starts in a row | Wrong if those two files then exchange their names (the ticker `swapped`). A third independent attack found this. |
-| **Files that it truncates unread at two starts in a row**, told apart by inode | Chosen. |
+| Files that one start makes or truncates unread, and the next truncates unread, told apart by inode | Wrong for an app that makes a spare file for its next start, and then renames it into place (the ticker `prepared`, from a fourth attack). An app could also point a symbolic link at the spare, so making a file no longer counts. No test shows that case: our attempt was caught anyway, for changing its link at every start. |
+| **Files that it truncates unread at two starts in a row**, told apart by inode, and that it has not renamed or linked | Chosen. A reader that has renamed any directory gets no excuse at all, which is simpler than following paths. |
 
 The experiment runs when a store is first seen, beside the reader, which keeps its answers back meanwhile. It costs two
-starts, once for each release at each copy. Running it beforehand would cost every app those starts, and would miss an
+starts, or three if the file is not there yet or proves not to be disposable, once for each release at each copy. Running it beforehand would cost every app those starts, and would miss an
 app that opens its store only when a read comes.
 
 **The price.** LMDB resets its lock file by stores, which look like any others. We found no sound way to tell that file from
@@ -57,4 +58,4 @@ A third attack showed that a job of any period passes too, if it had nothing to 
 
 ## Can the tests fail?
 
-`TestAReaderNeverShowsItsOwnBackgroundWrites` runs six kinds of background writer, at two speeds, under both kinds of reader.
+`TestAReaderNeverShowsItsOwnBackgroundWrites` runs seven kinds of background writer, at two speeds, under both kinds of reader.

@@ -33,6 +33,7 @@ var TickerMeans = []string{
 	"rebuilt",     // the same, in a file that each start reads, truncates and fills again
 	"alternating", // the same, in one of two files; each start truncates the other unread, and moves to it
 	"swapped",     // the same, but the two files then exchange their names
+	"prepared",    // the same, but each start renames the other into place, and makes a new spare
 	"written",     // by pwrite
 	"linked",      // as a new symbolic link each
 }
@@ -84,6 +85,8 @@ func openTicker(dir, means string) (*ticker, error) {
 		return alternatingTicker(dir)
 	case "swapped":
 		return swappedTicker(dir)
+	case "prepared":
+		return preparedTicker(dir)
 	case "written":
 		f, err := openOrCreate(dir, "ticks")
 		return &ticker{
@@ -135,6 +138,16 @@ func swappedTicker(dir string) (*ticker, error) {
 		err = os.WriteFile(current, nil, 0o644)
 		err = errors.Join(err, os.Truncate(spare, tickFileBytes))
 	}
+	if err != nil {
+		return nil, err
+	}
+	return mappedTicker(dir, "ticks")
+}
+
+// preparedTicker keeps its ticks in a file that was called "spare" when the start first changed it.
+func preparedTicker(dir string) (*ticker, error) {
+	spare := filepath.Join(dir, "spare")
+	err := errors.Join(copyTicks(dir, "ticks", "spare"), os.Rename(spare, filepath.Join(dir, "ticks")), os.WriteFile(spare, make([]byte, 8), 0o644))
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		if err != nil {
 			return err
 		}
-		defer fs.noteTampering("linked", attr.Inode)
+		defer fs.noteNameChange("linked", attr)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
 }
@@ -144,8 +144,10 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	if err := op(); err != nil {
 		return err
 	}
-	fs.noteTampering("removed or renamed", attr.Inode)
-	if after, err := fs.view.GetAttr(attr.Inode); err == nil && after.Nlink == 0 {
+	if after, err := fs.view.GetAttr(attr.Inode); err != nil || after.Nlink > 0 {
+		fs.noteNameChange(displacedVerb, attr)
+	} else {
+		fs.noteTampering(displacedVerb, attr.Inode)
 		fs.nodes.orphan(attr.Inode)
 		fs.tampering.noteRemoved(attr.Inode)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -14,6 +15,9 @@ const maxRemnantBytes = 3
 
 // storedVerb describes a change through a shared mapping.
 const storedVerb = "stored through mmap into"
+
+// displacedVerb describes the loss of a name.
+const displacedVerb = "removed or renamed"
 
 // The log's entries and their paths may take maxLoggedBytes. All later changes are
 // reported as one, under overflowInode, which is never accepted.
@@ -36,6 +40,9 @@ type Tampering struct {
 	// Created means that the app made the file. Discarded means that, while starting, it
 	// truncated the file to next to nothing before it had read any of it.
 	Created, Discarded bool
+	// Renamed means that Path may not be the file's name, or not its only one: the app
+	// has renamed or linked the file, or has renamed some directory.
+	Renamed bool
 }
 
 // String describes the change, as in `wrote to "app.db"`.
@@ -55,6 +62,8 @@ type tamperLog struct {
 	changed     []volume.Inode        // the keys of files that have a change to report, oldest first
 	excused     map[volume.Inode]bool // the files whose mapped pages are not watched
 	loggedBytes int                   // of all entries ever made
+
+	renamedDirectory bool // the app has renamed one, so any file's path may have changed
 }
 
 func newTamperLog() *tamperLog {
@@ -144,6 +153,16 @@ func (fs *fileSystem) noteCreation(inode volume.Inode) {
 	fs.noteTampering("made", inode, func(t *Tampering) { t.Created = true })
 }
 
+// noteNameChange records a system call that gave a name to a file or took one from it, and left it with at least one.
+func (fs *fileSystem) noteNameChange(verb string, attr volume.Attr) {
+	fs.noteTampering(verb, attr.Inode, func(t *Tampering) {
+		t.Renamed = true
+		if attr.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+			fs.tampering.renamedDirectory = true
+		}
+	})
+}
+
 // noteStore records the writeback of a page, which on a following mount only a store through mmap can dirty.
 func (fs *fileSystem) noteStore(inode volume.Inode) {
 	fs.tampering.mu.Lock()
@@ -198,7 +217,9 @@ func (m *Mount) Tamperings() ([]Tampering, error) {
 
 func (l *tamperLog) list() (changes []Tampering) {
 	for _, inode := range l.changed {
-		changes = append(changes, *l.files[inode])
+		change := *l.files[inode]
+		change.Renamed = change.Renamed || l.renamedDirectory
+		changes = append(changes, change)
 	}
 	return changes
 }

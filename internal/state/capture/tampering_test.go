@@ -116,6 +116,30 @@ func TestOnlyAFileThatIsUnreadIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestAPathThatMayHaveChangedIsReportedAsRenamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		calls []call
+		want  bool
+	}{
+		"renamed":                   {[]call{{Op: "rename", Path: "d/f", To: "g"}}, true},
+		"linked":                    {[]call{{Op: "link", Path: "d/f", To: "g"}}, true},
+		"its directory was renamed": {[]call{{Op: "rename", Path: "d", To: "e"}}, true},
+		"another file was renamed":  {[]call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "h"}}, false},
+		"a directory was removed":   {[]call{{Op: "mkdir", Path: "e"}, {Op: "rmdir", Path: "e"}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, f := startWithFile(t)
+			f.must(create(0, "d/f"), call{Op: "mmap"}, call{Op: "store", Text: "x"})
+			f.wantTampering(`[stored through mmap into "d/f"]`)
+			f.must(test.calls...)
+			f.settle()
+			if changes := f.tamperings(); len(changes) != 1 || changes[0].Renamed != test.want {
+				t.Errorf("got %#v", changes)
+			}
+		})
+	}
+}
+
 func TestTruncatingAnEmptyFileChangesNotEvenItsTime(t *testing.T) {
 	p, f := startPair(t, call{Op: "put", Path: "lock"})
 	f.must(call{Op: "open", Path: "lock", Flags: os.O_WRONLY | os.O_TRUNC})

@@ -35,7 +35,7 @@ func (w *Watch) experimentOn(path string, lastRead *exchange.Request) <-chan str
 	experiment := func() {
 		defer close(done)
 		defer view.Close()
-		w.startTwice(dir, view, read)
+		w.findDisposable(path, dir, view, read)
 	}
 	if w.ctx.Err() == nil {
 		w.goroutines.Go(experiment)
@@ -45,22 +45,27 @@ func (w *Watch) experimentOn(path string, lastRead *exchange.Request) <-chan str
 	return done
 }
 
-// startTwice notes as disposable the files that one start makes anew and the next discards.
-// It must be the same file both times, since two files can take turns under one name.
-func (w *Watch) startTwice(dir string, view *volume.View, read *exchange.Request) {
-	first, err := w.startAndKill(dir, view, read)
-	if err != nil {
-		return
-	}
-	madeAnew := map[volume.Inode]bool{}
-	for _, c := range first {
-		madeAnew[c.Inode] = c.Created || c.Discarded
-	}
-	second, _ := w.startAndKill(dir, view, read)
-	for _, c := range second {
-		if madeAnew[c.Inode] && c.Discarded && !c.Created {
-			w.cfg.Findings.disposable.Store(c.Path, nil)
+// findDisposable notes the files that two starts in a row discard, and stops once path is among them.
+// It must be the same file both times, since two files can take turns under one name. Making
+// a file does not count, since it may be a spare for the next start, so it can take three starts.
+func (w *Watch) findDisposable(path, dir string, view *volume.View, read *exchange.Request) {
+	var before map[volume.Inode]bool
+	for range 3 {
+		changes, err := w.startAndKill(dir, view, read)
+		if err != nil {
+			return
 		}
+		discarded := map[volume.Inode]bool{}
+		for _, c := range changes {
+			discarded[c.Inode] = c.Discarded && !c.Created && !c.Renamed
+			if discarded[c.Inode] && before[c.Inode] {
+				w.cfg.Findings.disposable.Store(c.Path, nil)
+			}
+		}
+		if w.cfg.Findings.isDisposable(path) {
+			return
+		}
+		before = discarded
 	}
 }
 

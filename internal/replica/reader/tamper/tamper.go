@@ -14,11 +14,12 @@
 // Stores through mmap into a disposable file do not count. Stores that share a database
 // between processes make those in order to read. A file is disposable if the spec says so,
 // or if an experiment does: the app is started on a private copy, killed and started again,
-// and both times it creates or truncates the same file without having read it. Nothing that is
+// and both times it truncates the same file without having read it. Nothing that is
 // stored in such a file survives kill -9, so to an app that recovers from kill -9 it is
 // memory and not state. The second start tells it from a file that is rebuilt for keeps,
 // such as one of two that are used in turn. A snapshot reader must also have discarded the
-// file itself. A live reader cannot, since it is never the file's first user.
+// file itself. A live reader cannot, since it is never the file's first user. Files are
+// known by their paths, so none is excused if the app has renamed or linked it, or has renamed a directory.
 //
 // A snapshot reader may recover at start-up by system calls, because the tenant has said that
 // such recovery does not show. But a background job's first run looks the same, until it runs
@@ -162,7 +163,7 @@ func (w *Watch) Check(ctx context.Context, lastRead *exchange.Request, maxWait t
 	}
 	w.cfg.Findings.noteRecurring(changes)
 	for _, c := range changes {
-		if c.Verb != "" || !w.cfg.Live && !c.Created && !c.Discarded && !w.declared(c.Path) {
+		if c.Verb != "" || c.Renamed || !w.cfg.Live && !c.Created && !c.Discarded && !w.declared(c.Path) {
 			return Error{c}
 		}
 	}
