@@ -26,6 +26,8 @@ type comeback struct {
 	cleanStop bool
 	// emptyCatalog has the catalog rebuilt on empty disks. damagedCache spoils the former members' records of the present nodes.
 	emptyCatalog, damagedCache bool
+	// presentUnregistered keeps the present members stopped, and so out of an empty catalog, until the cut is healed.
+	presentUnregistered bool
 }
 
 func upWithShortDeadline(t *testing.T, topology devcluster.Topology) *rig.Cluster {
@@ -46,6 +48,9 @@ func spoilNodeRecords(c *rig.Cluster, at devcluster.Machine, nodes []string) {
 func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []string) {
 	c, ctx := s.Cluster, s.Cluster.T.Context()
 	clients.Writes(20)
+	if how.presentUnregistered {
+		faults.Together(c, c.Stop, present...)
+	}
 	if how.noCatalog || how.emptyCatalog {
 		c.Must(c.PowerOff(ctx, devcluster.Catalog))
 	}
@@ -79,7 +84,10 @@ func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []st
 		s.Expect("503 unavailable", former[0], "GET /stalls/1", "")
 		c.Must(c.Heal(ctx))
 	}
-	if how.damagedCache { // only the catalog can tell them where the present members are
+	if how.presentUnregistered {
+		faults.Together(c, c.Start, present...)
+	}
+	if how.damagedCache && how.noCatalog { // only the catalog can tell them where the present members are
 		c.Must(c.Start(ctx, devcluster.Catalog))
 	}
 	faults.AwaitCleanup(s, former...)
@@ -151,6 +159,7 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 		{name: "with no catalog, cut off", noCatalog: true, cutOff: true},
 		{name: "with an empty catalog, cut off", emptyCatalog: true, cutOff: true},
 		{name: "with a damaged cache and no catalog, cut off", damagedCache: true, noCatalog: true, cutOff: true},
+		{name: "with a damaged cache and an empty catalog, cut off", damagedCache: true, emptyCatalog: true, presentUnregistered: true, cutOff: true},
 	} {
 		t.Run(how.name, func(t *testing.T) {
 			t.Parallel()
