@@ -65,6 +65,10 @@ writes the record again at once, so that no later removal has to wait. That is o
 - *"A mirror lists all the nodes that it once knew."* Damage to its cache costs single records. Without those of the present members, nobody
   seemed silent. The count now needs a whole mirror, the asker's or another node's. A second independent attack found this and the last, and
   `TestAFormerLoneMemberDoesNotReviveTheGroup` had a second primary in both cases.
+- *"A mirror that has read etcd is whole."* Not if that etcd was rebuilt, and the present members are down and have not registered again. A later attack
+  combined the last two faults and got a second primary. A damaged cache now counts as whole again, also across restarts, only once etcd has shown every
+  service that the cache held. And a list counts only for services that its mirror knows, which rules out a new disk filled from the empty etcd.
+  The price: if the catalog is rebuilt and no node has a sound cache, a group that restarts waits for `driftwell recover`.
 
 ## Evidence
 

@@ -33,10 +33,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   The second would be brief if each leader wrote its voters back to a catalog that has been restored.
   The third needs only that all but f of the nodes that know of the move are newer than the old disks. In `test/inprocess`, a service with f = 1 moved from a, b and c
   to d, e and f. The first three returned on disks that listed only a to d, cut off from the rest, and elected a second primary. With e listed too, they waited.
-- **A fourth case needs no partition: a rebuilt catalog makes a damaged list of nodes pass for whole.** A mirror counts as loaded once it has read any etcd, even an empty one
-  in which the present members have yet to register. On real processes, a service with f = 0 moved from a to b, b was stopped, and the catalog was rebuilt on empty disks. Then a returned on an old disk
-  whose cached record of b was damaged. It counted nobody as silent, answered a linearizable read without two saved writes, and took a write. Ten seconds after b had returned, each still
-  served its own history. With the record undamaged, a waited. To try: let a list that was read from etcd count only if that etcd also holds the service's record.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.

@@ -107,7 +107,7 @@ func (r *registry) Nodes() []catalog.Node                         { return r.nod
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
 func (*registry) NodesChanged() <-chan struct{}                   { return nil }
 func (*registry) Revoked(id.Node) bool                            { return false }
-func (*registry) Loaded() bool                                    { return true }
+func (*registry) ListsNodesFor(id.Service) bool                   { return true }
 func (*registry) Draining() bool                                  { return false }
 func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }

@@ -51,10 +51,16 @@ type Config struct {
 // Catalog is a node's mirror, and its way to change what is in etcd.
 type Catalog struct {
 	*Mirror
-	config     Config
-	cache      *cache
-	cacheWhole bool
-	reached    bookmark // only the goroutine that follows etcd uses it
+	config Config
+	cache  *cache
+	// whole is set if the cache was whole, or etcd has made up for what it may have lost.
+	whole atomic.Bool
+
+	// Only the goroutine that follows etcd uses these two.
+	reached bookmark
+	// unconfirmed has the keys of the services that came from a cache that was not whole, and
+	// that etcd has not shown. An etcd that lacks them was rebuilt, and may lack the lost records too.
+	unconfirmed map[string]bool
 
 	files          files
 	revocationCame notify.Signal
@@ -68,15 +74,30 @@ type Catalog struct {
 func Open(config Config) *Catalog {
 	c := &Catalog{Mirror: newMirror(config.Domain), config: config}
 	c.cache = &cache{dir: config.CacheDir, read: c.encode, wake: make(chan struct{}, 1), queued: make(map[string]bool)}
-	var err error
-	c.cacheWhole, err = c.cache.load(func(key string, value []byte) error {
+	whole, err := c.cache.load(func(key string, value []byte) error {
 		_, err := c.decode(key, value)
 		return err
 	})
 	if err != nil {
 		config.Logger.Warn("the catalog's cache is damaged, and will be refilled", "error", err)
 	}
+	c.whole.Store(whole)
+	if !whole {
+		c.unconfirmed = map[string]bool{}
+		for s := range c.All() {
+			if s.State != Deleted {
+				c.unconfirmed[recordsPrefix+serviceKind+s.ID.Name] = true
+			}
+		}
+	}
 	return c
+}
+
+// ListsNodesFor reports whether [Mirror.Nodes] is a whole list from a catalog that knew the service.
+// [Mirror.Loaded] is not enough for that: a rebuilt etcd lists only the nodes that have registered again.
+func (c *Catalog) ListsNodesFor(service id.Service) bool {
+	record := c.record(service.Name)
+	return record != nil && record.ID == service && c.whole.Load() && c.Loaded()
 }
 
 // Run keeps the mirror and its cache up to date until ctx ends. Changes can be

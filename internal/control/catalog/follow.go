@@ -69,7 +69,7 @@ func (c *Catalog) follow(ctx context.Context) {
 			reported = true
 			c.config.Logger.Warn("the catalog is unreachable; services carry on, but none can be deployed", "error", err)
 		}
-		if c.cacheWhole {
+		if c.whole.Load() {
 			c.setLoaded()
 		}
 		notify.Sleep(ctx, reconnectPause+rand.N(reconnectPause))
@@ -181,8 +181,10 @@ func (c *Catalog) mirror(s *session) error {
 		}
 		for _, change := range changes.Events {
 			c.take(change.Kv)
+			delete(c.unconfirmed, string(change.Kv.Key))
 			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
 		}
+		c.markIfWhole()
 	}
 	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
 }
@@ -245,9 +247,16 @@ func (c *Catalog) load(s *session) error {
 		}
 	}
 	c.reached = read
-	c.cache.touch(wholeKey)
+	c.markIfWhole()
 	c.setLoaded()
 	return nil
+}
+
+// markIfWhole may be called only once all of etcd's records have been read.
+func (c *Catalog) markIfWhole() {
+	if len(c.unconfirmed) == 0 && !c.whole.Swap(true) {
+		c.cache.touch(wholeKey)
+	}
 }
 
 // loadPage reads records from a key on, at the revision of the first page.
@@ -264,6 +273,7 @@ func (c *Catalog) loadPage(s *session, from string, read *bookmark) (next string
 		if c.take(record); read.last == nil || record.ModRevision > read.last.ModRevision {
 			read.last = record
 		}
+		delete(c.unconfirmed, string(record.Key))
 		next = string(record.Key) + "\x00"
 	}
 	return next, reply.More, nil

@@ -39,7 +39,7 @@ type Catalog interface {
 	FetchStored(ctx context.Context, name string) (catalog.Service, error)
 	Service(name string) (catalog.Service, bool)
 	Nodes() []catalog.Node
-	Loaded() bool
+	ListsNodesFor(id.Service) bool
 	Revoked(id.Node) bool
 }
 
@@ -73,8 +73,8 @@ type answer struct {
 	// Latest has an element for each service that the node knows anything of, by its place in the question.
 	Latest map[int]sighting
 	Nodes  []id.Node
-	// Loaded says that Nodes come from a whole mirror.
-	Loaded bool
+	// Whole has the places of the services for which Nodes is a whole list.
+	Whole map[int]bool
 }
 
 // sighting is a committed configuration that somebody knows of, and the nodes that may have it.
@@ -142,10 +142,21 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 		}
 	}
 	if q.WantNodes {
-		a.Loaded = s.catalog.Loaded()
+		a.Whole = s.wholeFor(q.Services)
 		a.Nodes = s.knownNodes()
 	}
 	return a, nil
+}
+
+// wholeFor must be called before the list of nodes is read, which may be filled meanwhile.
+func (s *Service) wholeFor(services []id.Service) map[int]bool {
+	whole := map[int]bool{}
+	for i, service := range services {
+		if s.catalog.ListsNodesFor(service) {
+			whole[i] = true
+		}
+	}
+	return whole
 }
 
 func (s *Service) mirrored(service id.Service) sighting {
@@ -176,15 +187,16 @@ func (s *Service) runRound() {
 
 	var recorded []id.Node
 	findings := s.readCatalog(requests)
-	loaded := s.catalog.Loaded()
-	q := question{WantNodes: !loaded}
+	var q question
 	for i, r := range requests {
 		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead
 		recorded = append(recorded, findings[i].RecordedVoters...)
 	}
+	whole := s.wholeFor(q.Services)
+	q.WantNodes = q.WantNodes || len(whole) < n
 	answers, nodes := s.askNodes(q, recorded)
 	for _, a := range answers {
-		loaded = loaded || a.Loaded
+		maps.Copy(whole, a.Whole)
 	}
 	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
 	for i, r := range requests {
@@ -194,7 +206,7 @@ func (s *Service) runRound() {
 		}
 		f := findings[i]
 		f.Latest, f.Contacts, f.Ended, f.Silent = seen.At, seen.Nodes, seen.Ended, silent
-		f.NodesUnknown = !loaded
+		f.NodesUnknown = !whole[i]
 		r.done(f)
 	}
 }

@@ -29,7 +29,7 @@ type node struct {
 }
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
-func (n node) Loaded() bool                           { return !n.damagedCache }
+func (n node) ListsNodesFor(id.Service) bool          { return !n.damagedCache }
 func (n node) Revoked(name id.Node) bool              { return name == "revoked" }
 
 func (n node) FetchStored(context.Context, string) (catalog.Service, error) {
