@@ -239,7 +239,7 @@ func (p *primary) commit(version id.Version) {
 // confirm releases a read that no entry vouches for, once a lease does.
 func (p *primary) confirm(a *attempt, began, delay time.Duration) {
 	p.later(delay, func() error {
-		if p.n.group.Lease().Confirms(p.term, began, p.n.now()) {
+		if p.n.group != nil && p.n.group.Lease().Confirms(p.term, began, p.n.now()) {
 			p.w.Counts["leased read"]++
 			p.w.service.answered(a)
 		} else if !a.settled {
