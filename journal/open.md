@@ -20,6 +20,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   To try: excuse a live reader's stores only into files that the spec declares, and have `check` recommend the declaration. Every live service with a `-shm` would then need it.
 - Suspected and not tested: a live reader's excuse for storing into a disposable file may survive a rename of that file's directory.
 
+- **One simulated seed in 104,000 does not converge:** `go test ./test/sim -run 'TestServiceKeepsItsPromises$' -seed 491734126759 -seeds 1 -events`. A member is removed while it is
+  paused and copying, and its leader restarts before telling it. It finishes the copy, sleeps, and never learns that it has left. No promise is broken in that run, but the copy
+  stays. Whether a real node drops it through the catalog has not been checked. Next: have a member that has just copied hear from a leader before it sleeps.
+
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
@@ -68,7 +72,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Live readers were seen to restart during overloads on one-core nodes, when they can least afford it. The cause was not traced.
 - **A failover at 80% takes 6 to 8 s to be normal again,** or longer, and in about half of the runs on one-core nodes it turned into an overload that refused requests.
   One such run left 591 requests unanswered.
-- **Not measured:** a crowd of 6,000 requests/s from across an ocean at 8 GB, with or without the old primary losing power.
+- **A crowd from across an ocean, with a power loss meanwhile, left 7,053 of 1.07 million requests unanswered or in doubt,** though it had its primary 4.6 s after the copy
+  ([the run](main-job.md#a-flash-crowd)). The cause was not traced. Both 8-core primaries in Asia reported overloads of a second or two, which the whole days did not show.
 - **Demand counts a request at the site that answered it,** not the one that it first came to, and leaves out those that were never answered. Nothing marks a read as a retry.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
   With others, the two slow apps miss their bounds in a third to a half of 24 seeds, and one app that calls out has part of a backlog refused in three.
