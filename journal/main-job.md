@@ -36,3 +36,18 @@ continent's writes is 5 s of its peak, so a backlog that outlasts the 5 s of gra
 - Keep a mount warm on the standby, or turn its live reader's mount into the primary's.
 - Give the primary's container a higher CPU weight than readers, and send reads to the other near copy while there is a backlog.
 - Run it on machines with cores of their own, to tell the design's share from the hosts'.
+
+## A flash crowd
+
+`-bench FlashCrowd/linearizable -crowd-fault 30s -length 40s -cluster …` at 794b8f5, once, at 8 GiB on twelve 8-core machines, with impatient clients. The crowd moves
+from Asia to a silent Europe, and the primary in Tokyo loses power while the copy is crossing.
+
+| | Measured | Target |
+|---|---|---|
+| From the crowd to the start of its copy; the copy | 5.2 s; 89 s | |
+| From the copy's end to the primary in Paris | 4.6 s | 10 s |
+| From the crowd's return to the primary in Seoul | 8.9 s | 30 s |
+| Longest stop for a move; attempts failed by moves; broken promises | 267 ms; 0; 0 | 500 ms; 0; 0 |
+| Requests unanswered or in doubt | **7,053** of 1,071,986 | only writes in doubt |
+
+The last row was not traced. That build gave a primary fewer threads than the builds before and after it, and both primaries in Asia reported short overloads of their CPU.
