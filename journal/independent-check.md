@@ -27,6 +27,8 @@ At the commit "sim: give leaders old mirrors without the catalog, and check that
 1,012,834 attempts, of which 158,089 wrote, met 386 faults, 132 moves, 55 deploys and 54 surges. Primaries started on a standby 334 times,
 and copies away from the primary answered 95,704 linearizable reads. The verdicts are for these runs: [open.md](open.md) has defects that they do not reach.
 
+After the last two fixes (5a10eb2) the same ten clusters ran again, more briefly: 356,777 attempts and 141 faults, with the same verdicts.
+
 | Promise | What was judged | Verdict |
 |---|---|---|
 | Saved | Every answer, at every level, shows a prefix of the final log. The app's files are whole, and the copies are identical. | held |
