@@ -18,7 +18,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   No small rule closes this. A live reader never discards SQLite's `-shm` itself, so asking that of it would end live readers for SQLite in WAL mode. An experiment for each reader
   would not help, because the same reader lives through the set-up, and repeating it on a timer would only shorten the time of wrong answers.
   To try: excuse a live reader's stores only into files that the spec declares, and have `check` recommend the declaration. Every live service with a `-shm` would then need it.
-- Suspected and not tested: a live reader's excuse for storing into a disposable file may survive a rename of that file's directory.
 
 - **One simulated seed in 104,000 does not converge:** `go test ./test/sim -run 'TestServiceKeepsItsPromises$' -seed 491734126759 -seeds 1 -events`. A member is removed while it is
   paused and copying, and its leader restarts before telling it. It finishes the copy, sleeps, and never learns that it has left. No promise is broken in that run, but the copy
@@ -47,6 +46,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Security
 
+- **High: a stranger can lock everybody out of a node's gateway, with one stalled request for each connection slot.** `node/port/idle.go` never sheds an active connection, and
+  three paths stall with no deadline. With the real server on 16 slots, each still kept other clients out after 33 s. By reading, the first two also reach HTTPS and the admin port.
+  None of these fixes has been tried:
+  - `OPTIONS *` with a body that is never sent passes by the handler. Set `DisableGeneralOptionsHandler`.
+  - `Expect: x` with such a body stalls in net/http's 417. Count an HTTP/1 connection as busy only once its handler has begun.
+  - The flush in the gateway's `linger` blocks, given an unknown host, `Connection: close`, such a body, a session header of 64 KB that is echoed, and a tiny receive window.
+    Give refusals a short write deadline, and bound the echo.
+- **High, where tenants are not trusted:** the uncounted images in the next entry can take a shared disk down to its reserve.
 - **Some things are bounded and not shared fairly:** the disk that a tenant's images take, the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. Each of a service's twenty earlier releases keeps its image, so one service may hold 21 times `--image`, however small its `--disk`.

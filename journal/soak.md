@@ -91,6 +91,9 @@ other 38 rounds passed, with 1,010 faults, and so had three sets of 40 or more r
 Such a read has since gone [from four round trips to one](capture.md#round-trips-for-a-small-file). With that alone 47 rounds of 48 passed, and seed 2386459530, whose nodes
 run under the race detector, still failed. With the rest of what that page describes, it passed four times in four, beside 12 other rounds.
 
+At 0e2f892, forty rounds with new seeds passed, four at a time on each of ten 8-core machines. So did four rounds each with former members, stalled disks and impatient clients.
+Seed 2386459530 last passed at 4e6c2bb.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
