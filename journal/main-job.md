@@ -1,6 +1,6 @@
 # The main job at full size
 
-The figures are in [docs/performance.md](../docs/performance.md). This is how the day went each time that it was played at 8 GiB and the
+The figures are in [docs/performance.md](../docs/performance.md). [The latest days](#with-a-warm-standby-and-admission-control) are at the end. This is how the day went at first, each time that it was played at 8 GiB and the
 full load, all at `session`, and what holds it back. No promise was broken in any.
 
 | Commit | Where | Score | Mean | What dominated |
@@ -51,3 +51,21 @@ from Asia to a silent Europe, and the primary in Tokyo loses power while the cop
 | Requests unanswered or in doubt | **7,053** of 1,071,986 | only writes in doubt |
 
 The last row was not traced. That build gave a primary fewer threads than the builds before and after it, and both primaries in Asia reported short overloads of their CPU.
+
+## With a warm standby and admission control
+
+Each row is one whole day at 8 GiB on twelve 8-core machines, with impatient clients. No promise was broken.
+
+| Commit | Level | Score | Mean | Writes resume | Longest stop for a move | Unanswered or in doubt |
+|---|---|---|---|---|---|---|
+| d77b316 | `linearizable` | 121 ms | 53.2 ms | 1.15 s, 1.11 s | 381 ms | 22 |
+| 323e01e | `linearizable` | 122 ms | 55.3 ms | 1.27 s, 0.90 s | 241 ms | 19 |
+| 323e01e | `session` | 218 ms | 23.5 ms | 0.99 s, 0.97 s | 516 ms | 12 |
+
+The guess that one event set the score was right: with the backlog gone it fell twenty- to thirtyfold. The work on the write path and on threads between those two commits
+does not show in the day at all. What is left:
+
+1. **Writes have a p99 excess of about 100 ms on every continent.** At d77b316 their median was 22 to 29 ms, and the slow ones filled each peak, not only the seconds
+   after a fault. [The write path](write-path.md#on-separate-machines-at-8-gb) has the stages.
+2. **At `session`, Europe's reads set the score.** Without the day's first tenth, when it has no copy yet, the score is 103 ms. A copy that answers reads before it is whole would attack that.
+3. **The means are 0.62× and 0.26×,** where the planner's simulation, on network time alone, gives 0.445× and 0.145×. The difference, 11 to 16 ms for each request, is not explained by where the copies are, unless the real plan differs from the simulated one.

@@ -122,6 +122,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Placement and the main job
 
+- **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
+  One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
+- **On a 70 s day the mean at `session` is a third worse than at ee1446f,** about 20 requests go unanswered where up to 4 did, and the run takes 8% more CPU
+  ([the runs](../docs/performance.md#against-ee1446f)). Not traced. To try first: count the moves and dropped copies of the new planner, and the writes in doubt at each fault.
+- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes`, 64 GB, and the baseline 610bb50.
 - **The worst generated day at session level is 1.4 to 2.8 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
   Next: let a new service's first copies use three permits at their source, if its link and disk can carry them.
 - **One quiet service in 60 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
