@@ -41,7 +41,7 @@ server.serve_forever()
 // servePython returns a client of Python's http.server, and the count of its connections.
 func servePython(t *testing.T) (c *client, dials *int) {
 	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip(err)
+		t.Fatalf("scripts/setup --test installs Python: %v", err)
 	}
 	python := exec.CommandContext(t.Context(), "python3", "-c", pythonApp)
 	output := testkit.Must(python.StdoutPipe())
