@@ -3,7 +3,11 @@ run:
   build-tags: [seccomp, examples]
 linters:
   default: standard
-  enable: [errorlint, misspell, unconvert]
+  enable: [errorlint, forbidigo, misspell, unconvert]
+  settings:
+    forbidigo:
+      forbid:
+        - {pattern: ^synctest\.Test$, msg: use testkit.Bubble}
   exclusions:
     presets: [std-error-handling]
 issues:

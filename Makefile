@@ -52,9 +52,9 @@ lint: setup $(LINT)
 unit: can-test
 	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
-## e2e: clusters of real processes, with every kind of fault
+## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
 e2e: can-test
-	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/soak
+	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
 .PHONY: test-examples moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim placesim-days

@@ -549,3 +549,10 @@ See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotRe
   closed only its sending half read that 503, while a probe could still run the write. It now gets a 504.
 - **Found by** [an independent check](independent-check.md).
 - **Test:** `TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending`.
+
+## The race detector crashed in a bubble
+
+`test/inprocess` died once with a segmentation fault inside the race detector, after its checks had passed. Go 1.26 gives all the timers of a `synctest`
+bubble one context there, and two goroutines that select on timers which are already due use it at once. Ten lines with no Driftwell in them crashed three times in three
+on eight threads, and never on one. `testkit.Bubble` therefore runs on one thread under the race detector, and the linter forbids `synctest.Test`.
+The hosts' tests also run a second time, without the detector and on all threads. Regression test: `TestDueTimersMayFireSideBySideInABubble`.

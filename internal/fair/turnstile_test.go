@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAPrioritySemaphoreLetsTheBusiestThroughFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		gate := NewPrioritySemaphore(1)
 		leave := gate.Enter(t.Context(), func() int64 { return 0 })
 		busyness := []int64{1, 5, 0, 3}

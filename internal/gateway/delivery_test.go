@@ -78,7 +78,7 @@ func TestOutcomes(t *testing.T) {
 		"read fails again and again": {"GET", "", inTurn(unknown, unknown, unknown, ok), 503, codeUnavailable, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
 				w := newWorld(t)
 				w.set("a", test.member)
 				p := expect(t, w.do(request(test.method, "/", "body", headerKey, test.key)), test.status, test.code)
@@ -107,7 +107,7 @@ func TestOutcomes(t *testing.T) {
 
 func TestHangingUpCancelsOnlyReads(t *testing.T) {
 	for method, want := range map[string]error{"POST": nil, "GET": context.Canceled} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			w := newWorld(t)
 			client, hangUp := context.WithCancel(t.Context())
 			defer hangUp()
@@ -123,7 +123,7 @@ func TestHangingUpCancelsOnlyReads(t *testing.T) {
 }
 
 func TestHintsAreFollowedAndRemembered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		write := func(wantPath string) {
 			t.Helper()
@@ -149,7 +149,7 @@ func TestHintsAreFollowedAndRemembered(t *testing.T) {
 }
 
 func TestWriteDoesNotCrossIntoANewIncarnation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
 			w.locked(func() { w.svc.ID.Incarnation++ })
@@ -196,7 +196,7 @@ func offer(t *testing.T, w *world, span time.Duration) (answered []time.Time) {
 func TestFailoverWastesNoTimeAndRaisesNoStorm(t *testing.T) {
 	const rtt = 220 * ms
 	for _, election := range []time.Duration{100 * ms, 400 * ms, 700 * ms, 3 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.rtt = map[id.Node]time.Duration{"a": rtt, "b": rtt, "c": rtt - 10*ms}
 			w.down["a"] = true
@@ -219,7 +219,7 @@ func TestFailoverWastesNoTimeAndRaisesNoStorm(t *testing.T) {
 }
 
 func TestSlowStartRaisesNoStorm(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		ready := time.Now().Add(3 * time.Second)
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -262,7 +262,7 @@ func copyAt(version id.Version) memberFunc {
 }
 
 func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, read := readers(t)
 		w.set("b", copyAt(30))
 		w.set("c", refusing(exchange.NoReader))
@@ -288,7 +288,7 @@ func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
 }
 
 func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, read := readers(t)
 		w.svc.Members = []id.Node{"a", "b", "self"}
 		w.set("b", copyAt(30))
@@ -300,7 +300,7 @@ func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
 }
 
 func TestAReaderIsTriedSoonAfterItHasStarted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, read := readers(t)
 		w.svc.Members = []id.Node{"a", "b"}
 		w.set("b", refusing(exchange.NoReader))
@@ -318,7 +318,7 @@ func TestAReaderIsTriedSoonAfterItHasStarted(t *testing.T) {
 }
 
 func TestFewReadsPayForADetour(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, _ := readers(t)
 		w.set("b", refusing(exchange.NoReader))
 		w.set("c", refusing(exchange.NoReader))
@@ -338,7 +338,7 @@ func TestFewReadsPayForADetour(t *testing.T) {
 }
 
 func TestWeakReadsGoOnWithoutAPrimary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, _ := readers(t)
 		w.down = map[id.Node]bool{"a": true, "b": true}
 		w.set("c", refusing(exchange.NoReader))
@@ -361,7 +361,7 @@ func TestWeakReadsGoOnWithoutAPrimary(t *testing.T) {
 }
 
 func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.rtt = map[id.Node]time.Duration{"b": 220 * ms, "c": 210 * ms}
 		w.down["a"] = true
@@ -377,7 +377,7 @@ func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 
 // A client that has closed only its sending half seems to have hung up, and still reads the answer.
 func TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		client, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
@@ -395,7 +395,7 @@ func TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending(t *testing.T) {
 
 func TestNoRefusalWhileAProbeIsPending(t *testing.T) {
 	for _, code := range []exchange.Code{exchange.NotPrimary, exchange.Overloaded, exchange.StaleKey} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.down["a"] = true
 			w.set("b", refusing(code))
@@ -415,7 +415,7 @@ func TestNoRefusalWhileAProbeIsPending(t *testing.T) {
 }
 
 func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		strict := *w.svc.Spec
 		strict.Reads = nil

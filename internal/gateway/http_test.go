@@ -234,7 +234,7 @@ func TestHealth(t *testing.T) {
 }
 
 func TestLoadIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t, func(cfg *Config) { cfg.MaxRequests, cfg.MaxBufferedBytes = 2, 10 })
 		w.svc.Spec.Limits.BodyBytes = 10
 		release := make(chan struct{})

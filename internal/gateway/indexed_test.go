@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // indexedWorld has live readers, the primary at a, and a copy at b that answers at whatever version is asked.
@@ -22,7 +22,7 @@ type indexedWorld struct {
 }
 
 func testIndexed(t *testing.T, toPrimary, toCopy time.Duration, test func(*testing.T, *indexedWorld)) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := new(indexedWorld)
 		w.index.Store(&readindex.Index{Version: 7, Copies: []id.Node{"a", "b"}})
 		w.world = newWorld(t, func(cfg *Config) {

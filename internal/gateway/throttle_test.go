@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // crowd counts what became of the writes that were sent to a primary with room for 1,000 a second.
@@ -61,7 +61,7 @@ func (c *crowd) offer(perSecond int, length time.Duration) (sent, forwarded, ans
 }
 
 func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		c := newCrowd(t)
 		sent, forwarded, answered := c.offer(3000, 3*time.Second)
 		if answered < 2900 || forwarded > answered*5/4 || c.counted.Load() != answered {
@@ -79,7 +79,7 @@ func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
 }
 
 func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w, began := newWorld(t), time.Now()
 		client, hangUp := context.WithTimeout(t.Context(), time.Second)
 		defer hangUp()
@@ -98,7 +98,7 @@ func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.
 }
 
 func TestAnOverloadedCopysReadsDoNotGoToThePrimary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.svc.Spec.Readers = spec.ReadersLive
 		w.rtt["a"], w.rtt["c"] = time.Second, 2*time.Second

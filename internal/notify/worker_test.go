@@ -5,11 +5,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // The bubble would report a goroutine that outlived it.
 func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var wanted, done atomic.Int64
 		w := NewWorker(func() { done.Store(wanted.Load()) })
 		// Raises come at the very moments at which the goroutine would retire.
@@ -26,7 +28,7 @@ func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
 }
 
 func TestStopWaitsForTheLastCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var calls atomic.Int64
 		w := NewWorker(func() { time.Sleep(time.Minute); calls.Add(1) })
 		w.Raise()

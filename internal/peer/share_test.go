@@ -6,10 +6,12 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestACallPassesAnotherServicesBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		link, conn := io.Pipe()
 		w := &frameWriter{conn: conn, hasRoom: func() bool { return false }, fail: func() {}}
 		send := func(ctx context.Context, flow string, size int) {

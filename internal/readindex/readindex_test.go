@@ -6,14 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestReadsShareQuestionsButNeverAnEarlierOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		const roundTrip, reads, readGap = 100 * time.Millisecond, 2000, 100 * time.Microsecond
 		epoch := time.Now()
 		var questions atomic.Int64
@@ -42,7 +42,7 @@ func TestReadsShareQuestionsButNeverAnEarlierOne(t *testing.T) {
 }
 
 func TestAQuestionThatIsNeverAnsweredEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		b := NewBatcher(func(ctx context.Context, _ id.Node) (Index, error) {
 			<-ctx.Done()
 			return Index{}, ctx.Err()

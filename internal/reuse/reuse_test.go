@@ -2,12 +2,13 @@ package reuse
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestOnlyWhatIsInDemandIsKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		made := 0
 		s := Stack[int]{New: func() int { made++; return made }, Max: 2}
 		for _, object := range []int{s.Take(), s.Take(), s.Take()} {

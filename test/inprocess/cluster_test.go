@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
@@ -203,7 +202,7 @@ func runStorm(t *testing.T, seed uint64) (counts map[string]int) {
 // Each run meets every fault once, most of them in the middle of a move or a deploy, and some while the service sleeps.
 func TestRealHostsKeepEveryPromiseUnderFaults(t *testing.T) {
 	if *alone {
-		synctest.Test(t, func(t *testing.T) { t.Log(runStorm(t, *firstSeed)) })
+		testkit.Bubble(t, func(t *testing.T) { t.Log(runStorm(t, *firstSeed)) })
 		return
 	}
 	// Each seed gets a process, because libraries keep channels in globals, which two bubbles may not share.

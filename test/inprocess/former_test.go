@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -27,7 +26,7 @@ func TestALeaderKeepsTheVotersOfARecordThatNoMemberKnows(t *testing.T) {
 }
 
 func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
 		a, b := c.machines[0], c.machines[1]
 		c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"))))

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
@@ -60,7 +59,7 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		testkit.Check(t, err)
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		w := &world{record: filepath.Join(t.TempDir(), "record")}
 		w.cluster = newClusterOn(t, 1, len(rttMillis), func(from, to byte) time.Duration { return rttMillis[from-'a'][to-'a'] * time.Millisecond / 2 })
 		w.registry.writeTime = 2 * oceanRTT

@@ -3,14 +3,14 @@ package traffic_test
 import (
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAMeterShowsTheLastWholeWindowAndForgetsIdleServices(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var meter traffic.Meter
 		meter.Count("shop", false, false, time.Millisecond)
 		meter.Count("shop", true, true, time.Second)
@@ -30,7 +30,7 @@ func TestAMeterShowsTheLastWholeWindowAndForgetsIdleServices(t *testing.T) {
 }
 
 func TestQuantilesHoldOverSeveralGateways(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var near, far traffic.Meter
 		for millis := range 500 {
 			near.Count("shop", false, false, time.Duration(millis+1)*time.Millisecond)

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // slowDisk takes as long over each probe as it is told to, and may then fail it.
@@ -28,7 +28,7 @@ func (d *slowDisk) Create(path string) (disk.File, error) {
 }
 
 func TestOnlyADiskThatStopsIsHung(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		const timeout = 10 * time.Second
 		d := &slowDisk{FS: crashdisk.New(1)}
 		var changes atomic.Int64

@@ -3,15 +3,15 @@ package diskspace
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		logs, err := wal.Open(crashdisk.New(1), "log", wal.Options{})
 		if err != nil {
 			t.Fatal(err)

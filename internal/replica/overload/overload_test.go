@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnOverloadIsReportedOnceWithItsBottleneck(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAnOverloadIsReportedOnceWithItsBottleneck(t *testing.T) {
 		status.BottleneckDisk: {CPUIdle: 4000 * ms, DiskWait: 900 * ms, CommitWait: 900 * ms},
 		status.BottleneckLink: {CPUIdle: 4000 * ms, CommitWait: 900 * ms},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			began, events := time.Now(), make(chan string, 10)
 			w := &Watch{Report: func(kind, _ string) { events <- kind }, Usage: func() Usage {
 				n := time.Since(began) / time.Second

@@ -2,13 +2,13 @@ package primary
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnInheritedUnquietVersionIsReportedQuietOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		r := newRig(t)
 		r.primary.Stop()
 		cfg := r.primary.cfg

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // call is a request under way.
@@ -72,7 +72,7 @@ func (r *rig) expect(a *call, want string) {
 }
 
 func withRig(t *testing.T, test func(r *rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		r := newRig(t)
 		defer func() { r.primary.Stop() }()
 		test(r)

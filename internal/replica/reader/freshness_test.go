@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		const bound = 100 * time.Second
 		var f Freshness
 		answers := make(chan id.Version, 1) // zero for a failure

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // leader drives Successors in a bubble of package synctest.
@@ -23,7 +24,7 @@ type leader struct {
 
 // lead runs a test whose copies answer in two seconds, except that "broken" fails and "hung" never answers.
 func lead(t *testing.T, test func(*leader)) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		l := &leader{t: t, asked: map[id.Node]int{}}
 		l.Successors = NewSuccessors(ctx, l.answer, slog.New(slog.DiscardHandler))

@@ -4,18 +4,18 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // On a busy machine the kernel's release of a closed file comes long after close has returned.
 func TestALockEndsWithCloseThoughTheReleaseIsLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		file := fuse.InHeader{NodeId: 7}
 		fs := newFileSystem(nil, Options{Locks: true})
 		fs.nodes.remember(volume.Attr{Inode: 7, Mode: syscall.S_IFREG}, volume.RootInode, "lock")

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const (
@@ -55,7 +56,7 @@ func (l *link) latestRTT() time.Duration {
 func (l *link) transfer(t *testing.T, noise func(elapsed time.Duration) time.Duration) (used float64) {
 	const length = 70 * time.Second
 	l.delays = []time.Duration{0, 0}
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()
 		var running sync.WaitGroup
@@ -151,7 +152,7 @@ func TestJitterCostsATransferLittle(t *testing.T) {
 }
 
 func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		pacer := New(func() time.Duration { return 0 })
 		admit := func(bytes int) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
