@@ -119,8 +119,13 @@ func runDay(b *testing.B, level string) {
 	}
 	figures["later score on foot"] = waitFigures(d.report, onFoot, level, d.faults)["score"]
 	d.moveFigures(figures)
+	d.countUnanswered(figures)
 	d.printSlowSpells()
+	d.compareWithSimulation(demand, home)
+	d.explainMean(figures)
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
+	Progressf("%s: mean %.1f ms, of which %.1f are network time; score %.0f ms; %.0f %s, %.0f %s, %.0f %s", level, figures["mean"], figures["network mean"], figures["score"],
+		figures[toldInDoubt], toldInDoubt, figures[lostUnkeyed], lostUnkeyed, figures[otherwiseLost], otherwiseLost)
 	save(b, level, outcome{Figures: figures, Picture: d.picture()})
 }
 
@@ -274,6 +279,9 @@ func scoreDays(b *testing.B) {
 		}
 		table.Notef(level+": the worst, less the day's first tenth", "%.1f ms", r.median("later score"))
 		table.Notef(level+": and less reads that outran the network", "%.1f ms", r.median("later score on foot"))
+		table.Notef(level+": network time in the mean", "%.1f ms", r.median("network mean"))
+		table.Notef(level+": "+toldInDoubt, "%.0f, and %.0f %s", r.median(toldInDoubt), r.median(lostUnkeyed), lostUnkeyed)
+		table.AtMost(level+": "+otherwiseLost, "%.0f", r.worst(otherwiseLost), 0)
 		table.Notef(level+": steps", "%.0f moves, %.0f copies", r.median("moves"), r.median("copies"))
 		table.AtMost(level+": full copies at once", "%.0f", r.worst("most copies"), 5)
 		for i, fault := range []string{"power loss", "cut-off"} {

@@ -172,8 +172,7 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	maps.DeleteFunc(unanswered, func(_ uint32, last load.Attempt) bool { return !around.holds(last.Due) })
 	// Only a write that reached the lost machine may be in doubt. Cutting the power takes a moment.
 	running := span{around.from, fault.from + oceanRTT}
-	// Clients go on choosing a dead gateway until its health check has timed out.
-	unnoticed := span{around.from, fault.from + 1500*time.Millisecond}
+	unnoticed := span{around.from, fault.from + unnoticedFor}
 	inDoubt, keyless := 0, 0
 	for _, last := range unanswered {
 		if running.holds(last.Due) && last.Code == string(exchange.InDoubt) {
