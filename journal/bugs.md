@@ -556,3 +556,9 @@ See [former-members.md](former-members.md). **Tests:** `TestFormerMembersDoNotRe
 bubble one context there, and two goroutines that select on timers which are already due use it at once. Ten lines with no Driftwell in them crashed three times in three
 on eight threads, and never on one. `testkit.Bubble` therefore runs on one thread under the race detector, and the linter forbids `synctest.Test`.
 The hosts' tests also run a second time, without the detector and on all threads. Regression test: `TestDueTimersMayFireSideBySideInABubble`.
+
+## flusher: a killed node could hang for ever
+
+About once in a thousand kills, the kernel gave the signal that tells of the node's death to the flusher's thread that was waiting for that very node, in `fsync`.
+Nothing then aborted the mount, and the node's last threads never ended. Found by `TestKilledNodeLeavesNothingHanging` on a busy machine. Threads that touch a mount now block
+the signal. Regression test: `TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCannotHang`.

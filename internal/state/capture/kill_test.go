@@ -133,3 +133,18 @@ func TestKilledFlusherFailsCutsAndIsReplaced(t *testing.T) {
 		return err == nil && m.Close() == nil
 	})
 }
+
+// The test above meets this case only about once in a thousand kills.
+func TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCannotHang(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.link.Thread()))
+	check(t, err)
+	_, line, _ := strings.Cut(string(status), "SigBlk:")
+	var blocked uint64
+	_, err = fmt.Sscanf(line, "%x", &blocked)
+	check(t, err)
+	if blocked&(1<<(unix.SIGUSR1-1)) == 0 {
+		t.Error("a thread that waits for the node may be the one that is told of its death")
+	}
+}

@@ -106,6 +106,7 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 		return err
 	}
 	go func() {
+		takeThread()
 		defer func() { _ = unix.Close(fd) }()
 		var last [1]byte
 		for some := range slices.Chunk(spans, prefetchedAtOnce) {

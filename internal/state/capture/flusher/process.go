@@ -53,8 +53,17 @@ func accept(mounts *sync.Map) {
 	}
 }
 
+// takeThread gives a goroutine that will wait for a mount a thread of its own, which blocks the death signal.
+// The kernel gives a signal to one thread. If it chose one that waits for the dying node, nothing would abort the mount.
+func takeThread() {
+	runtime.LockOSThread()
+	var blocked unix.Sigset_t
+	blocked.Val[0] = 1 << (deathSignal - 1)
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, nil) // it fails only for a wrong argument
+}
+
 func serve(link *os.File, dir string, mounts *sync.Map) {
-	runtime.LockOSThread() // the server knows the flusher's requests by their thread
+	takeThread() // the server also knows the flusher's requests by their thread
 	defer func() { _ = link.Close() }()
 	conn := newConn(link)
 	root, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
