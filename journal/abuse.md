@@ -38,5 +38,12 @@ for each command, and two seconds when most of the endpoints are silent.
 - A table of keys counts in full while it is empty, so one client could still fill the ledger by leaving a few empty.
 - The paths in a listing of a container's root, and in the log of a reader's changes, took heap that nobody was charged for.
 
+**Stalled clients.** A third review found three more paths on which a connection stalled while it counted as busy: `OPTIONS *`, an unknown
+`Expect`, and the flush of a refusal. A deadline for each would have left the next such path open, and a client that sends a byte now and then passes
+any deadline. So the default was turned round. A connection waits for its client, and may be shed, unless a handler says that it is being served. `fair.Crowd`
+chooses whom to shed by bytes moved and by address. It compares a sample of 256, because a sorted list would need a lock for every read.
+Stalled bodies and answers also counted against their service's share of the gateway, so they could get its other clients refused with the port half empty.
+Now a request counts there only while it is delivered, and the bodies that wait for clients are a crowd of their own, weighed in bytes.
+
 **Old data.** The new limits are in `spec.Parse`, admission and `Store.PutWithin`, which only new input passes. Stored specs, and images that
 pass between nodes, do not meet them. A rollback or a restore is new input.

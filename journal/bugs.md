@@ -562,3 +562,6 @@ The hosts' tests also run a second time, without the detector and on all threads
 About once in a thousand kills, the kernel gave the signal that tells of the node's death to the flusher's thread that was waiting for that very node, in `fsync`.
 Nothing then aborted the mount, and the node's last threads never ended. Found by `TestKilledNodeLeavesNothingHanging` on a busy machine. Threads that touch a mount now block
 the signal. Regression test: `TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCannotHang`.
+## port: stalled requests locked everybody out
+
+See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNot`, `TestStalledClientsGetNobodyElseRefused`, `TestStrangersWhoStallInEveryConnectionKeepNoCallerOut`.

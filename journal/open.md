@@ -46,13 +46,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Security
 
-- **High: a stranger can lock everybody out of a node's gateway, with one stalled request for each connection slot.** `node/port/idle.go` never sheds an active connection, and
-  three paths stall with no deadline. With the real server on 16 slots, each still kept other clients out after 33 s. By reading, the first two also reach HTTPS and the admin port.
-  None of these fixes has been tried:
-  - `OPTIONS *` with a body that is never sent passes by the handler. Set `DisableGeneralOptionsHandler`.
-  - `Expect: x` with such a body stalls in net/http's 417. Count an HTTP/1 connection as busy only once its handler has begun.
-  - The flush in the gateway's `linger` blocks, given an unknown host, `Connection: close`, such a body, a session header of 64 KB that is echoed, and a tiny receive window.
-    Give refusals a short write deadline, and bound the echo.
 - **High, where tenants are not trusted:** the uncounted images in the next entry can take a shared disk down to its reserve.
 - **Some things are bounded and not shared fairly:** the disk that a tenant's images take, the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)

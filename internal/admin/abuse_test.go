@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -103,6 +105,36 @@ func TestAStrangersStalledCallsAreEnded(t *testing.T) {
 	f.mustDeploy("a")
 	wantAnswers(t, enrolments, cap(enrolments), "too slowly")
 	wantAnswers(t, others, cap(others), "")
+}
+
+func TestStrangersWhoStallInEveryConnectionKeepNoCallerOut(t *testing.T) {
+	const slots = 16
+	f := start(t)
+	server, listener := f.Nodes["a"].Server.HTTPServer(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	callers := port.LimitClients(server, listener, slots)
+	go func() { _ = server.ServeTLS(callers, "", "") }()
+	defer server.Close()
+	f.Config.Endpoints = []credentials.Endpoint{{Node: "a", Address: listener.Addr().String()}}
+	f.client = admin.NewClient(f.Config)
+	defer f.client.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	running := f.stallDeploy(ctx)
+
+	stranger := tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}, Config: f.Config.TLS()}
+	for i := range 3 * slots {
+		conn := testkit.Must(stranger.DialContext(ctx, "tcp", listener.Addr().String()))
+		defer conn.Close()
+		head := []string{"OPTIONS * HTTP/1.1", "POST / HTTP/1.1\r\nExpect: x"}[i%2]
+		testkit.Must(io.WriteString(conn, head+"\r\nHost: a\r\nContent-Length: 9\r\n\r\n"))
+	}
+	newcomer := admin.NewClient(f.Config)
+	defer newcomer.Close()
+	_, err := newcomer.List(t.Context())
+	check(t, err)
+	cancel()
+	if err := <-running; !errors.Is(err, context.Canceled) {
+		t.Errorf("a deploy that was running got %v", err)
+	}
 }
 
 // strangerAt returns a client at one of the loopback's addresses, which takes one byte of each answer.

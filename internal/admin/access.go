@@ -87,7 +87,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		s.serveStranger(w, r, s.mux)
 	case caller.Operator:
-		watch(w, r, s.mux, usualPatience)
+		serveKnown(w, r, s.mux)
 	default:
 		s.serveTenant(w, r, s.mux, tokenOf(r))
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -73,7 +74,15 @@ func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler htt
 			}
 		}
 	}()
-	watch(w, r.WithContext(ctx), handler, usualPatience)
+	serveKnown(w, r.WithContext(ctx), handler)
+}
+
+// serveKnown serves a call that has a valid token. No stranger's connection can take its place.
+func serveKnown(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	place := fair.PlaceOf(r.Context())
+	place.BeginServing()
+	defer place.EndServing()
+	watch(w, r, handler, usualPatience)
 }
 
 func refuse(err error) http.Handler {

@@ -1,7 +1,7 @@
 // Package fair shares what a node has between its services, without setting
 // anything aside: a service that is alone gets nearly all, and one that floods
 // never shuts another out. Pools and queues keep nothing for a service that holds
-// nothing, so idle ones are free. It starts no goroutines.
+// nothing, so idle ones are free. A [Crowd] shares between clients in the same spirit. The package starts no goroutines.
 package fair
 
 import "sync"

@@ -31,6 +31,9 @@ func (v *clientRequest) relay(a *exchange.Answer, took time.Duration) {
 	}
 	v.session.write(h)
 	v.w.WriteHeader(a.Status)
+	waiting := transfer{all: v.transfers, r: v.r}
+	defer waiting.finish()
+	waiting.grow(a.Body.Len())
 	// On any error the body falls short of its length, so the server closes the
 	// connection and the client can tell.
 	_, _ = io.Copy(download{v.w}, a.Body.NewReader())

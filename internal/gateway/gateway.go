@@ -106,15 +106,15 @@ type Config struct {
 	// longer they wait to hear of a real outage. An attempt that has begun may
 	// outlast it, by the spec's request timeout.
 	Deadline time.Duration
-	// MaxRequests bounds one service's requests in progress; more are refused. It
+	// MaxRequests bounds one service's requests that are being delivered; more are refused. It
 	// should cover the rate of requests times the length of a failover. Default
 	// 16,384.
 	MaxRequests int64
 	// MaxNodeRequests bounds those of all services together, and is shared fairly.
 	// It must leave the listener room for new clients. Default 65,536.
 	MaxNodeRequests int64
-	// MaxBufferedBytes bounds the bodies of those requests and of their answers,
-	// though one body of the spec's largest size always fits. Default 1 GiB.
+	// MaxBufferedBytes bounds the bodies of those requests, though one of the spec's largest size always fits.
+	// The bodies of all services that wait for their clients may take twice as much, which must leave room in the spool. Default 1 GiB.
 	MaxBufferedBytes int64
 
 	// Observe, if set, is called as each request for a known service ends. It
@@ -145,10 +145,11 @@ type Observation struct {
 
 // Gateway is an [http.Handler] for all services.
 type Gateway struct {
-	cfg      Config
-	draining atomic.Bool
-	diskHung atomic.Bool
-	requests *fair.Pool
+	cfg       Config
+	draining  atomic.Bool
+	diskHung  atomic.Bool
+	requests  *fair.Pool
+	transfers transfers
 	// refusingUntil counts from began. See [Gateway.Refusing].
 	began         time.Time
 	refusingUntil atomic.Int64
@@ -185,7 +186,7 @@ func New(cfg Config) *Gateway {
 	}
 	return &Gateway{
 		cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)),
-		began: time.Now(), tenants: map[string]*tenant{},
+		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, began: time.Now(), tenants: map[string]*tenant{},
 	}
 }
 
@@ -219,7 +220,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := clientRequest{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID)}
+	v := clientRequest{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID), transfers: &g.transfers}
 	if p := v.serve(); p != nil {
 		v.session.write(w.Header())
 		p.write(w, r)
@@ -253,13 +254,14 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 
 // clientRequest is one client's request for a known service, from its head to its answer.
 type clientRequest struct {
-	cfg     *Config
-	w       http.ResponseWriter
-	r       *http.Request
-	svc     Service
-	tenant  *tenant
-	session session
-	seen    Observation
+	cfg       *Config
+	w         http.ResponseWriter
+	r         *http.Request
+	svc       Service
+	tenant    *tenant
+	transfers *transfers
+	session   session
+	seen      Observation
 }
 
 // serve relays the app's answer, or returns the problem to give instead.
@@ -281,30 +283,38 @@ func (v *clientRequest) serve() *problem {
 		return p
 	}
 
-	limitBytes := v.svc.Spec.Limits.BodyBytes
-	share, ok := v.tenant.load.admit(v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, limitBytes))
-	if !ok {
-		return refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
-	}
-	defer share.release()
-	if req.Body, p = readBody(v.w, v.r, v.cfg.Spool.For(v.svc.ID.Name), &share, limitBytes); p != nil {
+	if req.Body, p = v.readBody(); p != nil {
 		return p
 	}
 	defer req.Body.Close()
 
 	start := time.Now()
-	throttle.enter() // Only now, or clients that send their bodies slowly could fill the window.
-	answer, p := v.deliver(req)
-	throttle.leave(answer, p)
+	answer, p := v.admitAndDeliver(req, throttle)
 	if v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil; answer == nil {
 		return p
 	}
 	defer answer.Body.Close()
 	req.Body.Close()
-	share.add(answer.Body.Len() - req.Body.Len())
 	v.seen.Status = answer.Status
 	v.relay(answer, time.Since(start))
 	return nil
+}
+
+// admitAndDeliver is the part of a request in which its client waits for the node. Only this part
+// counts against the service, or clients that send or read slowly could get the others refused.
+func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttle) (*exchange.Answer, *problem) {
+	bodyBytes := req.Body.Len()
+	if !v.tenant.load.admit(bodyBytes, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
+		return nil, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
+	}
+	defer v.tenant.load.release(bodyBytes)
+	place := fair.PlaceOf(v.r.Context())
+	place.BeginServing()
+	defer place.EndServing()
+	throttle.enter()
+	answer, p := v.deliver(req)
+	throttle.leave(answer, p)
+	return answer, p
 }
 
 // newRequest returns all of the request but its body.

@@ -15,8 +15,7 @@ import (
 
 const (
 	maxKeyBytes = 255
-	// clientStallTimeout is how long a client may send or take nothing while it
-	// holds a share of the service's load.
+	// clientStallTimeout is how long a client may send or take nothing.
 	clientStallTimeout = 30 * time.Second
 	// lingerTime is how long the rest of a refused body is read and dropped.
 	lingerTime = 500 * time.Millisecond
@@ -80,14 +79,17 @@ func malformed(r *http.Request) *problem {
 
 // readBody buffers the whole body, so that a slow client never holds up the app
 // and any attempt can be made again.
-func readBody(w http.ResponseWriter, r *http.Request, spool *exchange.Spool, share *share, limitBytes int64) (*exchange.Body, *problem) {
+func (v *clientRequest) readBody() (*exchange.Body, *problem) {
+	w, r, limitBytes := v.w, v.r, v.svc.Spec.Limits.BodyBytes
 	if r.ContentLength == 0 {
 		return nil, nil
 	}
 	var body *exchange.Body
 	err := exchange.ErrTooLarge
 	if r.ContentLength <= limitBytes {
-		body, err = spool.Read(&upload{w: w, body: r.Body, share: share, limitBytes: limitBytes}, limitBytes)
+		source := &upload{w, transfer{all: v.transfers, r: r}}
+		defer source.finish()
+		body, err = v.cfg.Spool.For(v.svc.ID.Name).Read(source, limitBytes)
 	}
 	switch {
 	case err == nil:
@@ -103,20 +105,15 @@ func readBody(w http.ResponseWriter, r *http.Request, spool *exchange.Spool, sha
 	}
 }
 
-// upload reads a client's body, for as long as it makes progress and fits.
+// upload reads a client's body, for as long as it makes progress.
 type upload struct {
-	w          http.ResponseWriter
-	body       io.Reader
-	share      *share
-	limitBytes int64
+	w http.ResponseWriter
+	transfer
 }
 
 func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.body.Read(p)
-	// A body past its own limit is too large, whatever else is true.
-	if !u.share.add(int64(n)) && u.share.bytes <= u.limitBytes {
-		return n, exchange.ErrSpoolFull
-	}
+	n, err := u.r.Body.Read(p)
+	u.grow(int64(n))
 	if err == nil {
 		expectProgress(u.w)
 	}

@@ -46,12 +46,10 @@ type front struct {
 	servers      port.Servers
 }
 
-// A port never fills up: requests may hold only so many of its connections, and
-// idle ones are shed before the rest are taken.
+// maxRequests leaves a quarter of a port's connections to those that can be shed for a newcomer.
 func (f *front) maxRequests() int64 {
 	return min(int64(f.maxClients)*3/4, gateway.DefaultMaxNodeRequests)
 }
-func (f *front) crowdedAt() int { return f.maxClients * 7 / 8 }
 
 // listen opens a TCP port until the node ends.
 func (n *node) listen(what, address string) (net.Listener, error) {
@@ -74,12 +72,11 @@ func (n *node) claimFront() error {
 			return err
 		}
 		clients /= 2
-		f.secure = port.LimitClients(f.secure, clients)
 	}
 	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
 		return err
 	}
-	f.plain, f.maxClients = port.LimitClients(f.plain, clients), clients
+	f.maxClients = clients
 	if n.DNS.Listen == "" {
 		return nil
 	}
@@ -139,13 +136,12 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		secure.Handler, secure.TLSConfig = f.servers.Count(secure.Handler), f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
-		port.ShedIdle(secure, f.crowdedAt())
+		clients := port.LimitClients(secure, f.secure, f.maxClients)
 		f.servers.Add(secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
-		parts.Go(func() error { return untilClosed(secure.ServeTLS(f.secure, "", "")) })
+		parts.Go(func() error { return untilClosed(secure.ServeTLS(clients, "", "")) })
 	}
-	clients := port.ExplainRefusals(plain, f.plain, screen)
-	port.ShedIdle(plain, f.crowdedAt())
+	clients := port.ExplainRefusals(plain, port.LimitClients(plain, f.plain, f.maxClients), screen)
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{

@@ -264,7 +264,7 @@ func (n *node) serve(stop context.Context) error {
 	members, stopMembers := context.WithCancel(cluster)
 	defer stopMembers()
 	back := n.admin.HTTPServer()
-	port.ShedIdle(back, maxAdminClients*7/8)
+	callers := port.LimitClients(back, n.adminListener, maxAdminClients)
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
@@ -275,9 +275,7 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	n.serveFront(members, parts)
-	parts.Go(func() error {
-		return untilClosed(back.ServeTLS(port.LimitClients(n.adminListener, maxAdminClients), "", ""))
-	})
+	parts.Go(func() error { return untilClosed(back.ServeTLS(callers, "", "")) })
 	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.front.plain.Addr()))
 
 	select {

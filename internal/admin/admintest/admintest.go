@@ -41,6 +41,7 @@ type Node struct {
 	Credentials *credentials.Node
 	Catalog     *catalog.Catalog
 	Images      *Images
+	Server      *admin.Server
 	Traffic     traffic.Meter
 	// LoseCatalog cuts the node off from the catalog for good.
 	LoseCatalog func()
@@ -81,6 +82,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
 		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
+	node.Server = server
 	stopSweeping := testkit.Run(t, server.Run)
 	stopServing := testkit.Run(t, func(ctx context.Context) {
 		https := server.HTTPServer()

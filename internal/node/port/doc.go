@@ -1,7 +1,7 @@
 // Package port makes an HTTP server fit to face strangers.
 //
 // No crowd of clients can take the descriptors that the node's members need, or
-// keep others out by saying nothing. A malformed request gets Driftwell's own error,
+// keep others out by stalling. A malformed request gets Driftwell's own error,
 // the excess of an overload is refused cheaply, and a port stays open until its last request
-// has finished. The package's only goroutines each close one connection.
+// has finished. The package's only goroutines each stop one server.
 package port

@@ -1,40 +1,167 @@
 package port
 
 import (
-	"errors"
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestClientsPastTheLimitWaitTheirTurn(t *testing.T) {
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener := LimitClients(inner, 1)
-	for range 3 {
-		client, err := net.Dial("tcp", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = client.Close() }()
-	}
-	first, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, _ = first.Close(), first.Close()
-	second, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = second.Close() }()
+const slots = 8
 
-	listener.(*limitedListener).close() // ends the wait, and leaves the third client in the queue
-	if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("a client past the limit was accepted: %v", err)
+// crowded is a server with few slots and no deadlines. It serves /wait until finish is closed.
+type crowded struct {
+	*httptest.Server
+	t               *testing.T
+	arrived, finish chan struct{}
+}
+
+func newCrowded(t *testing.T, secure bool) *crowded {
+	c := &crowded{t: t, arrived: make(chan struct{}, 1), finish: make(chan struct{})}
+	c.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/wait":
+			fair.PlaceOf(r.Context()).BeginServing()
+			defer fair.PlaceOf(r.Context()).EndServing()
+			c.arrived <- struct{}{}
+			<-c.finish
+		case "/upload":
+			_, _ = io.Copy(io.Discard, r.Body)
+		case "/endless":
+			for err := error(nil); err == nil; {
+				_, err = w.Write(make([]byte, 1<<16))
+			}
+		default:
+			http.NotFound(w, r)
+		}
+	}))
+	c.Config.ErrorLog = log.New(io.Discard, "", 0)
+	c.Listener = LimitClients(c.Config, c.Listener, slots)
+	t.Cleanup(func() { _ = c.Config.Close() })
+	if c.EnableHTTP2 = secure; secure {
+		c.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+		c.StartTLS()
+	} else {
+		c.Listener = ExplainRefusals(c.Config, c.Listener, nil)
+		c.Start()
 	}
-	if err := listener.Close(); err != nil {
-		t.Error(err)
+	return c
+}
+
+// send opens a connection from 127.0.0.host, and writes text to it unless it is shed first.
+func (c *crowded) send(host byte, handshake bool, text string) net.Conn {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	conn := testkit.Must(dialer.Dial("tcp", c.Listener.Addr().String()))
+	c.t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(time.Minute))
+	speaker := conn
+	if handshake {
+		speaker = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+	}
+	_, _ = io.WriteString(speaker, text)
+	return speaker
+}
+
+func (c *crowded) expectAnswer(who string, conn net.Conn) {
+	c.t.Helper()
+	if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+		c.t.Fatalf("%s got no answer: %v", who, err)
+	}
+}
+
+func TestStalledClientsMakeWayAndHonestOnesDoNot(t *testing.T) {
+	const unsent = "Host: a\r\nContent-Length: 9\r\n\r\n"
+	for name, stall := range map[string]string{
+		"a handshake or a head":  "",
+		"half of a head":         "GET / HTTP/1.1\r\n",
+		"a body that is read":    "POST /upload HTTP/1.1\r\n" + unsent,
+		"a body that is refused": "POST / HTTP/1.1\r\n" + unsent,
+		"OPTIONS *":              "OPTIONS * HTTP/1.1\r\n" + unsent,
+		"an unknown expectation": "POST / HTTP/1.1\r\nExpect: x\r\n" + unsent,
+		"an answer":              "GET /endless HTTP/1.1\r\nHost: a\r\n\r\n",
+	} {
+		for _, secure := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, TLS %v", name, secure), func(t *testing.T) {
+				t.Parallel()
+				c := newCrowded(t, secure)
+				// This client has the attacker's address, so only being served protects it.
+				served := c.send(2, secure, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n")
+				<-c.arrived
+				// Each piece of this upload excuses a pause of ten seconds.
+				const rounds, pieceBytes = 5 * slots, 16 << 10
+				slow := c.send(1, secure, fmt.Sprintf("POST /upload HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", (rounds+1)*pieceBytes))
+				piece := strings.Repeat("x", pieceBytes)
+				for range rounds {
+					testkit.Must(io.WriteString(slow, piece))
+					c.send(2, secure && stall != "", stall)
+				}
+				c.expectAnswer("a newcomer", c.send(3, secure, "GET / HTTP/1.1\r\nHost: a\r\nCookie: "+piece+"\r\n\r\n"))
+				testkit.Must(io.WriteString(slow, piece))
+				c.expectAnswer("a slow client", slow)
+				close(c.finish)
+				c.expectAnswer("a client that was being served", served)
+			})
+		}
+	}
+}
+
+func TestAPortWhoseClientsAreAllServedTakesNoMore(t *testing.T) {
+	c := newCrowded(t, false)
+	var served []net.Conn
+	for range slots {
+		served = append(served, c.send(1, false, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n"))
+		<-c.arrived
+	}
+	if answer, _ := io.ReadAll(c.send(1, false, "GET / HTTP/1.0\r\n\r\n")); len(answer) > 0 {
+		t.Errorf("a client past the limit got %q", answer)
+	}
+	close(c.finish)
+	for _, conn := range served {
+		c.expectAnswer("a client that was being served", conn)
+	}
+}
+
+func TestStreamsThatStallDoNotPileUp(t *testing.T) {
+	for _, path := range []string{"/", "/endless"} {
+		c := newCrowded(t, true)
+		deaf := c.Client().Transport.(*http.Transport).Clone()
+		deaf.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1}
+		client := &http.Client{Transport: deaf}
+		var served sync.WaitGroup
+		served.Go(func() {
+			if _, err := client.Head(c.URL + "/wait"); err != nil {
+				t.Errorf("a stream that was being served got %v", err)
+			}
+		})
+		<-c.arrived
+		var stalled []*http.Response
+		for range 25 * slots {
+			stalled = append(stalled, testkit.Must(client.Get(c.URL+path)))
+		}
+		if _, err := io.ReadAll(testkit.Must(c.Client().Get(c.URL)).Body); err != nil {
+			t.Errorf("a client that reads got %v", err)
+		}
+		kept := 0
+		for _, response := range stalled {
+			if _, err := io.ReadFull(response.Body, make([]byte, 10)); err == nil {
+				kept++
+			}
+		}
+		if kept > 2*slots {
+			t.Errorf("the server kept %d answers to %s waiting", kept, path)
+		}
+		close(c.finish)
+		served.Wait()
 	}
 }

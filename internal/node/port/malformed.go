@@ -20,8 +20,11 @@ import (
 // by being written while no handler has the connection's current request.
 func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) net.Listener {
 	type connKey struct{}
-	handler := server.Handler
+	handler, connContext := server.Handler, server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, conn)
+		}
 		return context.WithValue(ctx, connKey{}, conn)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -71,6 +74,9 @@ func (c *explainingConn) Write(p []byte) (int, error) {
 	}
 	return len(p), writeProblem(c.Conn, refusal)
 }
+
+// NetConn returns the connection beneath, as that of a TLS connection does.
+func (c *explainingConn) NetConn() net.Conn { return c.Conn }
 
 // CloseWrite lets net/http half-close, so that a client that is still sending
 // gets to read why it was refused.

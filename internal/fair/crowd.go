@@ -1,0 +1,208 @@
+package fair
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minBytesPerSecond is the rate at which a client keeps up. One that sends a byte at a time does not.
+	minBytesPerSecond = 1 << 10
+	// maxLead is for how long bytes that came in a burst excuse a pause.
+	maxLead = 10 * time.Second
+	// stalledAfter is how far behind that rate a client may fall before it counts as stalled.
+	stalledAfter = time.Second
+	// sampleSize is how many places are compared to choose one, so that the choice is quick in any crowd.
+	sampleSize = 256
+)
+
+// Crowd holds the places in which a node waits for its clients, such as connections, and chooses
+// which to give up when room is needed. Stalled clients go first, beginning with the one that is
+// furthest behind. Then go those at the address that has the most.
+// The zero value is ready, and safe for concurrent use.
+type Crowd struct {
+	mu      sync.Mutex
+	waiting map[*Place]struct{}
+	// weight is that of all the places that wait, and held that of each client's.
+	weight int64
+	held   map[string]int64
+}
+
+// Place is one wait for a client.
+type Place struct {
+	crowd  *Crowd
+	client string
+	end    func()
+	// within is the place that this is a part of, such as a stream's connection. They share their progress.
+	within *Place
+	// paidUntil is the time, counted from epoch, up to which the client's bytes have kept up.
+	paidUntil *atomic.Int64
+
+	// The crowd's lock guards these.
+	weight  int64
+	serving int
+	left    bool
+}
+
+var epoch = time.Now()
+
+// Join gives a client a place, which weighs 1. If the place is shed, end is called, and must end the wait without
+// blocking or calling the crowd. It is never called once [Place.Leave] has returned.
+func (c *Crowd) Join(client string, end func()) *Place {
+	paidUntil := new(atomic.Int64)
+	paidUntil.Store(int64(time.Since(epoch)))
+	return c.join(&Place{client: client, end: end, paidUntil: paidUntil})
+}
+
+// JoinWithin is [Crowd.Join] for a part of a place in another crowd.
+func (c *Crowd) JoinWithin(whole *Place, end func()) *Place {
+	return c.join(&Place{client: whole.client, end: end, paidUntil: whole.paidUntil, within: whole})
+}
+
+func (c *Crowd) join(p *Place) *Place {
+	p.crowd, p.weight = c, 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.add(p)
+	return p
+}
+
+func (c *Crowd) add(p *Place) {
+	if c.waiting == nil {
+		c.waiting, c.held = map[*Place]struct{}{}, map[string]int64{}
+	}
+	c.waiting[p] = struct{}{}
+	c.weight += p.weight
+	c.held[p.client] += p.weight
+}
+
+func (c *Crowd) remove(p *Place) {
+	if _, ok := c.waiting[p]; !ok {
+		return
+	}
+	delete(c.waiting, p)
+	c.weight -= p.weight
+	if c.held[p.client] -= p.weight; c.held[p.client] == 0 {
+		delete(c.held, p.client)
+	}
+}
+
+// ShedOver sheds places until those that wait weigh no more than limit.
+func (c *Crowd) ShedOver(limit int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.weight > limit && c.shed() {
+	}
+}
+
+// Shed gives up one place, and reports whether there was any.
+func (c *Crowd) Shed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shed()
+}
+
+func (c *Crowd) shed() bool {
+	var worst rank
+	now, seen := time.Since(epoch), 0
+	for p := range c.waiting { // in a random order
+		r := rank{p, now - time.Duration(p.paidUntil.Load()), c.held[p.client]}
+		if seen == 0 || r.worseThan(worst) {
+			worst = r
+		}
+		if seen++; seen == sampleSize {
+			break
+		}
+	}
+	if seen == 0 {
+		return false
+	}
+	c.remove(worst.place)
+	worst.place.left = true
+	worst.place.End()
+	return true
+}
+
+type rank struct {
+	place  *Place
+	behind time.Duration
+	held   int64
+}
+
+func (r rank) stalled() bool { return r.behind > stalledAfter }
+
+func (r rank) worseThan(other rank) bool {
+	if r.stalled() || other.stalled() || r.held == other.held {
+		return r.behind > other.behind
+	}
+	return r.held > other.held
+}
+
+// Moved counts bytes that the client has sent or taken. A client that resumes
+// after a long silence is stalled only until it has moved a few.
+func (p *Place) Moved(bytes int) {
+	if bytes > 0 {
+		now := time.Since(epoch)
+		paid := max(time.Duration(p.paidUntil.Load()), now-2*stalledAfter) + time.Duration(bytes)*time.Second/minBytesPerSecond
+		p.paidUntil.Store(int64(min(paid, now+maxLead))) // a concurrent call may go uncounted
+	}
+}
+
+// Weigh gives a place another weight, which must be positive.
+func (p *Place) Weigh(weight int64) {
+	p.crowd.mu.Lock()
+	defer p.crowd.mu.Unlock()
+	p.crowd.remove(p)
+	if p.weight = weight; p.serving == 0 && !p.left {
+		p.crowd.add(p)
+	}
+}
+
+// End ends the wait, as shedding the place would.
+func (p *Place) End() { p.end() }
+
+// Leave gives the place back. It may be called again.
+func (p *Place) Leave() {
+	p.crowd.mu.Lock()
+	defer p.crowd.mu.Unlock()
+	p.crowd.remove(p)
+	p.left = true
+}
+
+type placeKey struct{}
+
+// WithPlace returns a context for the requests that come through a place.
+func WithPlace(ctx context.Context, p *Place) context.Context {
+	return context.WithValue(ctx, placeKey{}, p)
+}
+
+// PlaceOf returns the place of the request that ctx belongs to, or nil.
+func PlaceOf(ctx context.Context) *Place {
+	p, _ := ctx.Value(placeKey{}).(*Place)
+	return p
+}
+
+// BeginServing says that the client now waits for the node, so the place is not shed until
+// [Place.EndServing]. The caller must bound how many it serves. Both do nothing for a nil place.
+func (p *Place) BeginServing() {
+	for ; p != nil; p = p.within {
+		p.crowd.mu.Lock()
+		p.serving++
+		p.crowd.remove(p)
+		p.crowd.mu.Unlock()
+	}
+}
+
+// EndServing says that the node waits for the client again.
+func (p *Place) EndServing() {
+	for ; p != nil; p = p.within {
+		p.paidUntil.Store(max(p.paidUntil.Load(), int64(time.Since(epoch))))
+		p.crowd.mu.Lock()
+		if p.serving--; p.serving == 0 && !p.left {
+			p.crowd.add(p)
+		}
+		p.crowd.mu.Unlock()
+	}
+}

@@ -1,0 +1,37 @@
+package fair
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestACrowdShedsTheStalledAndThenTheGreedy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var crowd Crowd
+		var shed []string
+		join := func(client, name string) *Place { return crowd.Join(client, func() { shed = append(shed, name) }) }
+		join("a", "silent")
+		served, trickling := join("b", "served"), join("c", "trickling")
+		light, heavy := join("d", "light"), join("e", "heavy")
+		heavy.Weigh(3)
+		served.BeginServing()
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			trickling.Moved(1)
+			light.Moved(200)
+			heavy.Moved(2000)
+		}
+		crowd.ShedOver(1)
+		if want := []string{"silent", "trickling", "heavy"}; !slices.Equal(shed, want) {
+			t.Errorf("%v were shed, want %v", shed, want)
+		}
+		if light.Leave(); crowd.Shed() {
+			t.Errorf("%v were shed, though the last was being served or had left", shed)
+		}
+		if served.EndServing(); !crowd.Shed() || len(crowd.held) > 0 {
+			t.Errorf("at the end the crowd holds %v", crowd.held)
+		}
+	})
+}
