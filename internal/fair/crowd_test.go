@@ -3,12 +3,13 @@ package fair
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestACrowdShedsTheStalledAndThenTheGreedy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var crowd Crowd
 		var shed []string
 		join := func(client, name string) *Place { return crowd.Join(client, func() { shed = append(shed, name) }) }
