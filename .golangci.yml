@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [seccomp, examples]
+  build-tags: [seccomp, examples, upgrade]
 linters:
   default: standard
   enable: [errorlint, forbidigo, misspell, unconvert]

@@ -6,16 +6,26 @@ TAGS := -tags seccomp
 # A cluster keeps about three cores busy, and a package under the race detector twice that.
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 LINT := .cache/bin/golangci-lint
+NFPM := .cache/bin/nfpm
 GO_TEST := go test $(TAGS) -count 1
 # No tests, and each benchmark once: they are whole scenarios.
 BENCH := $(GO_TEST) ./bench -run '^$$' -benchtime 1x
 
 ### Building
-.PHONY: build example demo schema clean help
+.PHONY: build release example demo schema clean help
 
 ## build: the one binary, bin/driftwell
 build: setup
 	go build $(TAGS) -o bin/driftwell ./cmd/driftwell
+
+## release: the binary and a Debian package of the version in packaging/VERSION, with their checksums, in build/release
+release: export VERSION := $(file < packaging/VERSION)
+release: export ARCH = $(shell dpkg --print-architecture)
+release: setup $(NFPM)
+	rm -rf build/release
+	go build $(TAGS) -trimpath -o build/release/driftwell-$(VERSION)-linux-$(ARCH) ./cmd/driftwell
+	$(NFPM) package --config packaging/nfpm.yaml --packager deb --target build/release
+	cd build/release && sha256sum driftwell* > SHA256SUMS
 
 ## example: Quaystall's image, build/quaystall.tar
 example: setup
@@ -57,11 +67,18 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: test-examples moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim placesim-days
+.PHONY: test-examples upgrade moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim placesim-days
 
 ## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
+
+## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load
+FROM ?= ee1446f
+upgrade: can-run
+	rm -rf build/old && mkdir -p build/old && git archive $(FROM) | tar -x -C build/old
+	go build -C build/old $(TAGS) -o ../driftwell-old ./cmd/driftwell && rm -rf build/old
+	go test $(TAGS),upgrade -count 1 -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
@@ -197,3 +214,6 @@ can-run:
 
 $(LINT): | setup
 	GOBIN=$(CURDIR)/$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+$(NFPM): | setup
+	GOBIN=$(CURDIR)/$(@D) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0

@@ -2,7 +2,16 @@
 // They are built into the program, so that a machine needs nothing else.
 package packaging
 
-import "embed"
+import (
+	"embed"
+	"strings"
+)
+
+//go:embed VERSION
+var version string
+
+// Version returns the number of the release, such as 0.2.0.
+func Version() string { return strings.TrimSpace(version) }
 
 // Files has the systemd units under systemd/, and examples for Prometheus under prometheus/.
 //

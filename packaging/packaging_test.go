@@ -18,7 +18,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		unit, err := packaging.Files.ReadFile(name)
 		path := filepath.Join(t.TempDir(), filepath.Base(name))
 		if err == nil { // the program must exist, and need not be installed here
-			err = os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "/usr/local/bin/driftwell", "/bin/true")), 0o644)
+			err = os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "ExecStart=driftwell", "ExecStart=true")), 0o644)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/packaging"
 )
 
 type version struct {
@@ -12,12 +15,15 @@ type version struct {
 	Go      string `json:"go"`
 }
 
-// buildInfo returns what the Go tool stamped into the binary: a tag, or else a
-// version that holds the commit's time and hash.
+// buildInfo returns the release's number, followed by the commit if the Go tool knew it.
 func buildInfo() version {
-	v := version{Version: "(devel)", Go: runtime.Version()}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		v.Version = info.Main.Version
+	v := version{Version: packaging.Version(), Go: runtime.Version()}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				v.Version += fmt.Sprintf("+%.7s", setting.Value)
+			}
+		}
 	}
 	return v
 }
