@@ -45,5 +45,10 @@ chooses whom to shed by bytes moved and by address. It compares a sample of 256,
 Stalled bodies and answers also counted against their service's share of the gateway, so they could get its other clients refused with the port half empty.
 Now a request counts there only while it is delivered, and the bodies that wait for clients are a crowd of their own, weighed in bytes.
 
+**Images.** A count at each node would be simplest, but a tenant could send to every node, and a member fetches from all of them. Sizes in each service's record would
+let deploys at two nodes take the same room. So the tenant's own record lists its images, and is changed by compare-and-swap before an image is installed. An entry
+is dropped when the next image comes, so deletes and failed deploys need no clearing up. No command removes an old release's image, so a limit alone would in the end
+have stopped an honest tenant's deploys. Past half of the room, releases therefore give up older images.
+
 **Old data.** The new limits are in `spec.Parse`, admission and `Store.PutWithin`, which only new input passes. Stored specs, and images that
 pass between nodes, do not meet them. A rollback or a restore is new input.

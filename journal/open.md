@@ -46,11 +46,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Security
 
-- **High, where tenants are not trusted:** the uncounted images in the next entry can take a shared disk down to its reserve.
-- **Some things are bounded and not shared fairly:** the disk that a tenant's images take, the bandwidth of exports and `verify`, the ring of
+- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
-  lists them. Each of a service's twenty earlier releases keeps its image, so one service may hold 21 times `--image`, however small its `--disk`.
-  No test covers the limit of two unpacks at once. To try: a term for all of a tenant's images, and a `fair.Pool` for each of the rest.
+  lists them. To try: a `fair.Pool` for each.
+- Images that were sent before `--all-images` existed are not counted against it.
 - A service's files and names can take as much of each copy's node's heap as `resources.disk`, up to 1 GiB. No cgroup counts it.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in
   doubt, once for each connection that is open when its container first does so. It goes on if the app answers the garbled method with 404 or 405.

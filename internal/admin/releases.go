@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -186,6 +185,9 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	if err := s.chargeCatalog(ctx, service.Spec); err != nil {
 		return Deployed{}, err
 	}
+	if owner, ok := s.Catalog.Tenant(service.Tenant); ok {
+		request.DropOldImages = owner.ShortOfImageRoom(s.namedImages(owner.Name), time.Now())
+	}
 	outcome, err := s.Host.Deploy(ctx, name, request, progress)
 	if err != nil {
 		return Deployed{}, err
@@ -216,36 +218,4 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 		aware = s.announce(ctx, service)
 	}
 	return service, slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(aware, node) })
-}
-
-func (s *Server) receiveImage(ctx context.Context, service catalog.Service, request Deployment, payload io.Reader) error {
-	owner, _ := s.Catalog.Tenant(service.Tenant) // an operator has no limit but the store's
-	if owner.Exists {
-		unpacks := s.shares.of(owner.Name).unpacks
-		if err := unpacks.Acquire(ctx, 1); err != nil {
-			return context.Cause(ctx)
-		}
-		defer unpacks.Release(1)
-	}
-	packed := io.LimitReader(payload, request.ImageBytes)
-	if err := s.Images.PutWithin(request.ImageDigest, packed, owner.ImageBytes); err != nil {
-		return fmt.Errorf("store the image: %w", err)
-	}
-	if _, err := io.Copy(io.Discard, packed); err != nil {
-		return fmt.Errorf("receive the image: %w", err)
-	}
-	return nil
-}
-
-// holdImage keeps an image that no record names yet from being pruned.
-func (s *Server) holdImage(digest string) (letGo func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.heldImages = append(s.heldImages, digest)
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		i := slices.Index(s.heldImages, digest)
-		s.heldImages = slices.Delete(s.heldImages, i, i+1)
-	}
 }

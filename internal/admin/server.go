@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/enrol"
@@ -50,7 +51,7 @@ type Host interface {
 
 // Images is a node's store of images.
 type Images interface {
-	PutWithin(digest string, packed io.Reader, maxBytes int64) error
+	PutWithin(digest string, packed io.Reader, terms *image.Terms) error
 	Prune(keep func(digest string) bool) error
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // What callers other than operators may have of one node's API.
@@ -90,8 +89,8 @@ func refuse(err error) http.Handler {
 }
 
 // chargeCatalog returns an error if the caller is a tenant that has lately had too
-// much written to the catalog. It comes before each change to a service's record.
-func (s *Server) chargeCatalog(ctx context.Context, stored spec.Spec) error {
+// much written to the catalog. It comes before each change to a record.
+func (s *Server) chargeCatalog(ctx context.Context, stored any) error {
 	caller := callerOf(ctx)
 	if caller.Operator {
 		return nil

@@ -86,20 +86,25 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 	size(&given.Resources.MemoryBytes, "memory", "the largest `size` of a container's memory")
 	size(&given.Resources.DiskBytes, "disk", "the largest `size` of a service's state")
 	size(&given.ImageBytes, "image", "the largest `size` of an unpacked image")
+	flags.Func("all-images", "the `size` that all its images may take on a node, packed and unpacked (default eight times --image)", func(text string) (err error) {
+		given.AllImagesBytes, err = spec.ParseSize(text)
+		return err
+	})
 	flags.IntVar(&given.Resources.Processes, "processes", given.Resources.Processes, "the most processes and threads in a container")
 	flags.IntVar(&given.Resources.Files, "files", given.Resources.Files, "the most open files for a process")
 	flags.StringSliceVar(&given.Domains, "domains", nil, "`domains` in which no other tenant may claim a host")
 	return func(t tenant.Terms) tenant.Terms {
 		for name, apply := range map[string]func(){
-			"services":  func() { t.Services = given.Services },
-			"copies":    func() { t.Copies = given.Copies },
-			"cpus":      func() { t.Resources.CPUs = given.Resources.CPUs },
-			"memory":    func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
-			"disk":      func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
-			"image":     func() { t.ImageBytes = given.ImageBytes },
-			"processes": func() { t.Resources.Processes = given.Resources.Processes },
-			"files":     func() { t.Resources.Files = given.Resources.Files },
-			"domains":   func() { t.Domains = given.Domains },
+			"services":   func() { t.Services = given.Services },
+			"copies":     func() { t.Copies = given.Copies },
+			"cpus":       func() { t.Resources.CPUs = given.Resources.CPUs },
+			"memory":     func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
+			"disk":       func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
+			"image":      func() { t.ImageBytes = given.ImageBytes },
+			"all-images": func() { t.AllImagesBytes = given.AllImagesBytes },
+			"processes":  func() { t.Resources.Processes = given.Resources.Processes },
+			"files":      func() { t.Resources.Files = given.Resources.Files },
+			"domains":    func() { t.Domains = given.Domains },
 		} {
 			if flags.Changed(name) {
 				apply()
@@ -117,12 +122,13 @@ func newTenantListCommand() *cobra.Command {
 }
 
 var printTenants = tableOf(
-	[]string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "PROCESSES", "FILES", "DOMAINS"},
+	[]string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "DOMAINS"},
 	func(t tenant.Tenant) []string {
 		r := t.Resources
 		return []string{
 			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
-			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
+			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), spec.FormatSize(t.ImageRoom()),
+			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
 		}
 	})
 

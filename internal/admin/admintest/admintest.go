@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -100,12 +102,23 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 }
 
 // Images remembers which images it was given.
-type Images struct{ digests sync.Map }
+type Images struct {
+	digests sync.Map
+	// Unpacking is how many it is being given now.
+	Unpacking atomic.Int64
+}
 
-// PutWithin reads only a little, and leaves the rest to its caller.
-func (i *Images) PutWithin(digest string, packed io.Reader, _ int64) error {
-	i.digests.Store(digest, true)
+// PutWithin reads only a little, and leaves the rest to its caller. It charges every image as a gibibyte.
+func (i *Images) PutWithin(digest string, packed io.Reader, terms *image.Terms) error {
+	i.Unpacking.Add(1)
+	defer i.Unpacking.Add(-1)
 	_, err := packed.Read(make([]byte, 1))
+	if err == nil && terms != nil {
+		err = terms.Charge(1 << 30)
+	}
+	if err == nil {
+		i.digests.Store(digest, true)
+	}
 	return err
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,6 +27,37 @@ type Limits struct {
 	// strict adds the limits below. They apply when a tenant first sends an image, so
 	// one that a cluster already has can always be repaired and passed between nodes.
 	strict bool
+}
+
+// Terms are the further limits on an image that a tenant sends.
+type Terms struct {
+	// MaxBytes is the most that it may unpack to.
+	MaxBytes int64
+	// Charge is told how much disk the whole image takes. If it returns an error, the image is not stored.
+	Charge func(diskBytes int64) error
+}
+
+// charge does nothing for nil terms.
+func (t *Terms) charge(dir string) error {
+	if t == nil {
+		return nil
+	}
+	var bytes int64
+	err := filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		stat, links := info.Sys().(*syscall.Stat_t), int64(1)
+		if !info.IsDir() {
+			links = int64(stat.Nlink)
+		}
+		bytes += max(stat.Size/links, strictEntryBytes)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.Charge(bytes)
 }
 
 // What an image from a tenant may cost, apart from its size.

@@ -31,7 +31,7 @@ func TestATenantsCostlyImageIsRefusedAndAStoredOneIsNot(t *testing.T) {
 	} {
 		store := openStore(t, t.TempDir(), Limits{})
 		digest, pack := packOf(t, img)
-		if err := store.PutWithin(digest, bytes.NewReader(pack), 4<<20); !errors.Is(err, ErrInvalid) || len(store.slots) > 0 {
+		if err := store.PutWithin(digest, bytes.NewReader(pack), within(4<<20)); !errors.Is(err, ErrInvalid) || len(store.slots) > 0 {
 			t.Errorf("%s gave %v, and left %d slots", kind, err, len(store.slots))
 		}
 		check(t, store.Put(digest, bytes.NewReader(pack)))
@@ -43,6 +43,26 @@ func TestRepeatedWhiteoutsCostNoMoreThanOne(t *testing.T) {
 	digest, pack := packOf(t, imageOf(t, v1.Config{}, layer))
 	store := openStore(t, t.TempDir(), Limits{})
 	testkit.Cost{CPU: 10 * time.Second, AllocatedBytes: 128 << 20}.Bound(t, func() {
-		check(t, store.PutWithin(digest, bytes.NewReader(pack), 1<<30))
+		check(t, store.PutWithin(digest, bytes.NewReader(pack), within(1<<30)))
 	})
 }
+
+func TestAnImageIsChargedWhetherOrNotItIsStoredAlready(t *testing.T) {
+	const fileBytes = 1 << 20
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("a", strings.Repeat("x", fileBytes)), hardlink("b", "a"))))
+	store, errNoRoom := openStore(t, t.TempDir(), Limits{}), errors.New("no room")
+	terms := &Terms{1 << 30, func(diskBytes int64) error {
+		if diskBytes >= 2*fileBytes || diskBytes < fileBytes {
+			t.Errorf("it was charged as %d bytes", diskBytes)
+		}
+		return errNoRoom
+	}}
+	for _, stored := range []bool{false, true} {
+		if err := store.PutWithin(digest, bytes.NewReader(pack), terms); !errors.Is(err, errNoRoom) || store.Has(digest) != stored {
+			t.Errorf("got %v, and the store has it: %v", err, store.Has(digest))
+		}
+		check(t, store.Put(digest, bytes.NewReader(pack)))
+	}
+}
+
+func within(maxBytes int64) *Terms { return &Terms{maxBytes, func(int64) error { return nil }} }

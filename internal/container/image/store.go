@@ -98,14 +98,13 @@ func (s *Store) withSlot(digest string, work func(*slot) error) error {
 }
 
 // Put verifies and unpacks the pack in r. The image is durable when it returns.
-func (s *Store) Put(digest string, r io.Reader) error { return s.PutWithin(digest, r, 0) }
+func (s *Store) Put(digest string, r io.Reader) error { return s.PutWithin(digest, r, nil) }
 
-// PutWithin is [Store.Put] for a tenant, unless maxBytes is zero. It adds that limit
-// on the size, and others on the time and memory that unpacking takes.
-func (s *Store) PutWithin(digest string, r io.Reader, maxBytes int64) error {
+// PutWithin is [Store.Put] for a tenant, unless terms is nil. It also limits the time and memory that unpacking takes.
+func (s *Store) PutWithin(digest string, r io.Reader, terms *Terms) error {
 	limits := s.limits
-	if maxBytes > 0 {
-		limits.MaxBytes, limits.strict = min(limits.MaxBytes, maxBytes), true
+	if terms != nil {
+		limits.MaxBytes, limits.strict = min(limits.MaxBytes, terms.MaxBytes), true
 	}
 	slot, err := s.slot(digest)
 	if err != nil {
@@ -117,11 +116,14 @@ func (s *Store) PutWithin(digest string, r io.Reader, maxBytes int64) error {
 		if _, err := readPack(&budget{left: limits.MaxBytes, r: r}, digest, limits, checkLayer); err != nil {
 			return fmt.Errorf("store image %s: %w", digest, err)
 		}
-		return nil
+		return terms.charge(slot.dir)
 	}
 	// The slot is not held while r is read, so a stalled sender blocks nobody.
 	err = s.withStaging(func(staged string) error {
 		if err := build(staged, digest, r, limits); err != nil {
+			return err
+		}
+		if err := terms.charge(staged); err != nil {
 			return err
 		}
 		slot.Lock()

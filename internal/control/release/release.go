@@ -67,6 +67,8 @@ type Release struct {
 	Forced      bool              `json:"forced,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
 	ReadersWithdrawn bool `json:"readers_withdrawn,omitempty"`
+	// ImageDropped marks a superseded release that no longer keeps its image.
+	ImageDropped bool `json:"image_dropped,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
@@ -91,6 +93,8 @@ type Request struct {
 	Unrehearsed bool
 	// Forced lets the release serve even if its app seems to ignore the existing state.
 	Forced bool
+	// DropOldImages has the releases that are superseded already give up their images.
+	DropOldImages bool
 }
 
 // Refusal is why a request cannot be granted as things stand.
@@ -144,7 +148,7 @@ func (b History) Before(number id.Release) (Release, bool) {
 func (b History) RollbackTarget(number id.Release) (Release, error) {
 	if current := b.Current(); number == 0 {
 		if r, ok := b.last(func(r Release) bool { return r.State == Superseded && !r.Equal(current.Code) }); ok {
-			return r, nil
+			return b.RollbackTarget(r.Number)
 		}
 		return Release{}, Refusef("no earlier release had another image or spec")
 	}
@@ -154,6 +158,8 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 		return r, Refusef("there is no release %d, or it is too old to be remembered", number)
 	case r.State == Failed || r.State == Pending:
 		return r, Refusef("release %d has never served; deploy its spec to try it again", number)
+	case !slices.Contains(b.Images(), r.ImageDigest):
+		return r, Refusef("the image of release %d was dropped, because the tenant's images were short of room; deploy it again", number)
 	}
 	return r, nil
 }
@@ -161,7 +167,7 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 // Images returns the sorted digests of the images that may be run again.
 func (b History) Images() (digests []string) {
 	for _, r := range b {
-		if r.State != Failed {
+		if r.State != Failed && !r.ImageDropped {
 			digests = append(digests, r.ImageDigest)
 		}
 	}
@@ -203,7 +209,13 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 		return b, current, nil
 	}
 	next.Number, next.Time = b[len(b)-1].Number+1, now
-	return append(slices.Clone(b), next), next, nil
+	b = append(slices.Clone(b), next)
+	for i := range b {
+		if request.DropOldImages && b[i].State == Superseded {
+			b[i].ImageDropped = true
+		}
+	}
+	return b, next, nil
 }
 
 func (r Release) runsAs(other Release) bool {

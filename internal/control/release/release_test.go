@@ -94,6 +94,21 @@ func TestRollingBackPassesOverSecretsAndFailures(t *testing.T) {
 	}
 }
 
+func TestDroppingOldImagesLeavesOneToRollBackTo(t *testing.T) {
+	b := release.Found(deploy("1", "a"), now)
+	for _, image := range []string{"b", "c", "d"} {
+		request := deploy(image, image)
+		request.DropOldImages = true
+		next, number := begin(t, b, request)
+		b = next.Promote(number)
+	}
+	if target := testkit.Must(b.RollbackTarget(0)); target.Number != 3 || !slices.Equal(b.Images(), []string{"c", "d"}) {
+		t.Errorf("the target is %d, and the images are %v", target.Number, b.Images())
+	}
+	_, err := b.RollbackTarget(2)
+	expectRefusal(t, err, "was dropped")
+}
+
 func TestEachStoredBookIsANewEdition(t *testing.T) {
 	head := testkit.Must(testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{})).Head())
 	b, editions := release.Found(deploy("1", "a"), now), map[volume.Inode]bool{}

@@ -33,6 +33,8 @@ type Tenant struct {
 	Exists bool `json:"exists"`
 	Terms
 	Tokens []Token `json:"tokens,omitempty"`
+	// Images are those that counted against its terms when it last sent one.
+	Images []Image `json:"images,omitempty"`
 }
 
 // Terms are what an operator grants a tenant.
@@ -45,6 +47,8 @@ type Terms struct {
 	Copies int `json:"copies"`
 	// ImageBytes is the most that one image may unpack to.
 	ImageBytes int64 `json:"image_bytes"`
+	// AllImagesBytes is for all of its images together, unless it is zero. See [Terms.ImageRoom].
+	AllImagesBytes int64 `json:"all_images_bytes,omitempty"`
 	// Domains are reserved: no other tenant may claim a host in or under them.
 	Domains []string `json:"domains,omitempty"`
 }
@@ -59,7 +63,8 @@ func DefaultTerms() Terms {
 
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
-	if r := t.Resources; t.Services < 0 || t.Copies < 1 || t.ImageBytes <= 0 || r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
+	if r := t.Resources; t.Services < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 ||
+		r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}
 	for _, domain := range t.Domains {
