@@ -12,6 +12,7 @@ import (
 type catalog struct {
 	at        group.Position
 	voters    []id.Node
+	members   []id.Node
 	downUntil time.Duration
 	// earlier holds all the records that it has had.
 	earlier []*group.Configuration
@@ -42,14 +43,27 @@ func (w *world) publishVoters() {
 		return
 	}
 	inDoubt := slices.ContainsFunc(leader.group.Status().Members, func(m group.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
-	if configuration.At.Index > c.at.Index && (inDoubt || !slices.Equal(configuration.VoterNodes(), c.voters)) {
-		c.at, c.voters = configuration.At, configuration.VoterNodes()
+	members := slices.Sorted(slices.Values(leader.group.Status().Nodes()))
+	if configuration.At.Index > c.at.Index && (inDoubt || !slices.Equal(configuration.VoterNodes(), c.voters) || !slices.Equal(members, c.members)) {
+		c.at, c.voters, c.members = configuration.At, configuration.VoterNodes(), members
 		c.earlier = append(c.earlier, configuration)
+		w.tellUnlisted(configuration)
 	}
 	index, voters := c.at.Index, c.voters
 	leader.later(w.upTo(100*time.Millisecond), func() {
 		leader.step(func(g *group.Group) { g.Recorded(leader.now(), index, voters) })
 	})
+}
+
+// tellUnlisted brings a new record to the mirrors of the nodes that it leaves out.
+func (w *world) tellUnlisted(r *group.Configuration) {
+	for _, n := range w.nodes {
+		if r.On(n.name) == nil {
+			n.later(w.upTo(time.Second), func() {
+				n.step(func(g *group.Group) { g.Unlisted(n.now(), r.At.Index) })
+			})
+		}
+	}
 }
 
 // checkRecordedVotersKept checks what makes the catalog's answer to an inquiry enough.

@@ -376,6 +376,37 @@ func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
 	s.until("tell it, and fall silent", func() bool { return s.converged() && s.asleep() })
 }
 
+// The others give up telling a removed member before it can hear them.
+func TestARemovedMemberThatWasNeverToldFindsOut(t *testing.T) {
+	t.Parallel()
+	for name, byCatalog := range map[string]bool{"from the catalog": true, "when it reports to its leader": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScene(t, 1)
+			spare := s.nodes[3]
+			s.change(group.Change{Op: group.Add, Node: spare.name, Site: spare.site, Kind: group.Full})
+			s.clients = false
+			s.until("converge", s.converged)
+			if !byCatalog {
+				s.catalog.downUntil = group.Never
+			}
+			for _, n := range s.nodes {
+				s.network.link(n, spare).cut = true // and nobody notices
+			}
+			s.change(group.Change{Op: group.Remove, Node: spare.name})
+			s.wait(2 * time.Minute)
+			for _, n := range s.nodes {
+				s.network.link(n, spare).cut = false
+			}
+			if !byCatalog { // it reports that it could no longer be elected
+				s.network.setCut(spare, s.backup, true)
+				s.network.setCut(spare, s.witness, true)
+			}
+			s.until("tell it, and fall silent", func() bool { return s.converged() && s.asleep() })
+		})
+	}
+}
+
 // Followers do not talk to each other. The transferee hears each of three say farewell,
 // and misses the one message that would have told it of the return.
 func TestAHandoverSucceedsAfterARollingRestart(t *testing.T) {

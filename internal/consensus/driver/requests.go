@@ -114,6 +114,11 @@ func (d *Driver) Recorded(index id.Index, voters []id.Node) {
 	d.with(func(now time.Duration) { d.group.Recorded(now, index, voters) })
 }
 
+// Unlisted says that the catalog lists the members as of the configuration at an index, without this node.
+func (d *Driver) Unlisted(index id.Index) {
+	d.with(func(now time.Duration) { d.group.Unlisted(now, index) })
+}
+
 // Add makes a node a member that does not vote, or changes the kind of one that
 // is a member already.
 //

@@ -61,14 +61,16 @@ func (g *Group) receive(node id.Node, m *message) {
 func (g *Group) checkAddress(m *message) bool {
 	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.configuration.retired(m.from)
 	c, isPreVote := m.body.(*preVote)
-	if _, isPing := m.body.(*ping); !isPing && !isPreVote {
+	_, isPing := m.body.(*ping)
+	_, isProgress := m.body.(*progress)
+	if !isPing && !isPreVote && !isProgress {
 		return valid
 	}
 	if g.configuration != nil && (g.configuration.retired(m.from) || g.configuration.retired(m.to) && m.to != 0 ||
 		isPreVote && c.configuration != nil && c.configuration.At.Index < g.configuration.At.Index) {
 		g.send(g.sender, &configurationNotice{g.configuration})
 	}
-	if g.self == 0 && g.rejoining() {
+	if !isProgress && g.self == 0 && g.rejoining() {
 		g.sendHello(g.sender.node)
 	}
 	return valid

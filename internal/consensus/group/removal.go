@@ -4,9 +4,13 @@ package group
 // answering from a copy that no longer changes. So every member that sees a node leave
 // the configuration tells that node, until it replies that it has gone. A node that is
 // down is told when it comes back, because one that was paused may have noticed nothing.
+//
+// Those members may restart or leave before they have told it. So a node that reports to its old
+// leader is told in reply, and one that has nothing to report finds out from the catalog.
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -50,4 +54,19 @@ func (g *Group) onRemovalNotice(d *removalNotice) {
 func (g *Group) onAbsence() {
 	g.markAbsent(g.sender.node)
 	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool { return d.node == g.sender.node })
+}
+
+// Unlisted tells the Group that the catalog lists the members as of the configuration at an index,
+// and that this node is not among them. A member that knows no such configuration stops counting
+// on its leader, and so asks all the nodes that it knows of. Only their answer can remove it.
+func (g *Group) Unlisted(now time.Duration, index id.Index) {
+	g.run(now, func() {
+		switch {
+		case g.self == 0 || index <= g.configuration.At.Index:
+		case g.lead != nil:
+			g.resign("the catalog lists later members without it")
+		default:
+			g.loseLeader()
+		}
+	})
 }

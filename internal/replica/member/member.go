@@ -254,6 +254,9 @@ func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Cou
 // RecordChanged reports a change to the service's record in the catalog.
 func (m *Member) RecordChanged(record catalog.Service) {
 	m.publishedSpec.Store(new(record.Spec))
+	if r := m.view.Load().run; r != nil && !slices.Contains(record.Members, m.node.Self) {
+		r.driver.Unlisted(record.Voting.Index)
+	}
 	m.alert()
 }
 
