@@ -28,7 +28,8 @@ type record struct {
 	stoppedCleanly map[int]bool      // by run
 	excused        int               // the last run that had a right to an old ID
 	lease          group.Lease
-	electedBefore  id.Term // the highest term with a leader when this run began
+	electedBefore  id.Term  // the highest term with a leader when this run began
+	lastListed     id.Index // the latest configuration that it was a member of
 	log            durableLog
 }
 
@@ -225,6 +226,9 @@ func (c *checker) checkConfiguration(n *node, s group.Status) {
 		return
 	}
 	c.w.note("configuration", "%v", next)
+	for _, m := range next.Members {
+		c.record(c.w.byName[m.Node]).lastListed = next.At.Index
+	}
 	if c.configuration = next; old == nil {
 		return
 	}

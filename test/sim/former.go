@@ -56,14 +56,15 @@ func (w *world) copyAllDisks() {
 	w.history = append(w.history, disks)
 }
 
-// isFormer reports whether a node is outside the group, and every member knows it.
+// isFormer reports whether a node is outside the group, and the catalog or every member knows it.
 // From then on its disk does not count among the f that may be harmed.
 func (w *world) isFormer(n *node) bool {
 	present := w.checker.configuration
-	return present.On(n.name) == nil && !slices.ContainsFunc(present.Members, func(m group.Member) bool {
+	recorded := w.catalog.at.Index > w.checker.record(n).lastListed
+	return present.On(n.name) == nil && (recorded || !slices.ContainsFunc(present.Members, func(m group.Member) bool {
 		g := w.byName[m.Node].group
 		return g == nil || g.Summary().Configuration == nil || g.Summary().Configuration.On(n.name) != nil
-	})
+	}))
 }
 
 // returnFormerMembers restarts all nodes outside the group at once, however many
