@@ -176,10 +176,12 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 	}
 }
 
-// Making sure that it has not moved must not keep a group from coming back by itself.
-func TestAWholeGroupRestartsWithEitherTheCatalogOrMostNodes(t *testing.T) {
+// Making sure that it has not moved must not keep a group from coming back by itself. With neither the
+// catalog nor d, it cannot tell itself from former members whose group has moved to d, and waits for d.
+func TestAWholeGroupRestartsWithEitherTheCatalogOrAllNodes(t *testing.T) {
 	t.Parallel()
 	for name, gone := range map[string][]string{
+		"without the catalog":              {devcluster.Catalog},
 		"without the catalog and one node": {devcluster.Catalog, "d-1"},
 		"without any other node":           {"d-1", "e-1"},
 	} {
@@ -188,12 +190,19 @@ func TestAWholeGroupRestartsWithEitherTheCatalogOrMostNodes(t *testing.T) {
 			c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d", "e"))
 			s := c.Deploy(rig.Quaystall().With(rig.Spec{"sites": []string{"a", "b", "c"}}), "--primary", "a")
 			members := []string{"a-1", "b-1", "c-1"}
-			faults.Together(c, c.PowerOff, gone...)
 			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight, Gateways: c.Gateways()[:3]})
 			for _, halt := range []func(context.Context, string) error{c.Stop, c.PowerOff} {
+				faults.Together(c, c.PowerOff, gone...)
 				clients.Writes(20)
 				faults.Together(c, halt, members...)
 				faults.Together(c, c.Start, members...)
+				if slices.Contains(gone, devcluster.Catalog) && slices.Contains(gone, "d-1") {
+					s.Await("the group to wait for d", func(reported status.Service) bool {
+						return strings.Contains(reported.Problem, "the word of the catalog or of d-1")
+					})
+					faults.Together(c, c.Start, "d-1")
+					s.AwaitRedundant()
+				}
 			}
 			clients.Writes(50)
 			clients.Check(check.Options{})
