@@ -565,3 +565,15 @@ the signal. Regression test: `TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCan
 ## port: stalled requests locked everybody out
 
 See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNot`, `TestStalledClientsGetNobodyElseRefused`, `TestStrangersWhoStallInEveryConnectionKeepNoCallerOut`.
+## group: former members went on while one node was silent, or on the word of a restored catalog
+
+- **What.** Without the catalog, all nodes but f were enough, though old disks do not know of newer nodes. And nobody corrected a catalog
+  that had been restored. [former-members.md](former-members.md#every-node-and-not-all-but-f) has both fixes.
+- **Found by** an independent attack.
+- **Tests:** `TestOneSilentNodeKeepsFormerMembersWaiting`, and `TestAFormerLoneMemberDoesNotReviveTheGroup` with an old catalog.
+
+## group: a removed member kept its copy for ever
+
+- **What.** It was paused when it was removed, and the only member that had to tell it restarted.
+- **Found by** seed 491734126759 of the simulation.
+- **Test:** `TestARemovedMemberThatWasNeverToldFindsOut`.

@@ -16,7 +16,7 @@ restarted. No rule among themselves can tell the two apart, so somebody else mus
 | Keep a record on the removed node | That was the old defence. It is on the very disk that goes back in time. |
 | Go by the catalog's mirror | The mirror is on that disk too. Reading the catalog soon after the start was a race, and the recovery won it. |
 | Read the catalog itself | A whole group must be able to restart without it. And its record lags: a group may move while it is down. |
-| Ask every node | Sound if all but f answer. In a fleet more than f are always down, and no f = 0 service could ever restart. |
+| Ask every node | In a fleet some node is always down, so no f = 0 service could ever restart. |
 | Tell a majority of nodes of each change, and ask a majority | The former members are part of both majorities. Each node would keep a record for every service. |
 | Let the second group form, and make it lose when the two meet | It has acknowledged writes by then. |
 
@@ -32,9 +32,40 @@ preferred to a wrong answer.
 
 A member that rejoins a working group asks nobody. Nor does one whose proof is held by members that have IDs, since each of those has either
 run all along or passed this check. So only the restart of a whole group pays: a read of the catalog and a round trip to the farthest node,
-up to 2 s more if a node is down, and 2 s more if the catalog is.
+up to 2 s more if a node is down, and 2 s more if the catalog is. If a node is down and the catalog may have just started, it takes 8 s.
 
 [docs/guarantees.md](../docs/guarantees.md#former-members) lists what remains possible.
+
+## Every node, and not all but f
+
+At first a group could go on without the catalog if at most f nodes were silent, since one of 2f+1 present voters would have answered. But old
+disks do not know the nodes that joined later. A service moved from a, b and c to d, e and f. The first three returned on disks that listed
+only a to d, found one node silent, and elected a second primary. No count of silent nodes but zero is safe, so that is now the rule.
+It costs nothing within f failures, because only a group that has had more ever asks.
+
+Requiring the catalog always would be shorter still, and would also stop a cluster whose nodes are all restored while its catalog is out of reach. But
+then no f = 0 service, and no cluster after a power cut, could start without the catalog, and restarts are promised not to need it.
+
+## A restored catalog
+
+A catalog on old disks vouches for former members, and cannot know that it is old. The mirrors can. A mirror's session is now one connection, so it
+looks again whenever etcd has restarted, and marks the records that etcd has lost (`control/catalog/unstored.go`). Each leader then confirms
+that it leads, and writes its record back. If mirrors did that themselves, a former member's would fill an empty catalog and vouch for itself.
+
+The leaders race with the former members, so an inquiry believes only a catalog to which some node has been connected for 8 s. A node may take
+6 s to give up a silent connection, and one that was 250 ms from the catalog took 2 s to make another. It is a head start and no proof: a leader that is cut off from the catalog corrects nothing.
+
+## A second group is not stopped
+
+Two groups meet only at the catalog, where the record with the higher index wins. That says nothing about which is the present one, since both
+logs grow. A group could give way on finding a record that is not from its own history. But after a restore the second group has written first,
+so the present one would give way. Either choice drops acknowledged writes, and only an operator may accept that (I8).
+
+## A removed member that is never told
+
+The members that see a removal tell the removed node, but keep that duty in memory. In one simulated seed in 104,000 the leader restarted first, and
+the node, which had been paused, kept its copy for ever. Asking a leader before sleeping would have covered only that schedule. Now a leader
+answers a removed member's report with the configuration, and a member that the catalog's later record leaves out asks the others (`removal.go`).
 
 ## Which record to keep to
 
@@ -76,4 +107,6 @@ writes the record again at once, so that no later removal has to wait. That is o
   taken out, seven of their eight cases failed. In the eighth nothing is cut off, so the former members probably heard of the move in time.
 - `TestFormerMembersNeverReviveTheGroup` in the simulation keeps a group moving, and brings back all the nodes that it has left. In 100 seeds,
   15 whole groups and 179 quorums of former members returned. The planted bug `SkipsInquiries` is found.
+- `TestOneSilentNodeKeepsFormerMembersWaiting` in `test/inprocess` had a second primary in both its cases under the rule of all but f. So had
+  the lone member's case "with an old catalog" before leaders corrected the catalog.
 - `make soak-former`, and the scripts `inquiry`, `former_lone_member` and `former_members_with_proofs` in `internal/consensus/group/testdata`.

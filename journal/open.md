@@ -19,10 +19,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   would not help, because the same reader lives through the set-up, and repeating it on a timer would only shorten the time of wrong answers.
   To try: excuse a live reader's stores only into files that the spec declares, and have `check` recommend the declaration. Every live service with a `-shm` would then need it.
 
-- **One simulated seed in 104,000 does not converge:** `go test ./test/sim -run 'TestServiceKeepsItsPromises$' -seed 491734126759 -seeds 1 -events`. A member is removed while it is
-  paused and copying, and its leader restarts before telling it. It finishes the copy, sleeps, and never learns that it has left. No promise is broken in that run, but the copy
-  stays. Whether a real node drops it through the catalog has not been checked. Next: have a member that has just copied hear from a leader before it sleeps.
-
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
@@ -31,11 +27,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 - **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
 
-- **Former members can still form a second group** in the three cases that [docs/guarantees.md](../docs/guarantees.md#former-members) lists, and
-  nothing then makes one of the two give way. To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork.
-  The second would be brief if each leader wrote its voters back to a catalog that has been restored.
-  The third needs only that all but f of the nodes that know of the move are newer than the old disks. In `test/inprocess`, a service with f = 1 moved from a, b and c
-  to d, e and f. The first three returned on disks that listed only a to d, cut off from the rest, and elected a second primary. With e listed too, they waited.
+- **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
+  Nothing then makes one of the two give way ([why](former-members.md#a-second-group-is-not-stopped)), and `status` does not say that there are two.
+  To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork and report it.
+  A deleted service has no leader, so nobody writes its tombstone back to a restored catalog.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.

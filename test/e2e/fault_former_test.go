@@ -26,6 +26,8 @@ type comeback struct {
 	cleanStop bool
 	// emptyCatalog has the catalog rebuilt on empty disks. damagedCache spoils the former members' records of the present nodes.
 	emptyCatalog, damagedCache bool
+	// oldCatalog has the catalog restored from disks that were saved together with the former members'.
+	oldCatalog bool
 	// presentUnregistered keeps the present members stopped, and so out of an empty catalog, until the cut is healed.
 	presentUnregistered bool
 }
@@ -44,6 +46,18 @@ func spoilNodeRecords(c *rig.Cluster, at devcluster.Machine, nodes []string) {
 	c.Must(os.WriteFile(path, []byte(records), 0o600))
 }
 
+const savedSuffix = ".saved"
+
+// saveCatalog copies the directory of each of the catalog's members.
+func saveCatalog(c *rig.Cluster) {
+	ctx := c.T.Context()
+	c.Must(c.Stop(ctx, devcluster.Catalog))
+	for _, member := range testkit.Must(c.Status(ctx)).Catalog {
+		c.Must(os.CopyFS(member.Dir+savedSuffix, os.DirFS(member.Dir)))
+	}
+	c.Must(c.Start(ctx, devcluster.Catalog))
+}
+
 // play starts the former members together under load, and demands that they never serve, and are cleaned up.
 func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []string) {
 	c, ctx := s.Cluster, s.Cluster.T.Context()
@@ -51,8 +65,14 @@ func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []st
 	if how.presentUnregistered {
 		faults.Together(c, c.Stop, present...)
 	}
-	if how.noCatalog || how.emptyCatalog {
+	if how.noCatalog || how.emptyCatalog || how.oldCatalog {
 		c.Must(c.PowerOff(ctx, devcluster.Catalog))
+	}
+	if how.oldCatalog {
+		for _, member := range testkit.Must(c.Status(ctx)).Catalog {
+			c.Must(os.RemoveAll(member.Dir))
+			c.Must(os.Rename(member.Dir+savedSuffix, member.Dir))
+		}
 	}
 	if how.emptyCatalog {
 		for _, member := range testkit.Must(c.Status(ctx)).Catalog {
@@ -72,14 +92,18 @@ func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []st
 			}
 		}
 	}
-	faults.Together(c, c.Start, former...)
+	starting := former
+	if how.oldCatalog {
+		starting = append(slices.Clone(former), devcluster.Catalog)
+	}
+	faults.Together(c, c.Start, starting...)
 	if how.cutOff {
 		there := &rig.Service{Cluster: c.At(former[0]), Name: s.Name}
 		there.Await("the former members to say why they wait", func(reported status.Service) bool {
 			if reported.Primary.Node != "" {
 				c.T.Fatalf("the former members have a primary: %+v", reported)
 			}
-			return strings.Contains(reported.Problem, "has not moved") || strings.Contains(reported.Problem, "changed its members")
+			return strings.Contains(reported.Problem, "has not moved") && !how.oldCatalog || strings.Contains(reported.Problem, "changed its members")
 		})
 		s.Expect("503 unavailable", former[0], "GET /stalls/1", "")
 		c.Must(c.Heal(ctx))
@@ -158,6 +182,7 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 		{name: "with no catalog", noCatalog: true},
 		{name: "with no catalog, cut off", noCatalog: true, cutOff: true},
 		{name: "with an empty catalog, cut off", emptyCatalog: true, cutOff: true},
+		{name: "with an old catalog, cut off", oldCatalog: true, cutOff: true},
 		{name: "with a damaged cache and no catalog, cut off", damagedCache: true, noCatalog: true, cutOff: true},
 		{name: "with a damaged cache and an empty catalog, cut off", damagedCache: true, emptyCatalog: true, presentUnregistered: true, cutOff: true},
 	} {
@@ -167,6 +192,9 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 			s := c.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
 			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
 			faults.Together(c, c.SaveDisk, "a-1")
+			if how.oldCatalog {
+				saveCatalog(c)
+			}
 			c.Run("move", s.Name, "--primary", "b")
 			c.Run("copy", "remove", s.Name, "--site", "a")
 			faults.Abandon(s)

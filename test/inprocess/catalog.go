@@ -31,6 +31,14 @@ type mirror struct {
 	*registry
 	connected func() bool
 	oldRecord *atomic.Pointer[catalog.Service]
+	oldNodes  []catalog.Node
+}
+
+func (m mirror) Nodes() []catalog.Node {
+	if m.oldNodes != nil {
+		return m.oldNodes
+	}
+	return m.nodes
 }
 
 func (m mirror) Service(name string) (catalog.Service, bool) {
@@ -102,6 +110,14 @@ func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Public
 	})
 }
 
+func (m mirror) ConnectedFor() time.Duration {
+	if !m.connected() {
+		return 0
+	}
+	return time.Hour
+}
+
+func (*registry) Unstored(string) bool                            { return false }
 func (m mirror) Connected() bool                                  { return m.connected() }
 func (r *registry) Nodes() []catalog.Node                         { return r.nodes }
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }

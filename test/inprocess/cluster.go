@@ -65,6 +65,8 @@ type machine struct {
 	disk *crashdisk.Disk
 	// oldRecord, if set, is all that it knows of the service, and it cannot reach the catalog.
 	oldRecord atomic.Pointer[catalog.Service]
+	// oldNodes, if set, is the list of nodes in the mirror of its next process.
+	oldNodes []catalog.Node
 
 	host     *replica.Host
 	operator *operator.Client
@@ -138,7 +140,7 @@ func (c *cluster) boot(m *machine) {
 	clock := func() time.Duration { return time.Hour + time.Since(c.began) }
 	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port}))
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
-	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord}
+	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord, m.oldNodes}
 	platform := &platform{}
 	host := testkit.Must(replica.NewHost(member.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),

@@ -3,12 +3,15 @@ package inprocess
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -26,7 +29,7 @@ func TestALeaderKeepsTheVotersOfARecordThatNoMemberKnows(t *testing.T) {
 }
 
 func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
-	testkit.Bubble(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
 		a, b := c.machines[0], c.machines[1]
 		c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"))))
@@ -35,12 +38,8 @@ func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
 			defer cancel()
 			return b.operator.Change(ctx, serviceName, mover.Request{Verb: verb, Site: site}, func(operator.Progress) {})
 		}
-		recordOf := func(only id.Node) (record catalog.Service) {
-			testkit.Polling{Every: time.Second, For: patience}.Await(t, "the catalog lists only "+string(only), func() bool {
-				record, _ = c.registry.Service(serviceName)
-				return slices.Equal(record.Voting.Voters, []id.Node{only})
-			})
-			return record
+		recordOf := func(only id.Node) catalog.Service {
+			return c.awaitRecord("only "+string(only), func(voters []id.Node) bool { return slices.Equal(voters, []id.Node{only}) })
 		}
 		first := recordOf(a.Name)
 		testkit.Check(t, ask(mover.MovePrimary, b.Site))
@@ -62,4 +61,89 @@ func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
 		b.oldRecord.Store(nil)
 		recordOf(a.Name)
 	})
+}
+
+// The service leaves a, b and c for d, e and f. The former members return on old disks, without
+// the catalog. Only d is out of their reach, as far as they can tell, and d knows better.
+func TestOneSilentNodeKeepsFormerMembersWaiting(t *testing.T) {
+	for name, prepare := range map[string]func(c *cluster){
+		"e and f joined after the disks were copied": func(c *cluster) {
+			for _, former := range c.machines[:3] {
+				former.oldNodes = c.registry.nodes[:4]
+				c.separate(former, c.machines[4:]...)
+			}
+		},
+		"e and f have lost their disks": func(c *cluster) {
+			for _, m := range c.machines[4:] {
+				c.powerOff(m)
+				m.disk = crashdisk.New(1)
+				m.oldRecord.Store(c.machines[0].oldRecord.Load())
+				c.separate(m, c.machines[3])
+				c.boot(m)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 6)
+				c.leaveOldDisksBehind()
+				prepare(c)
+				for _, former := range c.machines[:3] {
+					c.separate(former, c.machines[3])
+					c.boot(former)
+				}
+				time.Sleep(time.Minute)
+				s := testkit.Must(c.machines[0].operator.Status(t.Context(), serviceName))
+				if s.Primary.Node != "" || !strings.Contains(s.Problem, "has not moved") {
+					t.Errorf("the former members have the primary %q and the problem %q", s.Primary.Node, s.Problem)
+				}
+			})
+		})
+	}
+}
+
+// leaveOldDisksBehind creates the service on the first three machines, and has it replace them. They are left
+// off, with the disks and the record that they had as members.
+func (c *cluster) leaveOldDisksBehind() {
+	former, later := c.machines[:3], c.machines[3:]
+	for _, m := range later {
+		c.isolate(m, true)
+	}
+	c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec))))
+	record := c.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
+	c.awaitRedundant()
+	synctest.Wait()
+	var disks []*crashdisk.Disk
+	for _, m := range former {
+		disks = append(disks, m.disk.Clone())
+	}
+	for _, m := range later {
+		c.isolate(m, false)
+	}
+	for i, m := range former {
+		c.powerOff(m)
+		c.awaitRecord("three voters without "+string(m.Name), func(voters []id.Node) bool {
+			s, err := later[0].operator.Status(c.t.Context(), serviceName)
+			return len(voters) == 3 && !slices.Contains(voters, m.Name) && err == nil && s.Redundant
+		})
+		m.disk = disks[i]
+		m.oldRecord.Store(&record)
+	}
+}
+
+func (c *cluster) awaitRecord(what string, wanted func(voters []id.Node) bool) (record catalog.Service) {
+	c.t.Helper()
+	testkit.Polling{Every: time.Second, For: patience}.Await(c.t, "the catalog lists "+what, func() bool {
+		record, _ = c.registry.Service(serviceName)
+		return wanted(record.Voting.Voters)
+	})
+	return record
+}
+
+// separate cuts the links between one machine and some others, both ways.
+func (c *cluster) separate(m *machine, others ...*machine) {
+	for _, other := range others {
+		c.sever(m, other, true)
+		c.sever(other, m, true)
+	}
 }

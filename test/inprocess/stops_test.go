@@ -50,8 +50,8 @@ type world struct {
 	record  string
 }
 
-// inWorld runs a test in a process of its own, as [TestRealHostsKeepEveryPromiseUnderFaults] does.
-func inWorld(t *testing.T, test func(*testing.T, *world)) {
+// inBubble runs a test in a process of its own, as [TestRealHostsKeepEveryPromiseUnderFaults] does.
+func inBubble(t *testing.T, test func(*testing.T)) {
 	if !*alone {
 		t.Parallel()
 		output, err := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.v", "-test.timeout", "5m", "-alone").CombinedOutput()
@@ -59,7 +59,11 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		testkit.Check(t, err)
 		return
 	}
-	testkit.Bubble(t, func(t *testing.T) {
+	testkit.Bubble(t, test)
+}
+
+func inWorld(t *testing.T, test func(*testing.T, *world)) {
+	inBubble(t, func(t *testing.T) {
 		w := &world{record: filepath.Join(t.TempDir(), "record")}
 		w.cluster = newClusterOn(t, 1, len(rttMillis), func(from, to byte) time.Duration { return rttMillis[from-'a'][to-'a'] * time.Millisecond / 2 })
 		w.registry.writeTime = 2 * oceanRTT

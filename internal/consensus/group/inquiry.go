@@ -9,10 +9,10 @@ package group
 // that they know of. If anyone names a later one than this member knows, it may not go on.
 // If nobody does, that settles the matter in either of two cases:
 //
-//   - At most f nodes were silent. The present group has 2f+1 voters, so one that has a
-//     sound disk has answered.
 //   - The catalog answered, and so did the voters that it lists. A leader always keeps f+1
-//     of those as voters (see record.go), so again one with a sound disk has answered.
+//     of those as voters (see record.go), so one with a sound disk has answered.
+//   - Every node answered. All but f would not do, because the group may have moved to the
+//     silent ones and to nodes that joined after these disks were copied.
 //
 // docs/guarantees.md says where this ends.
 
@@ -45,8 +45,8 @@ type Findings struct {
 	Silent []id.Node
 	// NodesUnknown says that nobody had a whole list of the cluster's nodes, so any number may be missing from Silent.
 	NodesUnknown bool
-	// CatalogRead says that the catalog itself answered, and not a node's mirror of
-	// it. RecordedVoters are those that it lists.
+	// CatalogRead says that the catalog itself answered, and not a node's mirror of it, and that it had
+	// been up long enough for leaders to correct a restored record. RecordedVoters are those that it lists.
 	CatalogRead    bool
 	RecordedVoters []id.Node
 }
@@ -103,14 +103,14 @@ func (g *Group) objection(f *Findings) string {
 		return "the service has been deleted or recovered"
 	case !known:
 		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
-	case len(f.Silent) <= g.configuration.F && !f.NodesUnknown, f.CatalogRead && !recordedVoterSilent:
+	case f.CatalogRead && !recordedVoterSilent, len(f.Silent) == 0 && !f.NodesUnknown:
 		return ""
 	case f.CatalogRead:
 		return "after a restart it must make sure that the group has not moved, and has not heard from " + listNodes(f.Silent)
 	case f.NodesUnknown:
 		return "after a restart it must make sure that the group has not moved, and needs the catalog because its list of the nodes is not whole"
 	}
-	return "after a restart it must make sure that the group has not moved, and has heard neither from the catalog nor from " + listNodes(f.Silent)
+	return "after a restart it must make sure that the group has not moved, and needs the word of the catalog or of " + listNodes(f.Silent)
 }
 
 // lookForGroup keeps a former member from waiting for ever for others that have left too.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,6 +43,8 @@ const (
 	reconnectPause     = 200 * time.Millisecond
 )
 
+var errConnectionLost = errors.New("the connection was lost")
+
 // session is a connection to one etcd member that was in a quorum.
 //
 // etcd's own client spreads calls over all members, paused ones too, and backs
@@ -52,10 +55,21 @@ type session struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	member pki.Identity
+	// began is when all records had been read.
+	began time.Time
 }
 
 // Connected reports whether etcd answered when it was last asked.
 func (c *Catalog) Connected() bool { return c.session.Load() != nil }
+
+// ConnectedFor returns how long the present connection to etcd has lasted, or zero.
+// That member of etcd has been running for at least as long.
+func (c *Catalog) ConnectedFor() time.Duration {
+	if s := c.session.Load(); s != nil {
+		return time.Since(s.began)
+	}
+	return 0
+}
 
 func (c *Catalog) follow(ctx context.Context) {
 	for reported := false; ctx.Err() == nil; {
@@ -124,22 +138,30 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 	if c.config.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.config.SourceIP}
 	}
+	s := &session{}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	var dialled atomic.Bool
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{endpoint},
 		TLS:       c.config.TLS,
 		Logger:    zap.NewNop(),
 		DialOptions: []grpc.DialOption{
 			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				// A second connection could lead to a member that has come back with older records.
+				if dialled.Swap(true) {
+					s.end(errConnectionLost)
+					return nil, errConnectionLost
+				}
 				return dialer.DialContext(ctx, "tcp", addr)
 			}),
 		},
 		MaxUnaryRetries: 1,
 	})
 	if err != nil {
+		s.end(err)
 		return nil, err
 	}
-	s := &session{client: client}
-	s.ctx, s.end = context.WithCancelCause(ctx)
+	s.client = client
 	context.AfterFunc(s.ctx, func() { _ = client.Close() })
 	return s, nil
 }
@@ -168,6 +190,7 @@ func (c *Catalog) mirror(s *session) error {
 	if err := c.load(s); err != nil {
 		return err
 	}
+	s.began = time.Now()
 	c.session.Store(s)
 	c.connected.Broadcast()
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
@@ -241,12 +264,14 @@ func (c *Catalog) load(s *session) error {
 		return err
 	}
 	var read bookmark
+	lacking := c.snapshot()
 	for from, more := recordsPrefix, true; more; {
-		if from, more, err = c.loadPage(s, from, &read); err != nil {
+		if from, more, err = c.loadPage(s, from, &read, lacking); err != nil {
 			return err
 		}
 	}
 	c.reached = read
+	c.markUnstored(lacking)
 	c.markIfWhole()
 	c.setLoaded()
 	return nil
@@ -259,8 +284,8 @@ func (c *Catalog) markIfWhole() {
 	}
 }
 
-// loadPage reads records from a key on, at the revision of the first page.
-func (c *Catalog) loadPage(s *session, from string, read *bookmark) (next string, more bool, err error) {
+// loadPage reads records from a key on, at the revision of the first page. It takes the services that etcd is not behind on out of lacking.
+func (c *Catalog) loadPage(s *session, from string, read *bookmark, lacking recordSet) (next string, more bool, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
 	reply, err := s.client.Get(ctx, from,
@@ -274,6 +299,7 @@ func (c *Catalog) loadPage(s *session, from string, read *bookmark) (next string
 			read.last = record
 		}
 		delete(c.unconfirmed, string(record.Key))
+		lacking.dropIfShown(record)
 		next = string(record.Key) + "\x00"
 	}
 	return next, reply.More, nil

@@ -252,12 +252,17 @@ func (m *Mirror) putService(s Service) (bool, error) {
 	m.unpacked.keep(record, s)
 	m.primaries[known.Primary]--
 	m.primaries[s.Primary]++
+	m.notifyOf(name)
+	return true, nil
+}
+
+// notifyOf follows a change to a service. The caller holds mu.
+func (m *Mirror) notifyOf(name string) {
 	if m.changes++; len(m.recent) == 2*maxRecent {
 		m.recent = slices.Delete(m.recent, 0, maxRecent)
 	}
 	m.recent = append(m.recent, name)
 	m.changed.Broadcast()
-	return true, nil
 }
 
 // putNode takes a record, and reports whether it is news.

@@ -40,10 +40,13 @@ func (s Service) Brief() Brief {
 	}
 }
 
-// packed is one revision of a record. Only its last two fields change.
+// packed is one revision of a record. Only its atomic fields change.
 type packed struct {
 	Brief
-	data []byte
+	revision uint64
+	data     []byte
+	// unstored is set if etcd was found to hold an earlier revision, or none.
+	unstored atomic.Bool
 
 	unpacked atomic.Pointer[Service]
 	used     atomic.Bool
@@ -63,7 +66,7 @@ func pack(s Service) (*packed, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &packed{Brief: s.Brief(), data: slices.Clone(dictionary().Encode(nil, encoded))}
+	p := &packed{Brief: s.Brief(), revision: s.Revision, data: slices.Clone(dictionary().Encode(nil, encoded))}
 	_, err = p.unpack()
 	return p, err
 }

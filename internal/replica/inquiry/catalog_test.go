@@ -3,6 +3,7 @@ package inquiry_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -13,6 +14,11 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+// longConnected spares a test the time for which a catalog that has just started is not believed.
+type longConnected struct{ *catalog.Catalog }
+
+func (longConnected) ConnectedFor() time.Duration { return time.Hour }
 
 // A catalog that was rebuilt knows nothing of the group. If the asker's own mirror
 // stood in for it, a former member on an old disk would vouch for itself.
@@ -30,7 +36,7 @@ func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T)
 			return c.PublishMembers(ctx, shop, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}) == nil
 		})
 	}
-	s := inquiry.New(peertest.New(t, "a").Mesh("a"), c, node{}.log)
+	s := inquiry.New(peertest.New(t, "a").Mesh("a"), longConnected{c}, node{}.log)
 	t.Cleanup(s.Stop)
 	catalogRead := func() bool {
 		found := make(chan group.Findings, 1)

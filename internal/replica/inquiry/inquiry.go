@@ -29,6 +29,9 @@ const (
 	// timeout is how long the catalog, or a node that is alive, may take to answer. A
 	// node that has just started also gives its peers that long to connect.
 	timeout = 2 * time.Second
+	// correctionTime is how long the catalog must have been up before it is believed. It may have been restored
+	// from old disks, and the leaders that can reach it need that long to find it and write their records back.
+	correctionTime = 8 * time.Second
 	// maxRoundServices keeps a call and its reply small.
 	maxRoundServices = 1000
 	maxCatalogReads  = 64
@@ -37,6 +40,7 @@ const (
 // Catalog is the node's mirror, and its way to read the catalog itself.
 type Catalog interface {
 	FetchStored(ctx context.Context, name string) (catalog.Service, error)
+	ConnectedFor() time.Duration
 	Service(name string) (catalog.Service, bool)
 	Nodes() []catalog.Node
 	ListsNodesFor(id.Service) bool
@@ -65,7 +69,7 @@ type request struct {
 
 type question struct {
 	Services []id.Service
-	// WantNodes is set if the asker could not read the catalog, or has no whole mirror, so that its list of nodes may be old or short.
+	// WantNodes is set if the asker may not be able to go by the catalog, or has no whole mirror, so that its list of nodes may be old or short.
 	WantNodes bool
 }
 
@@ -75,6 +79,8 @@ type answer struct {
 	Nodes  []id.Node
 	// Whole has the places of the services for which Nodes is a whole list.
 	Whole map[int]bool
+	// CatalogUpFor is how long the node has had its present connection to the catalog.
+	CatalogUpFor time.Duration
 }
 
 // sighting is a committed configuration that somebody knows of, and the nodes that may have it.
@@ -131,7 +137,7 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 	if err != nil {
 		return answer{}, err
 	}
-	a := answer{Latest: map[int]sighting{}}
+	a := answer{Latest: map[int]sighting{}, CatalogUpFor: s.catalog.ConnectedFor()}
 	for i, service := range q.Services {
 		seen := s.mirrored(service)
 		if saved := group.SavedConfiguration(logs.State(service.String())); saved != nil {
@@ -186,17 +192,20 @@ func (s *Service) runRound() {
 	}
 
 	var recorded []id.Node
+	began, catalogUpFor := time.Now(), s.catalog.ConnectedFor()
 	findings := s.readCatalog(requests)
+	catalogUpFor = min(catalogUpFor, s.catalog.ConnectedFor()) // the connection may have been replaced meanwhile
 	var q question
 	for i, r := range requests {
 		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead
 		recorded = append(recorded, findings[i].RecordedVoters...)
 	}
 	whole := s.wholeFor(q.Services)
-	q.WantNodes = q.WantNodes || len(whole) < n
+	q.WantNodes = q.WantNodes || len(whole) < n || catalogUpFor < correctionTime
 	answers, nodes := s.askNodes(q, recorded)
 	for _, a := range answers {
 		maps.Copy(whole, a.Whole)
+		catalogUpFor = max(catalogUpFor, a.CatalogUpFor-time.Since(began))
 	}
 	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
 	for i, r := range requests {
@@ -206,7 +215,7 @@ func (s *Service) runRound() {
 		}
 		f := findings[i]
 		f.Latest, f.Contacts, f.Ended, f.Silent = seen.At, seen.Nodes, seen.Ended, silent
-		f.NodesUnknown = !whole[i]
+		f.NodesUnknown, f.CatalogRead = !whole[i], f.CatalogRead && catalogUpFor >= correctionTime
 		r.done(f)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
@@ -20,16 +21,18 @@ var shop = id.Service{Name: "shop", Incarnation: 1}
 
 // node is what one node knows. It cannot reach the catalog unless that is set.
 type node struct {
-	mirror    catalog.Service
-	lists     []id.Node
-	catalog   bool
-	brokenLog bool
+	mirror       catalog.Service
+	lists        []id.Node
+	catalog      bool
+	connectedFor time.Duration
+	brokenLog    bool
 	// damagedCache has left its mirror without some records.
 	damagedCache bool
 }
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
 func (n node) ListsNodesFor(id.Service) bool          { return !n.damagedCache }
+func (n node) ConnectedFor() time.Duration            { return n.connectedFor }
 func (n node) Revoked(name id.Node) bool              { return name == "revoked" }
 
 func (n node) FetchStored(context.Context, string) (catalog.Service, error) {
@@ -72,8 +75,14 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 			b: node{brokenLog: true}, want: group.Findings{Silent: []id.Node{"b"}},
 		},
 		"a recorded voter that is not listed is silent": {
-			a:    node{mirror: moved, catalog: true},
+			a:    node{mirror: moved, catalog: true, connectedFor: time.Hour},
 			want: group.Findings{Latest: latest, Contacts: moved.Members, Silent: moved.Members, CatalogRead: true, RecordedVoters: moved.Members},
+		},
+		"a catalog that has just started is not believed": {
+			a: node{mirror: catalog.Service{ID: shop}, catalog: true, connectedFor: time.Second}, b: node{connectedFor: time.Second},
+		},
+		"another node may know that the catalog has been up for longer": {
+			a: node{mirror: catalog.Service{ID: shop}, catalog: true}, b: node{connectedFor: time.Hour}, want: group.Findings{CatalogRead: true},
 		},
 		"nodes cannot be counted without a whole list": {
 			a: damaged, b: damaged, c: damaged, want: group.Findings{NodesUnknown: true},

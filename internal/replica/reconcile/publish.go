@@ -34,7 +34,7 @@ func (r *Reconciler) keepPublishing() {
 	}
 }
 
-// hints returns the members and the voters, and whether the catalog has them or the primary wrong.
+// hints returns the members and the voters, and whether the catalog has them or the primary wrong, or has lost them.
 // A record with the right voters is stale too, if the group cannot tell that they have voted ever since.
 // That can wait while there is only one member, because it has nobody to remove.
 func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bool) {
@@ -43,7 +43,8 @@ func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bo
 	voting = catalog.Voting{Voters: group.Configuration.VoterNodes(), Index: group.Configuration.At.Index, Term: group.Configuration.At.Term}
 	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
 	inDoubt := len(members) > 1 && slices.ContainsFunc(group.Members, func(m driver.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
-	return members, voting, inDoubt || record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
+	lost := r.cfg.Catalog.Unstored(r.cfg.Service.Name)
+	return members, voting, inDoubt || lost || record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
 }
 
 // askMembersForRecord finds what earlier leaders published, which a mirror that

@@ -54,6 +54,7 @@ type Catalog interface {
 	NodesChanged() <-chan struct{}
 	Revoked(id.Node) bool
 	Connected() bool
+	Unstored(name string) bool
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error
 	Grant(ctx context.Context, permit placement.Permit) error
 	Release(ctx context.Context, permit placement.Permit) error

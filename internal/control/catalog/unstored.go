@@ -1,0 +1,54 @@
+package catalog
+
+// An etcd that was rebuilt or restored holds less than the mirrors do. A mirror only notes which
+// records those are. It does not write them back, because it may be on an old disk itself, and
+// would then vouch for a group's former members. Each service's leader does.
+
+import (
+	"encoding/json"
+	"maps"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Unstored reports whether etcd has lost the record that the mirror holds under a name.
+// [Mirror.ChangedSince] names a service when that is found out.
+func (m *Mirror) Unstored(name string) bool {
+	record := m.record(name)
+	return record != nil && record.unstored.Load()
+}
+
+// recordSet holds services' records by name.
+type recordSet map[string]*packed
+
+func (m *Mirror) snapshot() recordSet {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return maps.Clone(m.services)
+}
+
+// dropIfShown drops a service's record if the stored one is as late.
+func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
+	name, isService := strings.CutPrefix(string(stored.Key), recordsPrefix+serviceKind)
+	var shown struct {
+		ID       id.Service `json:"id"`
+		Revision uint64     `json:"revision"`
+	}
+	if known := set[name]; isService && known != nil && json.Unmarshal(stored.Value, &shown) == nil &&
+		!(Service{ID: known.ID, Revision: known.revision}).newerThan(Service{ID: shown.ID, Revision: shown.Revision}) {
+		delete(set, name)
+	}
+}
+
+// markUnstored marks records that etcd lacks. The mark goes when a later revision replaces the record.
+func (m *Mirror) markUnstored(lacking recordSet) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, record := range lacking {
+		record.unstored.Store(true)
+		m.notifyOf(name)
+	}
+}

@@ -1,0 +1,50 @@
+package catalog_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func TestAMirrorNoticesWhatARestoredCatalogHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	c, _ := follow(t, cluster.Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	moved, kept := deploy(t, c, declare("moved")).ID, deploy(t, c, declare("kept")).ID
+	publish := func() {
+		check(t, c.PublishMembers(t.Context(), moved, "b", []id.Node{"b"}, catalog.Voting{Voters: []id.Node{"b"}, Index: 9}))
+	}
+	dir, saved := cluster.Members[0].Dir, filepath.Join(t.TempDir(), "saved")
+	cluster.Stop(0)
+	check(t, os.CopyFS(saved, os.DirFS(dir)))
+	cluster.Start(0)
+	publish()
+	_, seen := c.ChangedSince(0)
+
+	cluster.Stop(0)
+	stopped := time.Now()
+	check(t, os.RemoveAll(dir))
+	check(t, os.Rename(saved, dir))
+	cluster.Start(0)
+	await(t, "the loss is reported", func() bool {
+		names, _ := c.ChangedSince(seen)
+		return slices.Contains(names, moved.Name) && c.Unstored(moved.Name) && c.Connected()
+	})
+	if c.Unstored(kept.Name) {
+		t.Error("a record that the catalog still has counts as lost")
+	}
+	if c.ConnectedFor() > time.Since(stopped) {
+		t.Error("the connection is older than the member that it leads to")
+	}
+	publish()
+	if _, err := c.FetchStored(t.Context(), moved.Name); err != nil || c.Unstored(moved.Name) {
+		t.Errorf("the record has not been written back: %v", err)
+	}
+}
