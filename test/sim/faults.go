@@ -29,7 +29,9 @@ func (w *world) scheduleFaults() {
 		w.every(3*time.Second, func() { w.returnFormerMembers(nil) })
 	}
 	if w.service != nil {
-		for _, fault := range []func(*node){w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary, w.failMember, w.shutDown, w.deploy} {
+		for _, fault := range []func(*node){
+			w.kill, w.failOneSync, w.fillDisk, w.rotInUse, w.failPrimary, w.failPrimaryBeforeCommit, w.failMember, w.shutDown, w.deploy,
+		} {
 			if !w.oneIn(3) {
 				faults = append(faults, fault)
 			}
@@ -101,6 +103,15 @@ func (w *world) failPrimary(n *node) {
 	if n.group != nil && !n.paused && n.member.primary != nil {
 		n.member.failPrimary()
 	}
+}
+
+// failPrimaryBeforeCommit holds up a primary's last cuts for longer than the next primary needs to start.
+func (w *world) failPrimaryBeforeCommit(n *node) {
+	d := 500*time.Millisecond + w.outage()
+	for _, other := range w.nodes {
+		w.stall(n, other, d)
+	}
+	w.after(w.upTo(d/2), func() { w.failPrimary(n) })
 }
 
 // failMember ends a member's run, as any error that is not damage does.
@@ -356,8 +367,9 @@ func (w *world) suspect(n *node) {
 }
 
 // stallLink holds up the group's messages while heartbeats still pass.
-func (w *world) stallLink(n *node) {
-	other, d := w.anyNode(), w.outage()
+func (w *world) stallLink(n *node) { w.stall(n, w.anyNode(), w.outage()) }
+
+func (w *world) stall(n, other *node, d time.Duration) {
 	w.note("stall", "%s to %s for %v", n.name, other.name, d)
 	l := w.network.link(n, other)
 	l.clearAt = max(l.clearAt, w.now+d)
