@@ -45,6 +45,9 @@ chooses whom to shed by bytes moved and by address. It compares a sample of 256,
 Stalled bodies and answers also counted against their service's share of the gateway, so they could get its other clients refused with the port half empty.
 Now a request counts there only while it is delivered, and the bodies that wait for clients are a crowd of their own, weighed in bytes.
 
+A count of connections bounds no memory: the systemd unit allows half a million, and a head of tiny fields takes twenty times its length once parsed.
+So connections are weighed by their heads too. The peers' port had no bound on handshakes at all, and uses the same crowd.
+
 **Images.** A count at each node would be simplest, but a tenant could send to every node, and a member fetches from all of them. Sizes in each service's record would
 let deploys at two nodes take the same room. So the tenant's own record lists its images, and is changed by compare-and-swap before an image is installed. An entry
 is dropped when the next image comes, so deletes and failed deploys need no clearing up. No command removes an old release's image, so a limit alone would in the end

@@ -45,7 +45,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
 - Images that were sent before `--all-images` existed are not counted against it.
-- A service's files and names can take as much of each copy's node's heap as `resources.disk`, up to 1 GiB. No cgroup counts it.
+- **A node's heap is bounded for each service, and not for a tenant.** Files, names and block lists take up to about a twentieth of `resources.disk` at each copy that is awake, and no cgroup
+  counts that. With the default terms that is 0.5 GiB for each of 100 services. A backup cannot refuse what has committed. To try: have a copy that is over its share of the memory leave its group, as on a full disk.
+- The catalog's ports do not limit strangers' handshakes, and a name server's TCP slots are first come, first served.
+- Stalled bodies are cut off at 2 GiB. If the spool's disk has less room than that, they can get other large bodies refused for as long as they trickle.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in
   doubt, once for each connection that is open when its container first does so. It goes on if the app answers the garbled method with 404 or 405.
   A hidden request runs only if the app ignores `Connection: close`. An app that drops one request after a body gets a connection for each write until it restarts.
@@ -53,7 +56,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - An experiment's container is not counted in placement, nor does anything limit how many experiments a reader causes in a row.
-  Accepting its disposable files takes time that is quadratic in their number. `placement pin` is not charged against the catalog's allowance.
+  Accepting its disposable files takes time that is quadratic in their number.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
 

@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
@@ -58,6 +59,15 @@ func TestATenantCannotFillTheCatalog(t *testing.T) {
 		return strings.Contains(fmt.Sprint(err), "too often")
 	})
 	alice.mustDeploy("a")
+}
+
+func TestPinsCountAgainstTheCatalogsAllowance(t *testing.T) {
+	mallory, _ := start(t).asTenant("mallory", tenant.DefaultTerms())
+	check(t, mallory.deployNamed("stall", "env: {A: "+strings.Repeat("x", 60<<10)+"}"))
+	await(t, "pins are refused", func() bool {
+		_, err := mallory.client.OrderPlacement(t.Context(), "stall", placement.Order{Verb: placement.Pin, Site: "a"})
+		return strings.Contains(fmt.Sprint(err), "too often")
+	})
 }
 
 // stall starts a call at the first node whose body never ends, and sends its answer to answers.
@@ -111,7 +121,7 @@ func TestStrangersWhoStallInEveryConnectionKeepNoCallerOut(t *testing.T) {
 	const slots = 16
 	f := start(t)
 	server, listener := f.Nodes["a"].Server.HTTPServer(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	callers := port.LimitClients(server, listener, slots)
+	callers := port.LimitClients(server, listener, port.Limits{Connections: slots, MemoryBytes: 1 << 30})
 	go func() { _ = server.ServeTLS(callers, "", "") }()
 	defer server.Close()
 	f.Config.Endpoints = []credentials.Endpoint{{Node: "a", Address: listener.Addr().String()}}

@@ -27,6 +27,9 @@ func (s *Server) orderPlacement(r *http.Request) (operator.Placement, error) {
 	if err != nil {
 		return operator.Placement{}, err
 	}
+	if err := s.chargeCatalog(r.Context(), service.Spec); err != nil { // A pin moves the primary, which changes the record.
+		return operator.Placement{}, err
+	}
 	return s.Host.Placement(r.Context(), service.ID.Name, order)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 				return answer, err
 			})
 			server, listener := w.Server(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			clients := port.LimitClients(server, listener, slots)
+			clients := port.LimitClients(server, listener, port.Limits{Connections: slots, MemoryBytes: 1 << 30})
 			go func() { _ = server.Serve(clients) }()
 			defer func() {
 				testkit.Check(t, server.Close())
@@ -71,4 +72,9 @@ func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 			expect(t, testkit.Must(http.ReadResponse(served, nil)), 200, "")
 		})
 	}
+}
+
+func TestAHeadOfManyFieldsIsRefused(t *testing.T) {
+	r := request("GET", "/", "", slices.Repeat([]string{"A", "b"}, maxHeaderFields+1)...)
+	expect(t, newWorld(t).do(r), http.StatusRequestHeaderFieldsTooLarge, codeBadRequest)
 }

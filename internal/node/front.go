@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/gateway/geodns"
@@ -40,7 +41,7 @@ type DNS struct {
 type front struct {
 	plain, secure, dnsTCP net.Listener
 	dnsUDP                net.PacketConn
-	maxClients            int // of each of the gateway's ports
+	limits                port.Limits // of each of the gateway's ports
 
 	certificates *certs.Source
 	servers      port.Servers
@@ -48,7 +49,7 @@ type front struct {
 
 // maxRequests leaves a quarter of a port's connections to those that can be shed for a newcomer.
 func (f *front) maxRequests() int64 {
-	return min(int64(f.maxClients)*3/4, gateway.DefaultMaxNodeRequests)
+	return min(int64(f.limits.Connections)*3/4, gateway.DefaultMaxNodeRequests)
 }
 
 // listen opens a TCP port until the node ends.
@@ -67,16 +68,17 @@ func (n *node) claimFront() error {
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
 	f := &n.front
+	f.limits = port.Limits{Connections: clients, MemoryBytes: container.MachineBytes() / 4}
 	if n.HTTPS.Listen != "" {
 		if f.secure, err = n.listen("the gateway for HTTPS", n.HTTPS.Listen); err != nil {
 			return err
 		}
-		clients /= 2
+		f.limits.Connections /= 2
+		f.limits.MemoryBytes /= 2
 	}
 	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
 		return err
 	}
-	f.maxClients = clients
 	if n.DNS.Listen == "" {
 		return nil
 	}
@@ -136,12 +138,12 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		secure.Handler, secure.TLSConfig = f.servers.Count(secure.Handler), f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
-		clients := port.LimitClients(secure, f.secure, f.maxClients)
+		clients := port.LimitClients(secure, f.secure, f.limits)
 		f.servers.Add(secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(clients, "", "")) })
 	}
-	clients := port.ExplainRefusals(plain, port.LimitClients(plain, f.plain, f.maxClients), screen)
+	clients := port.ExplainRefusals(plain, port.LimitClients(plain, f.plain, f.limits), screen)
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{

@@ -49,8 +49,8 @@ import (
 // finishTimeout is how long a stopping node waits for requests in flight.
 const finishTimeout = 10 * time.Second
 
-// maxAdminClients keeps strangers from taking descriptors through the admin port.
-const maxAdminClients = 4096
+// adminLimits keep strangers from taking descriptors or memory through the admin port.
+var adminLimits = port.Limits{Connections: 4096, MemoryBytes: 256 << 20}
 
 // Config describes one node. Addresses are host:port.
 type Config struct {
@@ -264,7 +264,7 @@ func (n *node) serve(stop context.Context) error {
 	members, stopMembers := context.WithCancel(cluster)
 	defer stopMembers()
 	back := n.admin.HTTPServer()
-	callers := port.LimitClients(back, n.adminListener, maxAdminClients)
+	callers := port.LimitClients(back, n.adminListener, adminLimits)
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })

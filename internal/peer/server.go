@@ -15,6 +15,7 @@ import (
 	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/socket"
@@ -22,6 +23,9 @@ import (
 
 // maxStreams bounds the streams on one connection; more wait their turn.
 const maxStreams = 1 << 12
+
+// maxHandshakes bounds the connections that have not yet shown a certificate, since any stranger can open those.
+const maxHandshakes = 1 << 11
 
 type handler func(from id.Node, stream grpc.ServerStream) error
 
@@ -130,8 +134,9 @@ func nodeOf(auth credentials.AuthInfo) id.Node {
 // accepted socket, so that it can be closed without waiting for the other end.
 type inbound struct {
 	credentials.TransportCredentials
-	bare    map[string]func(from id.Node, conn net.Conn)
-	refuses func(name string) error
+	bare      map[string]func(from id.Node, conn net.Conn)
+	refuses   func(name string) error
+	strangers fair.Crowd
 
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
@@ -141,6 +146,10 @@ type inbound struct {
 }
 
 func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	in.strangers.ShedOver(maxHandshakes - 1)
+	address, _, _ := net.SplitHostPort(raw.RemoteAddr().String()) // all that are malformed count as one
+	stranger := in.strangers.Join(address, func() { _ = raw.Close() })
+	defer stranger.Leave()
 	if err := spoken.greet(raw); err != nil {
 		return nil, nil, err
 	}
@@ -150,6 +159,7 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		in.forget(raw)
 		return nil, nil, err
 	}
+	stranger.Leave()
 	in.track(raw, nodeOf(auth))
 	info, _ := auth.(credentials.TLSInfo)
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {

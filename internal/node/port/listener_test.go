@@ -3,14 +3,17 @@ package port
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +31,10 @@ type crowded struct {
 }
 
 func newCrowded(t *testing.T, secure bool) *crowded {
+	return newLimited(t, secure, Limits{Connections: slots, MemoryBytes: 1 << 30})
+}
+
+func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 	c := &crowded{t: t, arrived: make(chan struct{}, 1), finish: make(chan struct{})}
 	c.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
@@ -47,7 +54,7 @@ func newCrowded(t *testing.T, secure bool) *crowded {
 		}
 	}))
 	c.Config.ErrorLog = log.New(io.Discard, "", 0)
-	c.Listener = LimitClients(c.Config, c.Listener, slots)
+	c.Listener = LimitClients(c.Config, c.Listener, limits)
 	t.Cleanup(func() { _ = c.Config.Close() })
 	if c.EnableHTTP2 = secure; secure {
 		c.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
@@ -113,6 +120,24 @@ func TestStalledClientsMakeWayAndHonestOnesDoNot(t *testing.T) {
 				c.expectAnswer("a client that was being served", served)
 			})
 		}
+	}
+}
+
+func TestLongHeadsAreShedBeforeTheyTakeTheMemory(t *testing.T) {
+	const attackers, headBytes, fitting = 40, 60_000, 4
+	for _, secure := range []bool{false, true} {
+		c := newLimited(t, secure, Limits{Connections: 1000, MemoryBytes: fitting * headBytes * headGrowth})
+		var shed atomic.Int64
+		for range attackers {
+			conn := c.send(2, secure, "GET / HTTP/1.1\r\n"+strings.Repeat("a:b\r\n", headBytes/5))
+			go func() {
+				if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+					shed.Add(1)
+				}
+			}()
+		}
+		testkit.Await(t, "only the heads that fit are left", func() bool { return shed.Load() >= attackers-fitting })
+		c.expectAnswer("a newcomer", c.send(1, secure, "GET / HTTP/1.1\r\nHost: a\r\n\r\n"))
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // by being written while no handler has the connection's current request.
 func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) net.Listener {
 	type connKey struct{}
-	handler, connContext := server.Handler, server.ConnContext
+	handler, connContext, connState := server.Handler, server.ConnContext, server.ConnState
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if connContext != nil {
 			ctx = connContext(ctx, conn)
@@ -32,6 +32,9 @@ func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) 
 		handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if connState != nil {
+			connState(conn, state)
+		}
 		if state == http.StateIdle {
 			conn.(*explainingConn).handled.Store(false)
 			conn.(*explainingConn).begun.Store(false)

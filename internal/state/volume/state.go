@@ -119,10 +119,10 @@ func (s *state) usedBytes(root Inode) int64 {
 
 // scatterBytes is the charge for blocks that lie far apart in their files. Each of
 // those takes up to a hundred times the memory of one that has neighbours. It is
-// zero for ordinary files, and otherwise keeps that memory to a tenth of the quota.
+// zero for ordinary files, and otherwise keeps that memory to 1/quotaPerMemory of the quota.
 func (s *state) scatterBytes(tree int) int64 {
-	const usualPerBlock, usualPerFile, weight = 64, 128, 10
-	return weight * max(0, s.trieBytes[tree]-usualPerBlock*s.blockCount[tree]-usualPerFile*s.fileCount[tree])
+	const usualPerBlock, usualPerFile = 64, 128
+	return quotaPerMemory * max(0, s.trieBytes[tree]-usualPerBlock*s.blockCount[tree]-usualPerFile*s.fileCount[tree])
 }
 
 // locate fills refs with those of a file's blocks from first on.

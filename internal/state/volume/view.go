@@ -125,7 +125,11 @@ func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
 
 // checkMetaQuota is checkQuota for new files and names, which take memory too.
 func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
-	if dir.tree() == RootInode.tree() && w.draft.metaBytes[dir.tree()]+bytes > w.volume.maxMetaBytes {
+	limit := w.volume.maxMetaBytes
+	if quota := w.volume.quotaBytes.Load(); quota > 0 {
+		limit = min(limit, max(quota/quotaPerMemory, minMetaBytes))
+	}
+	if dir.tree() == RootInode.tree() && w.draft.metaBytes[dir.tree()]+bytes > limit {
 		return syscall.ENOSPC
 	}
 	return w.checkQuota(dir, bytes)

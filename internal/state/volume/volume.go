@@ -16,6 +16,10 @@ import (
 
 const defaultMemoryBytes, defaultMetaBytes = 64 << 20, 1 << 30
 
+// A tree's files and names may take 1/quotaPerMemory of its quota in memory, or minMetaBytes if that is more.
+// That allows a file for every 16 KiB, as ext4 does.
+const quotaPerMemory, minMetaBytes = 64, 32 << 20
+
 // Options tunes a volume. The zero value is good.
 type Options struct {
 	// MemoryBytes bounds the blocks that wait in memory for a checkpoint; zero
@@ -27,7 +31,7 @@ type Options struct {
 	QuotaBytes int64
 	// MetaBytes likewise bounds that tree's files and names, all of which are kept
 	// in memory. Zero means 1 GiB, which is nearly four million files. Too much
-	// lets one app take the node's memory.
+	// lets one app take the node's memory. A quota lowers it in proportion.
 	MetaBytes int64
 	// MaySpill, if set, is asked before blocks past MemoryBytes take more disk. If
 	// it says no, the write fails as on a full disk. Checkpoints do not ask.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -130,6 +131,17 @@ func TestQuotaSparesTheSystemTreeAndRewrites(t *testing.T) {
 	writeFile(head, SystemInode, "ledger", filled(1, 100))
 	v.SetQuota(0)
 	must(head.WriteAt(ino, filled(1, 1), 10*BlockSize, 1))
+}
+
+func TestNamesTakeOnlyAPartOfTheQuotaInMemory(t *testing.T) {
+	const quotaBytes = quotaPerMemory * minMetaBytes
+	_, head := newHead(t, crashdisk.New(1), Options{QuotaBytes: quotaBytes})
+	link := NewFile{Mode: syscall.S_IFLNK | 0o777, Target: strings.Repeat("x", 4000)}
+	var err error
+	for i := 0; err == nil && i < 2*minMetaBytes/len(link.Target); i++ {
+		_, err = head.Create(RootInode, fmt.Sprint(i), link, 1)
+	}
+	expectError(t, "one more link", err, syscall.ENOSPC)
 }
 
 func TestNamesAreBounded(t *testing.T) {
