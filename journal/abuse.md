@@ -42,6 +42,7 @@ for each command, and two seconds when most of the endpoints are silent.
 `Expect`, and the flush of a refusal. A deadline for each would have left the next such path open, and a client that sends a byte now and then passes
 any deadline. So the default was turned round. A connection waits for its client, and may be shed, unless a handler says that it is being served. `fair.Crowd`
 chooses whom to shed by bytes moved and by address. It compares a sample of 256, because a sorted list would need a lock for every read.
+At first a newcomer ranked below clients at its address that had only finished a handshake, so behind a load balancer it was the next to go. It now gets a head start.
 Stalled bodies and answers also counted against their service's share of the gateway, so they could get its other clients refused with the port half empty.
 Now a request counts there only while it is delivered, and the bodies that wait for clients are a crowd of their own, weighed in bytes.
 

@@ -12,6 +12,9 @@ const (
 	minBytesPerSecond = 1 << 10
 	// maxLead is for how long bytes that came in a burst excuse a pause.
 	maxLead = 10 * time.Second
+	// headStart is the lead that a place which has just begun to wait is taken to have over others at its address.
+	// Without it, older ones that had sent a few bytes would outlast a newcomer that had not yet been read.
+	headStart = maxLead / 2
 	// stalledAfter is how far behind that rate a client may fall before it counts as stalled.
 	stalledAfter = time.Second
 	// sampleSize is how many places are compared to choose one, so that the choice is quick in any crowd.
@@ -42,6 +45,7 @@ type Place struct {
 
 	// The crowd's lock guards these.
 	weight  int64
+	since   time.Duration // when it began to wait
 	serving int
 	left    bool
 }
@@ -62,7 +66,7 @@ func (c *Crowd) JoinWithin(whole *Place, end func()) *Place {
 }
 
 func (c *Crowd) join(p *Place) *Place {
-	p.crowd, p.weight = c, 1
+	p.crowd, p.weight, p.since = c, 1, time.Since(epoch)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.add(p)
@@ -109,6 +113,9 @@ func (c *Crowd) shed() bool {
 	now, seen := time.Since(epoch), 0
 	for p := range c.waiting { // in a random order
 		r := rank{p, now - time.Duration(p.paidUntil.Load()), c.held[p.client]}
+		if !r.stalled() {
+			r.behind = min(r.behind, now-p.since-headStart)
+		}
 		if seen == 0 || r.worseThan(worst) {
 			worst = r
 		}
@@ -201,6 +208,7 @@ func (p *Place) EndServing() {
 		p.paidUntil.Store(max(p.paidUntil.Load(), int64(time.Since(epoch))))
 		p.crowd.mu.Lock()
 		if p.serving--; p.serving == 0 && !p.left {
+			p.since = time.Since(epoch)
 			p.crowd.add(p)
 		}
 		p.crowd.mu.Unlock()

@@ -36,3 +36,15 @@ func TestACrowdShedsTheStalledAndThenTheGreedy(t *testing.T) {
 		}
 	})
 }
+
+// Behind a load balancer all clients have one address.
+func TestANewcomerAndAnUploadOutlastClientsThatOnlyShookHands(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var crowd Crowd
+		crowd.Join("a", func() { t.Error("an upload was shed") }).Moved(16 << 10)
+		crowd.Join("a", func() {}).Moved(3 << 10)
+		time.Sleep(time.Millisecond)
+		crowd.Join("a", func() { t.Error("a newcomer was shed") })
+		crowd.Shed()
+	})
+}
