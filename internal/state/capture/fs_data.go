@@ -61,12 +61,14 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	var n int
 	status := fs.change(func(now int64) (err error) {
 		if !writeback {
-			fs.noteTampering("wrote to", inode)
+			fs.noteWrite(inode, in.Offset, data)
 		} else if fs.opts.Follow {
-			if fs.noteStore(inode); fs.undo.takes(inode, int64(in.Offset), len(data)) {
+			if fs.undo.takes(inode, int64(in.Offset), len(data)) {
+				fs.noteStores(inode, Stores{}) // the view is moving, so there is nothing to compare them with
 				n = len(data)
 				return nil
 			}
+			fs.noteStores(inode, fs.findStores(inode, int64(in.Offset), data))
 		}
 		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
 		if err != nil && writeback {

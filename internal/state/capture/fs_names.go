@@ -59,7 +59,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
-		defer fs.noteCreation(attr.Inode)
+		defer fs.noteCreation(attr.Inode, file.Target)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
@@ -147,7 +147,7 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	if after, err := fs.view.GetAttr(attr.Inode); err != nil || after.Nlink > 0 {
 		fs.noteNameChange(displacedVerb, attr)
 	} else {
-		fs.noteTampering(displacedVerb, attr.Inode)
+		fs.noteTampering(displacedVerb, attr.Inode, func(t *Tampering) { t.Removed = true })
 		fs.nodes.orphan(attr.Inode)
 		fs.tampering.noteRemoved(attr.Inode)
 	}

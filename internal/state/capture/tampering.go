@@ -2,6 +2,8 @@ package capture
 
 import (
 	"fmt"
+	"hash/maphash"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -27,6 +29,9 @@ const (
 	overflowVerb                     = "changed too many files to keep track of, among them"
 )
 
+// digestSeed is shared, so that the digests of two mounts can be compared.
+var digestSeed = maphash.MakeSeed()
+
 // A Tampering is what the app on a following mount has done to one file.
 type Tampering struct {
 	// Inode identifies the file, whatever it has been called since.
@@ -35,11 +40,17 @@ type Tampering struct {
 	Path string
 	// Verb names the first change by a system call, as in "wrote to". It is empty if there was none.
 	Verb string
+	// Written is a digest of the bytes that it wrote by system calls, and of their offsets.
+	Written uint64
 	// Mapped means that the app stored to the file through mmap, even if it changed no byte.
 	Mapped bool
+	// Stores says where and what it stored.
+	Stores Stores
 	// Created means that the app made the file. Discarded means that, while starting, it
 	// truncated the file to next to nothing before it had read any of it.
 	Created, Discarded bool
+	// Removed means that the app took the file's last name.
+	Removed bool
 	// Renamed means that Path may not be the file's name, or not its only one: the app
 	// has renamed or linked the file, or has renamed some directory.
 	Renamed bool
@@ -59,15 +70,19 @@ type tamperLog struct {
 	started     bool                  // Settle has been called
 	read        map[volume.Inode]bool // the files that were read before that
 	files       map[volume.Inode]*Tampering
-	changed     []volume.Inode        // the keys of files that have a change to report, oldest first
-	excused     map[volume.Inode]bool // the files whose mapped pages are not watched
-	loggedBytes int                   // of all entries ever made
+	changed     []volume.Inode          // the keys of files that have a change to report, oldest first
+	excused     map[volume.Inode]bool   // the files whose mapped pages are not watched
+	mayCopy     map[volume.Inode]Stores // the ranges of other files into which words may be copied
+	loggedBytes int                     // of all entries ever made
 
 	renamedDirectory bool // the app has renamed one, so any file's path may have changed
 }
 
 func newTamperLog() *tamperLog {
-	return &tamperLog{read: map[volume.Inode]bool{}, files: map[volume.Inode]*Tampering{}, excused: map[volume.Inode]bool{}}
+	return &tamperLog{
+		read: map[volume.Inode]bool{}, files: map[volume.Inode]*Tampering{},
+		excused: map[volume.Inode]bool{}, mayCopy: map[volume.Inode]Stores{},
+	}
 }
 
 // watchesReads reports whether the kernel must get no bytes that it has not asked for.
@@ -108,6 +123,7 @@ func (l *tamperLog) noteRenamed(inode volume.Inode) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.excused, inode)
+	delete(l.mayCopy, inode)
 }
 
 // record returns the entry of a file, which the caller is about to mark as changed. The caller holds the log's lock.
@@ -149,8 +165,17 @@ func (fs *fileSystem) noteTampering(verb string, inode volume.Inode, more ...fun
 	}
 }
 
-func (fs *fileSystem) noteCreation(inode volume.Inode) {
-	fs.noteTampering("made", inode, func(t *Tampering) { t.Created = true })
+func (fs *fileSystem) noteWrite(inode volume.Inode, offset uint64, data []byte) {
+	fs.noteTampering("wrote to", inode, func(t *Tampering) { t.Written += digest(offset, data) })
+}
+
+// noteCreation takes the target of a symbolic link for its bytes.
+func (fs *fileSystem) noteCreation(inode volume.Inode, target string) {
+	fs.noteTampering("made", inode, func(t *Tampering) { t.Created, t.Written = true, t.Written+digest(0, []byte(target)) })
+}
+
+func digest(offset uint64, data []byte) uint64 {
+	return maphash.Comparable(digestSeed, [2]uint64{offset, maphash.Bytes(digestSeed, data)})
 }
 
 // noteNameChange records a system call that gave a name to a file or took one from it, and left it with at least one.
@@ -163,13 +188,16 @@ func (fs *fileSystem) noteNameChange(verb string, attr volume.Attr) {
 	})
 }
 
-// noteStore records the writeback of a page, which on a following mount only a store through mmap can dirty.
-func (fs *fileSystem) noteStore(inode volume.Inode) {
-	fs.tampering.mu.Lock()
-	defer fs.tampering.mu.Unlock()
-	if !fs.tampering.excused[inode] {
-		fs.record(inode).Mapped = true
+// noteStores records a writeback, which on a following mount only stores through mmap can cause.
+func (fs *fileSystem) noteStores(inode volume.Inode, stores Stores) {
+	l := fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if allowed, some := l.mayCopy[inode]; l.excused[inode] || some && allowed.Covers(stores) {
+		return
 	}
+	t := fs.record(inode)
+	t.Mapped, t.Stores = true, t.Stores.With(stores)
 }
 
 // noteUpdate records a change of attributes. Setting one to what it is already is none. A truncation
@@ -199,7 +227,7 @@ func (fs *fileSystem) describe(inode volume.Inode) string {
 }
 
 // Tamperings lists the files that the app on a following mount has changed, by any means,
-// before the call. It leaves out what [Mount.Settle] and [Mount.Excuse] have accepted.
+// before the call. It leaves out what [Mount.Settle], [Mount.Excuse] and [Mount.ExcuseCopies] have accepted.
 //
 // A store through mmap only dirties a page, so this flushes each file that is open for
 // writing, which a file with a writable mapping is even after close. A page stays dirty
@@ -234,6 +262,12 @@ func (m *Mount) flushWatched() error {
 	}
 	m.watchFlushes.Add(1)
 	m.updateTracked()
+	if m.justAdvanced {
+		// The app has probably stored a word, so this flush will wait for the server. If this thread was the one polling the
+		// network, Go would leave nobody to hear the kernel's request for 10 ms. Yielding wakes another thread, which takes over.
+		m.justAdvanced = false
+		runtime.Gosched()
+	}
 	if err := m.locks.locker.Flush(m.fs.tampering.watches); err != nil {
 		m.fs.fail(fmt.Errorf("flush the reader's files: %w", err))
 	}
@@ -268,6 +302,19 @@ func (m *Mount) Excuse(path string) {
 	})
 }
 
+// ExcuseCopies accepts only those stores into a reported file, past and future, that allowed covers.
+// It replaces any earlier such excuse, and lasts until the file loses its name.
+func (m *Mount) ExcuseCopies(path string, allowed Stores) {
+	l := m.fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accept(func(inode volume.Inode, t *Tampering) {
+		if t.Path == path && allowed.Covers(t.Stores) {
+			t.Mapped, l.mayCopy[inode] = false, allowed
+		}
+	})
+}
+
 // accept lets change clear what is to be reported of each file.
 func (l *tamperLog) accept(change func(volume.Inode, *Tampering)) {
 	l.changed = slices.DeleteFunc(l.changed, func(inode volume.Inode) bool {
@@ -277,4 +324,22 @@ func (l *tamperLog) accept(change func(volume.Inode, *Tampering)) {
 		}
 		return t.Verb == "" && !t.Mapped
 	})
+}
+
+// FirstUnrepeated returns the first change by system calls that repeat, which is from another mount, lacks or made with other bytes.
+func FirstUnrepeated(changes, repeat []Tampering) (_ Tampering, found bool) {
+	type content struct {
+		path    string
+		written uint64
+	}
+	repeated := map[content]bool{}
+	for _, c := range repeat {
+		repeated[content{c.Path, c.Written}] = true
+	}
+	for _, c := range changes {
+		if c.Verb != "" && !repeated[content{c.Path, c.Written}] {
+			return c, true
+		}
+	}
+	return Tampering{}, false
 }

@@ -83,6 +83,29 @@ func TestSettlingAcceptsSystemCallsAndNoStores(t *testing.T) {
 	f.wantTampering(`[wrote to "d/f" wrote to "own"]`)
 }
 
+func TestAnExcuseForCopiesCoversNoNewValueAndNoNewPlace(t *testing.T) {
+	const stored = `[stored through mmap into "f"]`
+	for name, test := range map[string]struct {
+		offset     int64
+		text, want string
+	}{
+		"a copy in the same line":   {12, "wxyz", "[]"},
+		"a new value":               {8, "wxyy", stored},
+		"a copy in another line":    {lineBytes, "wxyz", stored},
+		"no change in another page": {volume.BlockSize, "....", stored},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, f := startPair(t, call{Op: "put", Path: "f", Text: "abcdwxyz" + strings.Repeat(".", 2*volume.BlockSize)})
+			f.must(create(0, "f"), call{Op: "mmap"}, call{Op: "store", Offset: 8, Text: "abcd"})
+			f.ExcuseCopies("f", f.settle()[0].Stores)
+			f.wantTampering("[]")
+			f.must(call{Op: "store", Offset: test.offset, Text: test.text})
+			f.wantTampering(test.want)
+		})
+	}
+}
+
 func TestAnExcuseEndsWithTheName(t *testing.T) {
 	p, f := startWithFile(t)
 	store := []call{{Op: "mmap"}, {Op: "store", Text: "x"}, {Op: "munmap"}, {Op: "close"}}
@@ -157,7 +180,7 @@ func TestAReadersChangesTakeBoundedMemoryAndAreStillFound(t *testing.T) {
 	}
 	for file := dir + 1; file < 20_000; file++ {
 		fs.nodes.remember(volume.Attr{Inode: file, Mode: syscall.S_IFREG}, dir, "f")
-		fs.noteCreation(file)
+		fs.noteCreation(file, "")
 	}
 	keptBytes := 0
 	for _, change := range fs.tampering.list() {
