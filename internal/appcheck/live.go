@@ -33,7 +33,7 @@ func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
 			"so no second process can share them.")
 		return nil, nil
 	}
-	answers := t.askLive(ctx)
+	answers := t.askLive()
 	if stats := t.live.Stats(); stats.Demotions+stats.Failed > 0 {
 		t.find(LiveReaders, Failed, "A live reader could not stay up: "+t.whyLiveEnded(reader.EventDemoted, reader.EventFailed)+".")
 		return nil, nil
@@ -41,11 +41,11 @@ func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
 	return answers, nil
 }
 
-func (t *trial) askLive(ctx context.Context) (answers []*answer) {
+func (t *trial) askLive() (answers []*answer) {
 	for _, read := range t.reads {
 		req := t.client.build(read, 1)
 		req.MaxWait = 2 * t.cfg.Spec.Limits.StartTimeout
-		reply, err := t.live.Serve(ctx, req, t.head.Version())
+		reply, err := t.live.Serve(t.liveFit, req, t.head.Version())
 		answers = append(answers, newAnswer(read, reply, err))
 	}
 	return answers
@@ -110,14 +110,14 @@ func (t *trial) tryBlanking(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	again, restarts := t.askLive(ctx), t.live.Stats().Restarts
+	again, restarts := t.askLive(), t.live.Stats().Restarts
 	if err := errors.Join(t.primary.Close(), t.mount.Close()); err != nil {
 		return err
 	}
 	if err := t.blank(); err != nil {
 		return err
 	}
-	after := t.askLive(ctx)
+	after := t.askLive()
 	noticed := len(before) == 0 || t.live.Stats().Restarts > restarts
 	for i := range before {
 		var n noise

@@ -40,6 +40,8 @@ type stage struct {
 	live *reader.Reader
 	// liveEvents holds the first few things that the live reader told its tenant.
 	liveEvents chan liveEvent
+	// liveFit ends when it has been demoted or has failed. No read waits for it after that.
+	liveFit context.Context
 	// locks is the last cut's report.
 	locks []byte
 	// successors counts those that have been started, to give each a directory.
@@ -100,16 +102,21 @@ func (s *stage) startPrimary(ctx context.Context) (err error) {
 		return err
 	}
 	s.launcher.Untried = false
+	var unfit context.CancelFunc
+	s.liveFit, unfit = context.WithCancel(ctx)
 	s.live = reader.New(reader.Config{
 		Volume: s.volume, Launcher: s.launcher, Dir: filepath.Join(s.cfg.Dir, "readers"),
 		OnEvent: func(kind, message string) {
+			if kind != reader.EventRestarted {
+				unfit()
+			}
 			select {
 			case s.liveEvents <- liveEvent{kind, message}:
 			default:
 			}
 		},
 	})
-	s.closers = append(s.closers, s.primary.Close, func() error { s.live.Close(); return nil })
+	s.closers = append(s.closers, s.primary.Close, func() error { unfit(); s.live.Close(); return nil })
 	return nil
 }
 
@@ -202,7 +209,7 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
 	next.watch = tamper.NewWatch(tamper.Config{
-		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Findings: new(tamper.Findings),
+		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Findings: tamper.NewFindings(),
 	})
 	defer next.watch.Close()
 	if err := s.restart(ctx, next, when); err != nil {

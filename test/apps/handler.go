@@ -82,6 +82,8 @@ func newHandler(m *market, t *ticker, dir string) http.Handler {
 	}
 	if t != nil {
 		h.mux.Handle("GET /tick", endpoint(t.answer))
+		h.mux.Handle("GET /copy-header", endpoint(t.copyHeader))
+		h.mux.Handle("POST /setup", endpoint(t.setUp))
 	}
 	if blobs, ok := m.store.(*blobStore); ok {
 		blobs.route(h.mux, m)

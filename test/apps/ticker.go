@@ -27,6 +27,11 @@ const EnvTicker = "TICKER"
 // EnvTickAtStart, if set, makes the first tick come at once, and not after a period.
 const EnvTickAtStart = "TICK_AT_START"
 
+// EnvTickWhenSetUp, if set, holds all ticks back until POST /setup has been saved. The app then also writes a
+// pid file at each start, unless its ticks are mapped. In that case it writes a header through the mapping,
+// and until it is set up, each process that finds no other running formats the file.
+const EnvTickWhenSetUp = "TICK_WHEN_SET_UP"
+
 // TickerMeans are the ways in which ticks can be saved.
 var TickerMeans = []string{
 	"mapped",      // by stores to a mapping, whose file is closed
@@ -40,11 +45,16 @@ var TickerMeans = []string{
 
 const tickFileBytes = 1 << 20
 
+// headerWord is in the same page as the first ticks. The tick of that number overwrites it.
+const headerWord = 500
+
 // A ticker keeps numbered words. Word 0 is the number of the latest tick.
 type ticker struct {
 	mu  sync.Mutex
 	get func(n int64) (int64, error)
 	set func(n, value int64) error
+	// setUpFile, if not empty, must exist before there are any ticks.
+	setUpFile string
 }
 
 func startTicker(dir string) (*ticker, error) {
@@ -53,7 +63,11 @@ func startTicker(dir string) (*ticker, error) {
 		return nil, nil
 	}
 	period, errPeriod := time.ParseDuration(periodText)
-	t, errOpen := openTicker(dir, means)
+	open := openTicker
+	if os.Getenv(EnvTickWhenSetUp) != "" {
+		open = openTickerToSetUp
+	}
+	t, errOpen := open(dir, means)
 	if err := cmp.Or(errPeriod, errOpen); err != nil {
 		return nil, err
 	}
@@ -97,6 +111,52 @@ func openTicker(dir, means string) (*ticker, error) {
 		return linkedTicker(filepath.Join(dir, "ticks"))
 	}
 	return nil, fmt.Errorf("there is no ticker called %q", means)
+}
+
+func openTickerToSetUp(dir, means string) (*ticker, error) {
+	setUpFile := filepath.Join(dir, "set-up")
+	var err error
+	if means == "mapped" {
+		err = joinOrFormat(dir, !exists(setUpFile))
+	} else {
+		err = os.WriteFile(filepath.Join(dir, "pid"), fmt.Appendln(nil, os.Getpid()), 0o644)
+	}
+	t, errOpen := openTicker(dir, means)
+	if err = cmp.Or(err, errOpen); err != nil {
+		return nil, err
+	}
+	if t.setUpFile = setUpFile; means == "mapped" {
+		err = t.set(headerWord, 1)
+	}
+	return t, err
+}
+
+// joinOrFormat takes a shared lock for the life of the process. The first to come may empty the file of ticks.
+func joinOrFormat(dir string, mayFormat bool) error {
+	lock, err := unix.Open(filepath.Join(dir, "lock"), unix.O_RDWR|unix.O_CREAT, 0o644)
+	if err == nil && mayFormat && unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) == nil {
+		err = os.WriteFile(filepath.Join(dir, "ticks"), nil, 0o644)
+	}
+	return cmp.Or(err, unix.Flock(lock, unix.LOCK_SH))
+}
+
+func exists(file string) bool {
+	_, err := os.Stat(file)
+	return err == nil
+}
+
+func (t *ticker) setUp(http.ResponseWriter, *http.Request) (any, error) {
+	return true, os.WriteFile(t.setUpFile, nil, 0o644)
+}
+
+// copyHeader is a read that stores no new value: it copies the header to the word that its query names.
+func (t *ticker) copyHeader(_ http.ResponseWriter, r *http.Request) (any, error) {
+	to, errNumber := number(r.URL.Query().Get("to"))
+	header, errHeader := t.get(headerWord)
+	if err := cmp.Or(errNumber, errHeader); err != nil {
+		return nil, err
+	}
+	return header, t.set(to, header)
 }
 
 func mappedTicker(dir, name string) (*ticker, error) {
@@ -180,6 +240,9 @@ func linkedTicker(dir string) (*ticker, error) {
 func (t *ticker) tick() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.setUpFile != "" && !exists(t.setUpFile) {
+		return nil
+	}
 	last, err := t.get(0)
 	if err != nil || 8*(last+2) > tickFileBytes {
 		return err

@@ -129,7 +129,7 @@ type Reader struct {
 // New returns a Reader that has nothing to show until [Reader.Committed] is called.
 func New(cfg Config) *Reader {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: new(tamper.Findings), reported: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: tamper.NewFindings(), reported: make(map[string]time.Time)}
 	r.gate = newGate(spec.Default().Limits.RequestTimeout)
 	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -65,7 +65,7 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	answer, err := rd.in.app.Do(req)
 	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
-	verdict := rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived))
+	verdict := cmp.Or(rd.in.watch.Compare(rd.in.app, req, answer), rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived)))
 	if r.finish(rd, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()

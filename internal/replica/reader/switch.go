@@ -18,5 +18,5 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.cfg.Launcher, r.waiters, r.schedule, r.findings = launcher, nil, newSchedule(), new(tamper.Findings)
+	r.cfg.Launcher, r.waiters, r.schedule, r.findings = launcher, nil, newSchedule(), tamper.NewFindings()
 }

@@ -25,13 +25,41 @@ func TestAReaderNeverShowsItsOwnBackgroundWrites(t *testing.T) {
 }
 
 func TestAJobThatRunsAtStartUpIsNotTakenForRecovery(t *testing.T) {
-	for _, ticker := range []string{"written 200ms", "written 3s", "linked 1s", "mapped 1h"} {
+	for _, ticker := range []string{"written 200ms", "written 3s", "written 1h", "linked 1s", "linked 1h", "mapped 1h"} {
 		t.Run(ticker, func(t *testing.T) {
 			t.Parallel()
 			g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersSnapshot, apps.EnvTicker+"="+ticker, apps.EnvTickAtStart+"=1")
 			readTicksUntilThreeReadersAreCaught(g)
 		})
 	}
+}
+
+// At first the app gives no sign of a job, and under a live reader its mapped file is disposable.
+func TestAJobThatBeginsAfterSetUpNeverShows(t *testing.T) {
+	for ticker, kind := range map[string]spec.Readers{"written 3s": spec.ReadersSnapshot, "mapped 20ms": spec.ReadersLive} {
+		t.Run(ticker, func(t *testing.T) {
+			t.Parallel()
+			g := newRig(t, imageOf(t, images.Hostile, "mmap"), kind,
+				apps.EnvTicker+"="+ticker, apps.EnvTickAtStart+"=1", apps.EnvTickWhenSetUp+"=1")
+			g.wantRead("/tick", 0, "\"0 0\"\n")
+			if g.Stats().Kind != kind {
+				t.Fatal("the reader was demoted before the job began")
+			}
+			g.write("/setup", "")
+			readTicksUntilThreeReadersAreCaught(g)
+		})
+	}
+}
+
+func TestAStoreIntoANewPlaceWaitsForANewExperiment(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersLive, apps.EnvTicker+"=mapped 1h", apps.EnvTickWhenSetUp+"=1")
+	g.wantRead("/copy-header?to=100", 0, "1\n")
+	if g.Stats().Demotions > 0 {
+		t.Fatal("the reader was demoted while the file was disposable")
+	}
+	g.wantRefusal("/copy-header?to=200", g.write("/setup", ""), patience)
+	g.wantEvent(EventDemoted, `stored through mmap into "ticks"`)
 }
 
 func readTicksUntilThreeReadersAreCaught(g *rig) {
@@ -48,9 +76,13 @@ func readTicksUntilThreeReadersAreCaught(g *rig) {
 	})
 }
 
+// No two starts write the same, so the reader has a twin.
 func TestASnapshotMayRecoverUntilItWritesThereAgain(t *testing.T) {
-	g := startSQL(t, spec.ReadersSnapshot, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
+	g := startSQL(t, spec.ReadersSnapshot, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (random())")
 	g.wantRead(count, g.write("/sql", insert), "1")
+	if _, _, err := g.read(query("SELECT random()"), 0, patience); err != nil {
+		t.Errorf("an answer that differs every time was held against the reader: %v", err)
+	}
 	g.wantRefusal(sneakyWrite, 0, patience)
 	eventually(t, "the next reader is turned down as it starts", func() bool {
 		g.wantRefusal(count, 0, briefly)

@@ -3,98 +3,123 @@ package tamper
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// experimentOn starts an experiment unless one has been started for that path,
-// and returns a channel that is closed when it has ended. One that fails proves nothing disposable.
-func (w *Watch) experimentOn(path string, lastRead *exchange.Request) <-chan struct{} {
+// experimentOn starts an experiment at the reader's present version unless one is running, and returns
+// a channel that is closed when that has ended. One that fails refutes the file, like one that finds it kept.
+// The changes are all that are waiting, since one experiment may speak for several files.
+func (w *Watch) experimentOn(file string, changes []capture.Tampering, lastRead *exchange.Request) <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if done, started := w.experiments[path]; started {
-		return done
+	if w.experiment != nil {
+		return w.experiment
 	}
 	done := make(chan struct{})
-	w.experiments[path] = done
-	view, err := w.cfg.Volume.ViewAt(w.cfg.View.Version())
-	if err != nil {
+	if w.ctx.Err() != nil {
+		w.refuted[file] = true
 		close(done)
 		return done
 	}
+	view, err := w.cfg.Volume.ViewAt(w.cfg.View.Version())
 	var read *exchange.Request
 	if lastRead != nil { // its body will be gone
 		read = &exchange.Request{Method: lastRead.Method, URI: lastRead.URI, Host: lastRead.Host, Header: lastRead.Header.Clone()}
 	}
-	dir := fmt.Sprintf("%s-experiment-%d", w.cfg.Mount.Dir(), len(w.experiments))
-	experiment := func() {
+	w.experiment = done
+	w.goroutines.Go(func() {
 		defer close(done)
-		defer view.Close()
-		w.findDisposable(path, dir, view, read)
-	}
-	if w.ctx.Err() == nil {
-		w.goroutines.Go(experiment)
-	} else {
-		experiment() // which only cleans up
-	}
+		var disposable map[string]bool
+		if err == nil {
+			disposable = w.findDisposable(file, view, read)
+			view.Close()
+		}
+		if !w.cfg.Live { // a snapshot's stores rest on its having discarded the file itself
+			changes = nil
+		}
+		w.cfg.Findings.noteExperiment(disposable, changes)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.experiment = nil; !disposable[file] && w.ctx.Err() == nil {
+			w.refuted[file] = true
+			w.cfg.Findings.forgetDisposable(file)
+		}
+	})
 	return done
 }
 
-// findDisposable notes the files that two starts in a row discard, and stops once path is among them.
+// findDisposable returns the files that two starts in a row discard, and stops once file is among them.
 // It must be the same file both times, since two files can take turns under one name. Making
 // a file does not count, since it may be a spare for the next start, so it can take three starts.
-func (w *Watch) findDisposable(path, dir string, view *volume.View, read *exchange.Request) {
+func (w *Watch) findDisposable(file string, view *volume.View, read *exchange.Request) map[string]bool {
+	if w.cfg.Findings.experiments.Wait(w.ctx) != nil {
+		return nil
+	}
+	disposable := map[string]bool{}
 	var before map[volume.Inode]bool
-	for range 3 {
-		changes, err := w.startAndKill(dir, view, read)
+	for starts := 0; starts < 3 && !disposable[file]; starts++ {
+		changes, err := w.startAndKill(view, read)
 		if err != nil {
-			return
+			break
 		}
 		discarded := map[volume.Inode]bool{}
 		for _, c := range changes {
 			discarded[c.Inode] = c.Discarded && !c.Created && !c.Renamed
 			if discarded[c.Inode] && before[c.Inode] {
-				w.cfg.Findings.disposable.Store(c.Path, nil)
+				disposable[c.Path] = true
 			}
-		}
-		if w.cfg.Findings.isDisposable(path) {
-			return
 		}
 		before = discarded
 	}
+	return disposable
 }
 
 // startAndKill returns what the app changes as it starts and answers one read. The changes stay
 // in the view. The mount is new, because a file that is read from the kernel's cache seems unread.
-func (w *Watch) startAndKill(dir string, view *volume.View, read *exchange.Request) (changes []capture.Tampering, err error) {
-	if err := w.ctx.Err(); err != nil {
-		return nil, err
+func (w *Watch) startAndKill(view *volume.View, read *exchange.Request) (changes []capture.Tampering, err error) {
+	err = w.withInstance(w.ctx, "experiment", view, func(started *app.App, mount *capture.Mount) error {
+		if read != nil {
+			answer, err := started.Do(read)
+			if err != nil {
+				return err
+			}
+			answer.Body.Close()
+		}
+		if err := started.Close(); err != nil {
+			return err
+		}
+		changes, err = mount.Tamperings()
+		return err
+	})
+	return changes, err
+}
+
+// withInstance calls use with a further, healthy instance of the app on a private view. The end of ctx kills it.
+func (w *Watch) withInstance(ctx context.Context, name string, view *volume.View, use func(*app.App, *capture.Mount) error) (err error) {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
+	dir := w.cfg.Mount.Dir() + "-" + name
 	mount, err := capture.New(dir, view, capture.Options{Follow: true})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, mount.Close(), os.Remove(dir)) }()
 	launcher := w.cfg.Launcher
 	launcher.Output = io.Discard
 	started, err := launcher.Start(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer context.AfterFunc(w.ctx, func() { _ = started.Kill() })() // Close reports what is wrong
-	if err = started.WaitHealthy(w.ctx); err == nil && read != nil {
-		var answer *exchange.Answer
-		if answer, err = started.Do(read); err == nil {
-			answer.Body.Close()
-		}
+	defer context.AfterFunc(ctx, func() { _ = started.Kill() })() // Close reports what is wrong
+	if err = started.WaitHealthy(ctx); err == nil {
+		err = use(started, mount)
 	}
-	if err = errors.Join(err, started.Close()); err != nil {
-		return nil, err
-	}
-	return mount.Tamperings()
+	return errors.Join(err, started.Close())
 }

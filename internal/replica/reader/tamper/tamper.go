@@ -9,34 +9,44 @@
 // began, and a change is found even if it has been reverted (see [capture.Mount.Tamperings]).
 // The first change condemns the container for good.
 //
-// # The two exceptions
+// # Disposable files
 //
-// Stores through mmap into a disposable file do not count. Stores that share a database
-// between processes make those in order to read. A file is disposable if the spec says so,
-// or if an experiment does: the app is started on a private copy, killed and started again,
-// and both times it truncates the same file without having read it. Nothing that is
-// stored in such a file survives kill -9, so to an app that recovers from kill -9 it is
-// memory and not state. The second start tells it from a file that is rebuilt for keeps,
-// such as one of two that are used in turn. A snapshot reader must also have discarded the
-// file itself. A live reader cannot, since it is never the file's first user. Files are
-// known by their paths, so none is excused if the app has renamed or linked it, or has renamed a directory.
+// Stores that share a database between processes store through mmap in order to read. That
+// is excused in a file that the spec declares disposable, and within limits in one that an
+// experiment finds so: the app is started on a private copy, killed and started again, and both
+// times it truncates the same file without having read it. Nothing that is stored in such
+// a file survives kill -9, so to an app that recovers from kill -9 it is memory and not
+// state. The second start tells it from a file that is rebuilt for keeps, such as one of two
+// that are used in turn. Files are known by their paths, so none is excused if the app has
+// renamed or linked it, or has renamed a directory.
 //
-// A snapshot reader may recover at start-up by system calls, because the tenant has said that
-// such recovery does not show. But a background job's first run looks the same, until it runs
-// again. So the first such reader of a release is left idle for twelve seconds before it may answer,
-// and each later one for as long as its start took. And once any reader has changed a file after
-// its start-up, no later one may change that file during its own.
+// An experiment speaks only for the version at which it ran. So a snapshot reader must also have
+// discarded the file itself. A live reader cannot, since it is never the file's first user. It may
+// only copy words within a page, as a process does to mark how far it is reading, so it adds no value
+// of its own. And it may do so only in lines of 64 bytes where a reader had done so before an
+// experiment began. A store anywhere else holds answers back until a new experiment has ended.
+//
+// # Recovery
+//
+// A snapshot reader may change files by system calls until it is healthy, because the tenant has said
+// that its recovery does not show. A background job's first run looks the same, so three tests follow.
+//
+//   - A job runs again. The reader is left idle for twelve seconds if it is the first to have changed
+//     one of those files, and otherwise for as long as its start took.
+//   - Once any reader has changed a file after its start-up, no later one may change it during its own.
+//   - Recovery is a function of the files. The first reader gets a twin, which is a second instance on
+//     the same version. If the two wrote different bytes, readers keep twins until a thousand answers
+//     have been compared, and for good once a twin has contradicted one.
 //
 // # The limits
 //
-// What an app keeps only in a disposable file is like what it keeps only in memory: that
-// readers agree with the primary about it is the tenant's word. So is a job that writes by
-// system calls during a snapshot's start-up, and either rests for over twelve seconds or had
-// nothing to write while the first reader was idle, until a reader has lived to see its second
-// run. The experiment is misled by an app that discards a file at two starts in a row and relies
-// on it at a later one, or that keeps state in the three bytes that a truncation may leave.
+// What a snapshot wrote before it was healthy falls under the tenant's word if it passes those tests.
+// So does what an app keeps only in a disposable file, like what it keeps only in memory. The
+// experiment is misled by an app that discards a file at two starts in a row and relies on it at a later
+// one, or that keeps state in the three bytes that a truncation may leave. In a page that is excused,
+// a word that is changed and changed back between two checks goes unseen.
 //
-// A [Watch] has a goroutine while an experiment runs.
+// A [Watch] has a goroutine while an experiment runs, and one for a twin.
 package tamper
 
 import (
@@ -65,7 +75,7 @@ func (e Error) Error() string { return "it " + e.String() }
 var ErrUndecided = errors.New("it is not yet known whether a file that the reader stored to is disposable")
 
 const (
-	// observation is how long the first snapshot that changed files while starting is left idle.
+	// observation is how long the first snapshot that changed a file while starting is left idle.
 	// Reads go elsewhere meanwhile. It covers the commonest periods of background jobs.
 	observation     = 12 * time.Second
 	observationPoll = 100 * time.Millisecond
@@ -90,20 +100,24 @@ type Watch struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	started    atomic.Bool
+	// twin, if there is one, is set before [Watch.Started] returns.
+	twin *twin
 
 	mu sync.Mutex
-	// experiments has a channel for each path that has been put to the test, closed when the result is in.
-	experiments map[string]<-chan struct{}
+	// experiment is closed when the one that is running has ended. It is nil if none is.
+	experiment <-chan struct{}
+	// refuted has the paths that an experiment did not find disposable.
+	refuted map[string]bool
 }
 
 // NewWatch returns a Watch that must be closed.
 func NewWatch(cfg Config) *Watch {
-	w := &Watch{cfg: cfg, experiments: map[string]<-chan struct{}{}}
+	w := &Watch{cfg: cfg, refuted: map[string]bool{}}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w
 }
 
-// Close ends any experiment, and learns from what the app has changed since its last answer.
+// Close ends any experiment or twin, and learns from what the app has changed since its last answer.
 func (w *Watch) Close() {
 	w.mu.Lock()
 	w.cancel()
@@ -134,7 +148,7 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 	if len(recovery) == 0 {
 		return check()
 	}
-	if !w.cfg.Findings.observed.Load() {
+	if !w.cfg.Findings.areObserved(recovery) {
 		took = max(took, observation)
 	}
 	for end, over := time.Now().Add(took), false; err == nil && !over; err = check() {
@@ -144,8 +158,7 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 		over = !time.Now().Before(end)
 	}
 	if err == nil {
-		w.cfg.Findings.observed.Store(true)
-		return nil
+		return w.startTwinIfNeeded(ctx, recovery)
 	}
 	if _, changed := errors.AsType[Error](err); changed { // with no read to cause it, so the app has a job
 		w.cfg.Findings.noteRecurring(recovery)
@@ -162,29 +175,55 @@ func (w *Watch) Check(ctx context.Context, lastRead *exchange.Request, maxWait t
 		return err
 	}
 	w.cfg.Findings.noteRecurring(changes)
-	for _, c := range changes {
-		if c.Verb != "" || c.Renamed || !w.cfg.Live && !c.Created && !c.Discarded && !w.declared(c.Path) {
-			return Error{c}
-		}
+	if i := slices.IndexFunc(changes, w.inexcusable); i >= 0 {
+		return Error{changes[i]}
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	for _, c := range changes {
-		if !w.disposable(c.Path) {
-			if !notify.Await(ctx, w.experimentOn(c.Path, lastRead)) {
+		for !w.excuse(c) {
+			if w.isRefuted(c.Path) {
+				return Error{c}
+			} else if !notify.Await(ctx, w.experimentOn(c.Path, changes, lastRead)) {
 				return ErrUndecided
 			}
 		}
-		if !w.disposable(c.Path) {
-			return Error{c}
-		}
-		w.cfg.Mount.Excuse(c.Path)
 	}
 	return nil
 }
 
-func (w *Watch) disposable(file string) bool {
-	return w.cfg.Findings.isDisposable(file) || w.declared(file)
+// inexcusable reports whether a change counts even if its file is disposable.
+func (w *Watch) inexcusable(c capture.Tampering) bool {
+	switch {
+	case c.Verb != "" || c.Renamed:
+		return true
+	case w.declared(c.Path):
+		return false
+	case w.cfg.Live:
+		tried, _ := w.cfg.Findings.isDisposable(c.Path)
+		return tried.With(c.Stores).Invented
+	}
+	return !c.Created && !c.Discarded
+}
+
+// excuse has the mount accept the stores into a file, if enough is known of it, and reports whether it was.
+func (w *Watch) excuse(c capture.Tampering) bool {
+	tried, disposable := w.cfg.Findings.isDisposable(c.Path)
+	switch {
+	case w.declared(c.Path), disposable && !w.cfg.Live:
+		w.cfg.Mount.Excuse(c.Path)
+	case disposable && tried.Covers(c.Stores):
+		w.cfg.Mount.ExcuseCopies(c.Path, tried)
+	default:
+		return false
+	}
+	return true
+}
+
+func (w *Watch) isRefuted(file string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.refuted[file]
 }
 
 func (w *Watch) declared(file string) bool {
