@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // excuse reports whether a fresh process answers a read differently for a reason that rules out
@@ -46,17 +47,32 @@ func (t *trial) treatedAsStranger(read Sample, s sighting) bool {
 	return s.drift.differ(stranger, s.primary) != nil && s.drift.differ(stranger, s.fresh) == nil
 }
 
-// tryRestart looks for what every start saves and the reads then show, such as a count of starts. Two
-// processes on the same files agree about that, and one that follows another does not.
+// A start is what one fresh process changed as it started, and how it then answered the reads, twice over.
+type start struct {
+	changes        []capture.Tampering
+	answers, again []*answer
+}
+
+func (t *trial) recordStart(next *successor) (s start, err error) {
+	s.changes, err = next.mount.Tamperings()
+	s.answers, s.again = t.readAll(next.App), t.readAll(next.App)
+	return s, err
+}
+
+// tryRestart looks for what every start saves and the reads then show. Two processes on the same files agree
+// about a count of starts, and one that follows another does not. About what a job makes up, no two agree.
 func (t *trial) tryRestart(ctx context.Context) error {
 	now, err := t.cut(ctx, true)
 	if err != nil {
 		return err
 	}
 	defer now.Close()
-	var first, following []*answer
+	var first, second start
+	var following []*answer
 	if err := t.withSuccessor(ctx, now, afterAnswer, func(next *successor) (err error) {
-		first = t.readAll(next.App)
+		if first, err = t.recordStart(next); err != nil {
+			return err
+		}
 		if err = t.restart(ctx, next, afterAnswer); err == nil {
 			following = t.readAll(next.App)
 		}
@@ -64,16 +80,27 @@ func (t *trial) tryRestart(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	second, err := t.readFresh(ctx, now, afterAnswer)
-	for i := range second {
+	if err := t.withSuccessor(ctx, now, afterAnswer, func(next *successor) (err error) {
+		second, err = t.recordStart(next)
+		return err
+	}); err != nil {
+		return err
+	}
+	change, unrepeated := capture.FirstUnrepeated(first.changes, second.changes)
+	for i, read := range t.reads {
 		var n noise
-		n.learn(first[i], second[i])
-		if d := n.differ(first[i], following[i]); d != nil {
-			t.find(SnapshotReaders, Warned, d.describe(t.reads[i], "one start", "the next")+". A reader counts as a start, so it would "+
+		n.learn(first.answers[i], first.again[i])
+		if d := n.differ(first.answers[i], second.answers[i]); d != nil && unrepeated {
+			t.find(SnapshotReaders, Failed, fmt.Sprintf("%s on the same files. As it started, one %s, and the other did not do the same. "+
+				"A reader would show what only it has saved.", d.describe(read, "one instance", "another"), change))
+		}
+		n.learn(first.answers[i], second.answers[i])
+		if d := n.differ(first.answers[i], following[i]); d != nil {
+			t.find(SnapshotReaders, Warned, d.describe(read, "one start", "the next")+". A reader counts as a start, so it would "+
 				"show a value that the primary does not have. Ask for readers only if no client relies on it.")
 		}
 	}
-	return err
+	return nil
 }
 
 // concludeSnapshots also passes what it finds on to live readers, which must meet the same conditions.

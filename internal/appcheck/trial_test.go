@@ -143,6 +143,23 @@ func TestABackgroundWriterThroughMmapRulesOutReaders(t *testing.T) {
 	}
 }
 
+func TestAJobThatRunsAtStartUpOrAfterSetUpRulesOutReaders(t *testing.T) {
+	t.Parallel()
+	booking := []appcheck.Sample{{Request: "POST /stalls/1/bookings", Body: `{"customer": "Ada"}`}, {Request: "GET /stalls/1"}, {Request: "GET /tick"}}
+	for ticker, needsSetUp := range map[string]bool{"written 1h": false, "written 3s": true, "mapped 20ms": true} {
+		t.Run(ticker, func(t *testing.T) {
+			samples, env := booking, []string{apps.EnvTicker + "=" + ticker, apps.EnvTickAtStart + "=1"}
+			if needsSetUp {
+				samples, env = append([]appcheck.Sample{{Request: "POST /setup"}}, samples...), append(env, apps.EnvTickWhenSetUp+"=1")
+			}
+			report := testkit.Must(try(t, images.Hostile, "mmap", "/healthz", samples, env...))
+			if f := report.Finding(snapshot); f.Outcome != appcheck.Failed || report.Readers != spec.ReadersNone {
+				t.Errorf("it recommends `readers: %s`, and says of snapshots: %s: %s", report.Readers, f.Outcome, f.Detail)
+			}
+		})
+	}
+}
+
 func TestStoresAreToldApart(t *testing.T) {
 	t.Parallel()
 	samples := testkit.Must(appcheck.ParseSamples(testkit.Must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
