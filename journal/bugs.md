@@ -577,3 +577,10 @@ See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNo
 - **What.** It was paused when it was removed, and the only member that had to tell it restarted.
 - **Found by** seed 491734126759 of the simulation.
 - **Test:** `TestARemovedMemberThatWasNeverToldFindsOut`.
+
+## tamper: a job's first run passed for recovery, and an excuse outlived its evidence
+
+- **What.** A snapshot showed what a job had written at start-up, if the job then rested or had been idle at first. A live reader showed its own
+  stores into a file that had been disposable only at earlier versions. [tampering.md](tampering.md) has the rules that replaced these.
+- **Found by** two independent attacks.
+- **Tests:** `TestAJobThatBeginsAfterSetUpNeverShows`, `TestAJobThatRunsAtStartUpIsNotTakenForRecovery`, `TestAStoreIntoANewPlaceWaitsForANewExperiment`.

@@ -4,20 +4,13 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Promises and availability
 
-- **A snapshot reader can show a background job's first run,** if that writes by system calls during start-up and the job then rests for over 12 s
-  ([tampering.md](tampering.md#start-up)). Next: a spec key that forbids all recovery, which `check` would recommend for apps that need none.
-- **It can do so for a job of any period, if the job had nothing to write while the first reader was observed.** The 12 s are spent once for each release
-  at each copy, and later readers are watched only for as long as they took to start. To see it, take an app that writes a pid file at start-up, and has a job
-  that runs at start-up and every 3 s but appends a random token only after some write has enabled it. Let one reader answer, enable the job, and alternate writes with
-  session reads. Of 84 answers, 84 showed a token that the primary never saved, and no reader lived long enough to be caught. Observing each file anew would
-  catch this app, but not one whose recovery and job share a database. The same spec key would close both.
-
-- **A file that is disposable only at first stays excused for the whole release.** Take an app whose first process formats its mapped store at every start until a write has
-  set the service up, and which stores a header into it at every start. Let a live reader answer one read, set the service up, and let a job store every 20 ms. Then 50 of 50 answers showed
-  values that the primary never saved, though the primary's survived `kill -9`. Snapshot readers were caught, because each must discard the file itself.
-  No small rule closes this. A live reader never discards SQLite's `-shm` itself, so asking that of it would end live readers for SQLite in WAL mode. An experiment for each reader
-  would not help, because the same reader lives through the set-up, and repeating it on a timer would only shorten the time of wrong answers.
-  To try: excuse a live reader's stores only into files that the spec declares, and have `check` recommend the declaration. Every live service with a `-shm` would then need it.
+- **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
+  runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
+  at every start, or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
+- **A mapped file that is disposable only at first can still mislead a reader,** and the tenant's word does not cover that. No test app does what it takes. A live reader must store, once the file is kept,
+  nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
+  A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
+  ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
 
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
@@ -57,6 +50,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - An experiment's container is not counted in placement, nor does anything limit how many experiments a reader causes in a row.
   Accepting its disposable files takes time that is quadratic in their number.
+- The container of an experiment or a twin is not counted in placement.
+  Accepting its disposable files takes time that is quadratic in their number. `placement pin` is not charged against the catalog's allowance.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
 

@@ -36,12 +36,31 @@ threads can see it, before it reaches the server.
 | **Files that it truncates unread at two starts in a row**, told apart by inode, and that it has not renamed or linked | Chosen. A reader that has renamed any directory gets no excuse at all, which is simpler than following paths. |
 
 The experiment runs when a store is first seen, beside the reader, which keeps its answers back meanwhile. It costs two
-starts, or three if the file is not there yet or proves not to be disposable, once for each release at each copy. Running it beforehand would cost every app those starts, and would miss an
+starts, or three if the file is not there yet or proves not to be disposable, once for each release at each copy, and again for each new place that a live reader stores to. Running it beforehand would cost every app those starts, and would miss an
 app that opens its store only when a read comes.
 
 **The price.** LMDB resets its lock file by stores, which look like any others. We found no sound way to tell that file from
 data, so the tenant names it (`disposable`). An app that opens SQLite in WAL mode anew for each request makes and removes
 `-wal` and `-shm` in every read, and now gets no use from readers. Its new files cannot be told from records.
+
+## An excuse that goes stale
+
+The fourth attack had an app format its mapped store at every start until a write set the service up. One live reader lived through the set-up, with the file excused,
+and then 50 of 50 answers showed its own job's values. An experiment speaks only for the version at which it ran.
+
+| Option | |
+|---|---|
+| Repeat the experiment on a timer, or for each reader | Only shortens the time of wrong answers. |
+| Excuse only files that the spec declares | Sound, but every live service with a `-shm` would lose its readers until its spec changed. |
+| Refuse live readers all write locks, so that SQLite stores nothing | SQLite then retries for 10 s and fails whenever no read mark is usable, and we would not see the refusal. Not built. |
+| Condemn stores made while no read is running | Under load one always is, and an app that polls its database sets read marks then. Not built. |
+| Bind the excuse to the places stored to before the experiment | Chosen, with the next. Alone it misses a job that also ran before the set-up. Lines of 64 bytes hold all of SQLite's read marks, so they need one experiment and not four. |
+| Excuse only words that are copied from the same page | Chosen. A read mark is a copy of a word in the header. Alone it misses a job that sets words to zero. |
+
+A live reader's disposable file is therefore flushed after each answer like any other, and compared when it was dirty. For SQLite that is once for each advance, which used to flush the same page itself.
+At first this raised the p99 of reads from 4 to 16 ms, in `BenchmarkReads/live/fresh=100` of the reader's package on four shared cores. The node waits in `fsync` for its own FUSE server, and
+when that thread has just left Go's network poller, no other polls for 10 ms. Yielding before the first flush after an advance brought the p99 back to between 4 and 6 ms, against 3 to 6 before.
+The share of reads served is the same, and the CPU of the whole benchmark about 4% higher, in two runs of each.
 
 ## Start-up
 
@@ -52,10 +71,22 @@ calls is followed by a watch of the same length.
 That was not enough. We had thought of tickers, which wait before their first run. An independent attack used the commoner
 `for { work(); sleep() }`, and every one of 4,370 answers showed the reader's own first run, even after 56 readers had been caught at their second.
 Now the first reader that wrote while starting is observed for 12 s, and files that any reader has changed after its start-up lose the allowance for
-that release. The price is that an app which writes one file both at start-up and later, as PostgreSQL does, gets no use from readers. What remains is a job that
-writes at the start and then rests for over 12 s. It cannot be told from recovery that shows, and only comparing answers, as `driftwell check` does, finds it.
-A third attack showed that a job of any period passes too, if it had nothing to write while that first reader was observed ([open.md](open.md)).
+that release. The price is that an app which writes one file both at start-up and later, as PostgreSQL does, gets no use from readers.
+
+Two kinds of job still passed. One had nothing to write while the first reader was observed, so the 12 s now belong to each file that is first seen written at start-up, or to the
+directory in which files are made or removed. The other rests for longer than any observation.
+
+| Option | |
+|---|---|
+| Forbid all recovery | Ends readers for every app with a pid file or a journal to replay. |
+| Refuse a start-up whose bytes differ between two starts | Ends them for an app that saves the time of its start, or salts a new journal. |
+| Refuse an answer that differs between two instances | Ends them for an app that has a pid file and names its instance in its answers. |
+| Ask a second instance only if its start-up wrote other bytes | Chosen. It costs one more start for each observation, and for such apps a second container until 1,000 answers have been compared. |
+
+`driftwell check` makes the same comparison. It used to take whatever differed between two starts for noise.
+What is left is in [open.md](open.md#promises-and-availability).
 
 ## Can the tests fail?
 
 `TestAReaderNeverShowsItsOwnBackgroundWrites` runs seven kinds of background writer, at two speeds, under both kinds of reader.
+`TestAJobThatBeginsAfterSetUpNeverShows`, and the hourly jobs of `TestAJobThatRunsAtStartUpIsNotTakenForRecovery`, showed a reader's own tick before these rules.
