@@ -57,7 +57,9 @@ func TestReadersAdvanceUnderOverlappingSlowWrites(t *testing.T) {
 		s := deployEverywhere(c, rig.Hostile("mmap").With(rig.Spec{"consistency": "session", "readers": spec["readers"]}))
 		awaitLocalRead(s, node, bookOnce(s, node, "first"), 1)
 		booked := bookSlowly(t, s, 30, "call-out")
-		for range 5 {
+		// A reader that only falls behind slowly, or stops after a while, takes this long to show.
+		const lasting = 90 * time.Second
+		for began, catchUps := time.Now(), 0; catchUps < 5 || time.Since(began) < lasting; catchUps++ {
 			want := int(booked.Load()) + 100
 			c.Eventually("a new visitor to see later bookings", func() error {
 				if answer := s.Expect("200", node, readStall, ""); !servedAt(answer, node) || bookingsIn(c, answer) < want {
