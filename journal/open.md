@@ -140,7 +140,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
 - The examples DokuWiki, PocketBase and Webdis ask for `readers: snapshot`, and `driftwell check` has not been run on them since it began to judge that.
-- The cut-off site's test no longer sends a write while the cut is still being detected, when 504 is a right answer.
 - The CPU weights of a primary and its readers were never timed by themselves, and the fitting of threads not alternately at 8 GB in its final form. Delete them unless they win there.
 - Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.

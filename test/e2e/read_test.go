@@ -166,12 +166,17 @@ func TestACutOffSiteServesWhatEachLevelAllows(t *testing.T) {
 				at(s, consistency.BoundedStaleness).Expect("200", cut, readStall, "")
 			}
 			c.Must(c.Isolate(t.Context(), cut, false))
+			// These two writes are sent while the site may not know yet that it is cut off. Each has a stall of its own.
+			early := map[int]func() rig.Answer{}
+			sendEarly := func(stall int) { early[stall] = sendAhead(s, cut, fmt.Sprintf("POST /stalls/%d/bookings", stall), old) }
+			sendEarly(2 + 2*round)
 			fresh := bookOnce(s, "newyork-1", "without "+cut)
 			boundPassed := time.After(staleness)
 
 			// A live reader may take a moment to move on, and a snapshot to be replaced.
 			awaitLocalRead(at(s, consistency.Session), cut, old, known)
 			<-boundPassed
+			sendEarly(3 + 2*round)
 			refused := map[string]func() rig.Answer{
 				"linearizable":      sendAhead(at(s, consistency.Linearizable), cut, readStall, old),
 				"bounded-staleness": sendAhead(at(s, consistency.BoundedStaleness), cut, readStall, old),
@@ -179,7 +184,7 @@ func TestACutOffSiteServesWhatEachLevelAllows(t *testing.T) {
 			for _, level := range tokenLevels {
 				refused[string(level)] = sendAhead(at(s, level), cut, readStall, fresh)
 			}
-			// A write that is sent to a node which still seems to be up may rightly end as outcome-unknown.
+			// From then on no attempt can leave the node, so a write must be refused.
 			c.Eventually(cut+" to have lost all its peers", func() error {
 				if up := c.Metrics(cut).Sum("driftwell_peer_up"); up > 0 {
 					return fmt.Errorf("%v seem to be up", up)
@@ -206,13 +211,35 @@ func TestACutOffSiteServesWhatEachLevelAllows(t *testing.T) {
 					t.Errorf("%s at %s: got %s, want a refusal: %s", what, cut, answer.Outcome(), answer.Body)
 				}
 			}
+			mayHave := map[int]int{}
+			for stall, await := range early {
+				mayHave[stall] = bookingsAllowedBy(t, await())
+			}
 
 			c.Must(c.Heal(t.Context()))
 			awaitLocalRead(at(s, consistency.Session), cut, fresh, known+1)
 			awaitLocalRead(at(s, consistency.BoundedStaleness), cut, "", known+1)
 			s.AwaitRedundant()
+			for stall, most := range mayHave {
+				answer := at(s, consistency.Linearizable).Expect("200", "newyork-1", fmt.Sprint("GET /stalls/", stall), "")
+				if bookingsIn(c, answer) > most {
+					t.Errorf("a write at %s has left %s, and its answer allows %d bookings", cut, answer.Body, most)
+				}
+			}
 		}
 	})
+}
+
+// bookingsAllowedBy judges the answer to a booking that could not be saved, and returns how often it may yet take effect.
+func bookingsAllowedBy(t *testing.T, answer rig.Answer) int {
+	t.Helper()
+	if answer.Outcome() == "504 outcome-unknown" {
+		return 1
+	}
+	if answer.Status != http.StatusServiceUnavailable || answer.Header.Get("Retry-After") == "" {
+		t.Errorf("a write during the cut got %s, want a refusal or outcome-unknown: %s", answer.Outcome(), answer.Body)
+	}
+	return 0
 }
 
 func TestACutOffSiteServesWithinItsStalenessBound(t *testing.T) {
