@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -119,7 +120,7 @@ func runDay(b *testing.B, level string) {
 	}
 	figures["later score on foot"] = waitFigures(d.report, onFoot, level, d.faults)["score"]
 	d.moveFigures(figures)
-	d.countUnanswered(figures)
+	maps.Copy(figures, countUnanswered(d.record, span{0, d.length}, d.faults))
 	d.printSlowSpells()
 	d.compareWithSimulation(demand, home)
 	d.explainMean(figures)

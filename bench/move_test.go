@@ -1,18 +1,19 @@
 package bench
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -22,6 +23,7 @@ var (
 	moveRate    = flag.Float64("move-rate", 6000, "requests a second in the move benchmark")
 	moveLevel   = flag.String("move-level", "session", "the consistency level in the move benchmark")
 	moveReturns = flag.Int("move-returns", 0, "how many times the move benchmark hands over back and forth after its copy")
+	moveRounds  = flag.Int("move-rounds", 1, "how many times the move benchmark moves the primary and cuts its power")
 	moveAlone   = flag.Bool("move-alone", false, "leave out the site beside the move's target, so that its commits cross the ocean")
 )
 
@@ -78,7 +80,9 @@ func BenchmarkMove(b *testing.B) {
 		m.topology = Reference(1)
 	}
 	service := Deploy(c, Quaystall().With(rig.Spec{"consistency": *moveLevel}), seed, "paris")
-	clients := service.Load(Clients(load.Config{Gateways: stage.gateways(), Demand: crowdInAsia(stage.gateways())}))
+	restore := sync.OnceFunc(CollectRarely())
+	defer restore()
+	clients := service.Load(Clients(load.Config{Gateways: stage.gateways(), Demand: crowdInAsia(stage.gateways()), Mix: dayMix()}))
 	m.began = time.Now().Add(-clients.Elapsed())
 	Hold(b, Length(30*time.Second))
 	calm := span{from: clients.Elapsed()}
@@ -86,36 +90,67 @@ func BenchmarkMove(b *testing.B) {
 	stateBytes := service.AwaitRedundant().StateBytes
 	calm.to = clients.Elapsed()
 
+	rounds := make([]moveRound, *moveRounds)
+	for i := range rounds {
+		if i > 0 {
+			stage.powerOn(rounds[i-1].lost)
+			service.AwaitRedundant()
+		}
+		rounds[i] = m.play(b, service, stage, clients)
+	}
+	restore()
+	for _, e := range m.events {
+		Progressf("%8.3f s  %-12s %s", m.at(e).Seconds(), e.Node, e.Message)
+	}
+	m.table.Notef("generator late, p99", "%v", clients.Check(check.Options{}).Lateness.P99)
+	record := clients.Record()
+	m.waits = check.Waits(record)
+	m.requests = newRequests(m.waits, *moveLevel)
+
+	copied := slices.IndexFunc(m.events, func(e event.Event) bool { return e.Kind == "copied" && string(e.Node) == rounds[0].lost })
+	m.reportCopy(calm, span{calm.to, m.at(m.events[copied])}, stateBytes)
+	for i, round := range rounds {
+		if *clusterConfig != "" { // The last answer stands for the fault, which can only make the failover look longer.
+			round.fault.from = round.fault.longestStop(writesAtPrimary(m.waits)).from
+		}
+		m.table.Notef("round", "%d", i+1)
+		moves := span{round.began, round.fault.from - time.Second}
+		m.reportHandovers(moves)
+		m.table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, moves)), 0)
+		m.reportFault(round.fault, record)
+	}
+}
+
+// moveRound is a move to Tokyo, and the loss of the primary there.
+type moveRound struct {
+	began time.Duration
+	fault span
+	lost  string
+}
+
+func (m *moveRun) play(b *testing.B, service *rig.Service, stage stage, clients *rig.Load) moveRound {
+	c, round := service.Cluster, moveRound{began: clients.Elapsed()}
 	for i := range 1 + 2**moveReturns {
 		site := []string{"tokyo", "paris"}[i%2]
 		Progressf("moving to %s", site)
 		c.Run("move", service.Name, "--primary", site)
 		Hold(b, 8*time.Second)
 	}
-	primary, events := service.Primary(), c.Events(service.Name)
+	round.lost = service.Primary()
+	m.events = event.Merge(math.MaxInt, m.events, m.newEvents(service))
 
-	Progressf("cutting the power of %s", primary)
-	fault := span{from: clients.Elapsed()}
-	stage.powerOff(primary)
-	service.Await("another primary", func(s status.Service) bool { return s.Primary.Node != "" && string(s.Primary.Node) != primary })
+	Progressf("cutting the power of %s", round.lost)
+	round.fault.from = clients.Elapsed()
+	stage.powerOff(round.lost)
+	service.Await("another primary", func(s status.Service) bool { return s.Primary.Node != "" && string(s.Primary.Node) != round.lost })
 	Hold(b, 10*time.Second)
-	fault.to = clients.Elapsed()
-	events = event.Merge(500, slices.DeleteFunc(events, m.before(calm.to)), slices.DeleteFunc(c.Events(service.Name), m.before(fault.from)))
-	for _, e := range events {
-		Progressf("%8.3f s  %-12s %s", m.at(e).Seconds(), e.Node, e.Message)
-	}
-	m.table.Notef("generator late, p99", "%v", clients.Check(check.Options{}).Lateness.P99)
-	record := clients.Record()
-	m.waits = check.Waits(record)
-	if *clusterConfig != "" { // The last answer stands for the fault, which can only make the failover look longer.
-		fault.from = fault.longestStop(writesAtPrimary(m.waits)).from
-	}
+	round.fault.to = clients.Elapsed()
+	m.events = event.Merge(math.MaxInt, m.events, m.newEvents(service))
+	return round
+}
 
-	copied := events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == "copied" && string(e.Node) == primary })]
-	m.reportCopy(calm, span{calm.to, m.at(copied)}, stateBytes)
-	m.reportHandovers(span{m.at(copied), fault.from - time.Second}, events)
-	m.table.AtMost("requests failed or in doubt", "%.0f", float64(failedIn(record, span{calm.to, fault.from - time.Second})), 0)
-	m.reportFault(fault, record)
+func (m moveRun) newEvents(service *rig.Service) []event.Event {
+	return slices.DeleteFunc(service.Cluster.Events(service.Name), func(e event.Event) bool { return m.at(e) < 0 || slices.Contains(m.events, e) })
 }
 
 // moveRun is what the clients of [BenchmarkMove] saw.
@@ -123,14 +158,12 @@ type moveRun struct {
 	table    *Table
 	topology devcluster.Topology
 	began    time.Time
+	events   []event.Event
 	waits    []check.Wait
+	requests requests
 }
 
 func (m moveRun) at(e event.Event) time.Duration { return e.Time.Sub(m.began) }
-
-func (m moveRun) before(at time.Duration) func(event.Event) bool {
-	return func(e event.Event) bool { return m.at(e) < at }
-}
 
 // byContinent yields the waits of the clients on each side of the ocean.
 func (m moveRun) byContinent(yield func(string, []check.Wait) bool) {
@@ -154,39 +187,36 @@ func (m moveRun) reportCopy(calm, copying span, stateBytes int64) {
 	}
 }
 
-func (m moveRun) reportHandovers(all span, events []event.Event) {
-	for _, e := range events {
-		if e.Kind == "handover" && all.holds(m.at(e)) {
-			m.printTimeline(e.Message, m.at(e))
+func (m moveRun) reportHandovers(all span) {
+	var changes span
+	for _, e := range m.events {
+		if at := m.at(e); e.Kind == "handover" && all.holds(at) {
+			m.printTimeline(e.Message, at)
+			m.reportReads("the handover", span{at - oceanRTT, at + 2*time.Second}, "paris", "amsterdam", "london", "tokyo", "seoul")
+			m.table.AtMost("waits normal after the handover", "%.0f ms", millis(span{at, min(at+faultGrace, all.to)}.lastSlowAnswer(m.waits)), 2000)
+			changes = span{cmp.Or(changes.from, at-time.Second), all.to}
 		}
 	}
 	for continent, waits := range m.byContinent {
-		m.table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(all.longestStop(waits).length()), 500)
-		m.table.Notef(continent+" longest write then", "%.0f ms", finiteMillis(all.spread(waits, load.Write).Max))
+		m.table.AtMost(continent+" writes stop at the handover", "%.0f ms", millis(changes.longestStop(waits).length()), 500)
+		m.table.Notef(continent+" longest write then", "%.0f ms", finiteMillis(changes.spread(waits, load.Write).Max))
 	}
+}
+
+// reportReads judges the reads at sites that have a copy on their continent. It leaves out those
+// of clients that have changed site faster than the data which they had seen could follow.
+func (m moveRun) reportReads(event string, during span, sites ...string) {
+	if *moveLevel != "session" {
+		return
+	}
+	reads := m.requests.those(func(r request) bool { return r.possibleRead() && during.holds(r.Due) && slices.Contains(sites, r.Site) })
+	m.table.AtMost("p99 excess of reads through "+event, "%.0f ms", reads.worstP99Millis(), 50)
 }
 
 func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
-	around, unanswered := span{fault.from - time.Second, fault.to}, unansweredIn(record)
-	maps.DeleteFunc(unanswered, func(_ uint32, last load.Attempt) bool { return !around.holds(last.Due) })
-	// Only a write that reached the lost machine may be in doubt. Cutting the power takes a moment.
-	running := span{around.from, fault.from + oceanRTT}
-	unnoticed := span{around.from, fault.from + unnoticedFor}
-	inDoubt, keyless := 0, 0
-	for _, last := range unanswered {
-		if running.holds(last.Due) && last.Code == string(exchange.InDoubt) {
-			inDoubt++
-		} else if unnoticed.holds(last.Due) && last.Kind == load.Write && last.Fate == load.Lost && !last.Traits.Has(load.Keyed) &&
-			record.Header.Gateways[last.Gateway].Site == "tokyo" {
-			keyless++
-		}
-	}
-	m.table.Notef("writes that the power loss left in doubt", "%d, and %d with no key whose gateway it took", inDoubt, keyless)
-	m.table.AtMost("other requests then with no answer", "%.0f", float64(len(unanswered)-inDoubt-keyless), 0)
-	// Those two rows only tell the causes apart. What was due after the fault has no excuse.
-	after := fault.spread(m.waits, load.Write).Unanswered + fault.spread(m.waits, load.Read).Unanswered
-	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(after), 0)
+	m.reportReads("the power loss", span{fault.from, fault.from + 4*time.Second}, "paris", "amsterdam", "london")
+	reportUnanswered(m.table, countUnanswered(record, span{fault.from - time.Second, fault.to}, []mark{{At: fault.from}}))
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 1500)
@@ -270,18 +300,6 @@ func (s span) lastSlowAnswer(waits []check.Wait) (last time.Duration) {
 			last = max(last, w.Due+w.Wait-s.from)
 		}
 	}
-	return last
-}
-
-// unansweredIn returns the last attempt of each ordinary request that never succeeded.
-func unansweredIn(record *load.Record) map[uint32]load.Attempt {
-	last := map[uint32]load.Attempt{}
-	for _, a := range record.Attempts {
-		if known := last[a.Request]; a.Traits.Has(load.Timed) && !known.Succeeded() && (a.Succeeded() || a.Done >= known.Done) {
-			last[a.Request] = a
-		}
-	}
-	maps.DeleteFunc(last, func(_ uint32, a load.Attempt) bool { return a.Succeeded() })
 	return last
 }
 

@@ -21,8 +21,9 @@ var (
 // A stage is the machines on which a day is played.
 type stage interface {
 	gateways() []load.Gateway
-	// powerOff is for good, and cutOff for cutOffFor. Both may take a while to return.
+	// powerOff lasts until powerOn, and cutOff for cutOffFor. All may take a while to return.
 	powerOff(node string)
+	powerOn(node string)
 	cutOff(node string)
 	// struck returns when a fault that was asked for at some time really came.
 	struck(asked time.Duration, waits []check.Wait) time.Duration
@@ -43,10 +44,12 @@ func (m oneMachine) gateways() []load.Gateway { return m.c.Gateways() }
 
 func (m oneMachine) powerOff(node string) {
 	m.c.Must(m.c.PowerOff(m.c.T.Context(), node))
-	// It never returns, and its disk is as large as any.
+	// It seldom returns, and its disk is as large as any.
 	Hold(m.c.T, 2*faultGrace)
 	m.c.Must(m.c.Wipe(m.c.T.Context(), node))
 }
+
+func (m oneMachine) powerOn(node string) { m.c.Must(m.c.Start(m.c.T.Context(), node)) }
 
 func (m oneMachine) cutOff(node string) {
 	m.c.Must(m.c.Isolate(m.c.T.Context(), node, false))
@@ -74,6 +77,8 @@ func (m separateMachines) gateways() (gateways []load.Gateway) {
 }
 
 func (m separateMachines) powerOff(node string) { m.ask("cut the power of " + node) }
+
+func (m separateMachines) powerOn(node string) { m.ask("start " + node + " again") }
 
 func (m separateMachines) cutOff(node string) {
 	m.ask(fmt.Sprintf("cut %s off from the other nodes for %v", node, cutOffFor))

@@ -37,17 +37,61 @@ func whyUnanswered(last load.Attempt, faults []mark) string {
 	return otherwiseLost
 }
 
-// countUnanswered adds the requests that went without an answer to the figures, and lists the first of them.
-func (d *day) countUnanswered(figures map[string]float64) {
-	const shown = 60
-	lost := slices.SortedFunc(maps.Values(unansweredIn(d.record)), func(a, b load.Attempt) int { return cmp.Compare(a.Due, b.Due) })
-	for i, last := range slices.DeleteFunc(lost, func(a load.Attempt) bool { return a.Due >= d.length }) {
-		why := whyUnanswered(last, d.faults)
-		if figures[why]++; i < shown || why == otherwiseLost && figures[why] <= shown {
-			fmt.Printf("unanswered: a %v due at %.3f s, last tried at %s until %.3f s: %s (%s)\n", last.Kind, last.Due.Seconds(),
-				d.record.Header.Gateways[last.Gateway].Site, last.Done.Seconds(), cmp.Or(last.Code, last.Detail), why)
+// unansweredIn returns the last attempt of each ordinary request that never succeeded.
+func unansweredIn(record *load.Record) map[uint32]load.Attempt {
+	last := map[uint32]load.Attempt{}
+	for _, a := range record.Attempts {
+		if known := last[a.Request]; a.Traits.Has(load.Timed) && !known.Succeeded() && (a.Succeeded() || a.Done >= known.Done) {
+			last[a.Request] = a
 		}
 	}
+	maps.DeleteFunc(last, func(_ uint32, a load.Attempt) bool { return a.Succeeded() })
+	return last
+}
+
+// countUnanswered sorts the requests of a span that went without an answer, and prints how they ended.
+func countUnanswered(record *load.Record, due span, faults []mark) map[string]float64 {
+	counts, latest := map[string]float64{}, map[string]int{}
+	var groups [][]load.Attempt
+	for _, last := range slices.SortedFunc(maps.Values(unansweredIn(record)), func(a, b load.Attempt) int { return cmp.Compare(a.Due, b.Due) }) {
+		if !due.holds(last.Due) {
+			continue
+		}
+		why := whyUnanswered(last, faults)
+		counts[why]++
+		alike := why + describeEnding(record, last)
+		i, seen := latest[alike]
+		if !seen || last.Due-groups[i][len(groups[i])-1].Due > faultGrace {
+			i, latest[alike], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[i] = append(groups[i], last)
+	}
+	for _, group := range groups {
+		first, last := group[0], group[len(group)-1]
+		fmt.Printf("%d %s, due from %.3f to %.3f s: %s, the first after %v (%s)\n", len(group), whyUnanswered(first, faults),
+			first.Due.Seconds(), last.Due.Seconds(), describeEnding(record, first), (first.Done - first.Due).Round(time.Millisecond), first.Detail)
+	}
+	return counts
+}
+
+func reportUnanswered(table *Table, counts map[string]float64) {
+	table.Notef(toldInDoubt, "%.0f, and %.0f %s", counts[toldInDoubt], counts[lostUnkeyed], lostUnkeyed)
+	table.AtMost(otherwiseLost, "%.0f", counts[otherwiseLost], 0)
+}
+
+func describeEnding(record *load.Record, a load.Attempt) string {
+	kind, ending := a.Kind.String(), fmt.Sprintf("status %d %s", a.Status, a.Code)
+	if a.Kind == load.Write && !a.Traits.Has(load.Keyed) {
+		kind = "write without a key"
+	}
+	switch a.Fate {
+	case load.NotSent:
+		ending = "not sent"
+	case load.Lost:
+		ending = "no whole answer"
+	case load.Answered:
+	}
+	return fmt.Sprintf("%s at %s, %s", kind, record.Header.Gateways[a.Gateway].URL, ending)
 }
 
 func TestOnlyAWriteAtAFaultIsExcused(t *testing.T) {
