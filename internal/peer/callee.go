@@ -63,20 +63,20 @@ func (c *callee) start(ctx context.Context, f callFrame) {
 	handle := c.server.callHandlers[f.method]
 	c.server.mu.RUnlock()
 	if handle == nil {
-		c.send(f, kindUnhandled, []byte("nothing there handles "+f.method))
+		c.send(context.Background(), f, kindUnhandled, []byte("nothing there handles "+f.method))
 		return
 	}
 	ctx, ok := c.admit(ctx, f.number)
 	if !ok {
-		c.send(f, kindUnhandled, []byte("too many calls are in progress"))
+		c.send(context.Background(), f, kindUnhandled, []byte("too many calls are in progress"))
 		return
 	}
 	c.dispatch(func() {
 		defer c.finish(f.number)
 		if reply, err := c.run(ctx, handle, f); err != nil {
-			c.send(f, kindFailed, []byte(err.Error()))
+			c.send(ctx, f, kindFailed, []byte(err.Error()))
 		} else {
-			c.send(f, kindReply, reply)
+			c.send(ctx, f, kindReply, reply)
 		}
 	})
 }
@@ -155,7 +155,9 @@ func (c *callee) finish(number uint64) {
 	delete(c.running, number)
 }
 
-func (c *callee) send(request callFrame, kind callKind, data []byte) {
+// send drops a reply whose call is cancelled while it waits for room. Otherwise a link that had
+// once fallen behind its callers' patience would carry nothing but replies that nobody waits for.
+func (c *callee) send(ctx context.Context, request callFrame, kind callKind, data []byte) {
 	// The backlog goes when the connection does, and a failure ends that at both ends.
-	_ = callFrame{kind: kind, number: request.number, data: data}.sendTo(context.Background(), &c.writer, c.server, request)
+	_ = callFrame{kind: kind, number: request.number, data: data}.sendTo(ctx, &c.writer, c.server, request)
 }

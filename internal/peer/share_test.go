@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -39,6 +42,39 @@ func TestACallPassesAnotherServicesBacklog(t *testing.T) {
 		}
 		if place < 0 || place > 3 {
 			t.Errorf("it came as frame %d", place)
+		}
+	})
+}
+
+func TestABackloggedLinkCarriesNoRepliesToCancelledCalls(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s := &server{callHandlers: map[string]callHandler{
+			"fetch": func(context.Context, id.Node, []byte) ([]byte, error) { return make([]byte, maxPendingBytes), nil },
+		}}
+		link, conn := net.Pipe()
+		defer func() {
+			testkit.Check(t, link.Close())
+			<-time.After(2 * workerPatience)
+		}()
+		go s.answerCalls("a", conn)
+		send := func(kind callKind, number uint64) {
+			_, err := link.Write(appendFrame(nil, callFrame{kind: kind, number: number, method: "fetch"}.appendHead(nil), nil))
+			testkit.Check(t, err)
+			synctest.Wait()
+		}
+		const abandoned = 20
+		for number := range uint64(abandoned) {
+			send(kindRequest, number)
+			send(kindCancel, number)
+		}
+		send(kindRequest, abandoned)
+
+		replies, before := bufio.NewReader(link), 0
+		for testkit.Must(receiveCallFrame(replies)).number != abandoned {
+			before++
+		}
+		if before > 2 { // which were being written, or next to be
+			t.Errorf("%d replies that nobody wanted came first", before)
 		}
 	})
 }
