@@ -21,6 +21,8 @@ const windowSpan = time.Second
 // through owed have, and the rest of them are waiting for the window to open.
 type flow struct {
 	sent, owed id.Index
+	// presumed is set from an election until the follower first takes or rejects an append.
+	presumed bool
 	// takenBytes is the size of the acknowledged entries, each fading with its age at takenAt.
 	takenBytes float64
 	takenAt    time.Duration
@@ -71,8 +73,23 @@ func (g *Group) probeFlow(to contact, f *follower) {
 	}
 }
 
+// sendPresumed sends a new leader's entries to a follower that has yet to answer the first, as if it had
+// taken that. Raft would wait, which keeps a distant copy a round trip behind the answers that its clients get.
+// Once the follower does answer, Raft sends these again, so there is at most one burst of them.
+func (g *Group) sendPresumed(m *Member, f *follower) {
+	f.presumed = f.presumed && f.match == 0
+	for first, last := g.lead.first, g.log.Last(); f.presumed && first <= f.sent && f.sent < last && g.live(m); {
+		prev := g.position(f.sent)
+		entries, err := g.log.Entries(f.sent+1, last+1, maxAppendBytes)
+		if f.presumed = err == nil && prev.Index != 0 && g.bytesBetween(first, last) <= g.options.BurstBytes; f.presumed {
+			g.post(m.contact(), f, &appendEntries{prev: prev, commit: g.commit, entries: entries})
+		}
+	}
+}
+
 // advanceFlow sends what was held back, as far as the window has opened.
 func (g *Group) advanceFlow(m *Member, f *follower) {
+	g.sendPresumed(m, f)
 	for f.replicating && f.sent < f.owed && g.live(m) && g.windowOpen(f) {
 		prev := g.position(f.sent)
 		entries, err := g.log.Entries(f.sent+1, f.owed+1, maxAppendBytes)

@@ -57,6 +57,9 @@ func (g *Group) beginLeadership() {
 	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
 	g.follow(contact{g.self, g.options.Self})
 	g.trackFollowers(g.configuration)
+	for _, m := range g.configuration.Members {
+		g.lead.followers[m.ID].presumed = true
+	}
 	g.event("elected", "%s leads in term %d", g.options.Self, g.term)
 }
 
@@ -161,6 +164,13 @@ func (g *Group) onAck(a *ack) {
 	if a.voter || !g.configuration.isVoter(g.sender.id) {
 		g.stepFrom(pb.MsgAppResp, Position{Index: g.countableIndex(g.sender.id, a.index)}, &pb.Message{})
 	}
+}
+
+func (g *Group) onReject(r *reject) {
+	if g.lead != nil && g.lead.followers[g.sender.id] != nil {
+		g.lead.followers[g.sender.id].presumed = false
+	}
+	g.stepFrom(pb.MsgAppResp, Position{r.index, r.hint.Term}, &pb.Message{Reject: new(true), RejectHint: new(uint64(r.hint.Index))})
 }
 
 // countableIndex returns how much of an acknowledgement may count towards a commit.

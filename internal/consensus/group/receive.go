@@ -115,7 +115,7 @@ func (g *Group) dispatch(m *message) {
 	case *ack:
 		g.onAck(b)
 	case *reject:
-		g.stepFrom(pb.MsgAppResp, Position{b.index, b.hint.Term}, &pb.Message{Reject: new(true), RejectHint: new(uint64(b.hint.Index))})
+		g.onReject(b)
 	case *commitNotice:
 		g.learnCommit(b.commit)
 	case *ping:
