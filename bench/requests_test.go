@@ -60,8 +60,9 @@ func (all requests) excesses() []time.Duration {
 // worstP99Millis is the p99 excess on the continent where that is highest.
 func (all requests) worstP99Millis() (worst float64) {
 	for continent := range Continents {
-		there := all.those(func(r request) bool { return ContinentOf(r.Site) == continent })
-		worst = max(worst, quantileMillis(there.excesses(), 0.99))
+		if there := all.those(func(r request) bool { return ContinentOf(r.Site) == continent }); len(there) > 0 {
+			worst = max(worst, quantileMillis(there.excesses(), 0.99))
+		}
 	}
 	return worst
 }
