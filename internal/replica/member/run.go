@@ -40,6 +40,8 @@ type run struct {
 	// observer reads the group's status after each change. observing keeps those readings in order.
 	observer  *notify.Worker
 	observing sync.Mutex
+	// lastLeader is the leader at the last reading, or empty if there was none.
+	lastLeader id.Node
 
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
@@ -129,6 +131,10 @@ func (r *run) observe() {
 	r.observing.Lock()
 	defer r.observing.Unlock()
 	group, err := r.driver.Status(), r.driver.Err()
+	if s := r.view.Load().store; s != nil && r.lastLeader != "" && group.Leader != r.lastLeader {
+		s.Reader.ExpectNewPrimary()
+	}
+	r.lastLeader = group.Leader
 	r.step(func() {
 		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
 		if len(s.nodes) == 0 {

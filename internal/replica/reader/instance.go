@@ -32,6 +32,7 @@ type instance struct {
 	launcher app.Launcher
 	live     bool
 	born     time.Time
+	needed   chan struct{} // of a spare, and closed when its app is to run
 	ctx      context.Context
 	stop     context.CancelFunc
 	mount    *capture.Mount
@@ -65,28 +66,42 @@ func (in *instance) begin(now time.Time) *read {
 	return rd
 }
 
-// start launches a container at the newest point.
+// start runs an app at the newest point, in the spare container if there is one.
 func (r *Reader) start(now time.Time) {
+	in := r.spare
+	if in != nil && r.kind(now) == spec.ReadersLive {
+		r.spare, in.born, in.at, in.moved = nil, now, r.newest, now
+		close(in.needed)
+	} else if in = r.create(now, nil); in == nil {
+		return
+	}
+	r.starting, r.demand, r.schedule.tried = in, demand{}, true
+	r.stats.Starts++
+}
+
+// create begins to make an instance at the newest point, or returns nil. If needed is
+// not nil, the instance is a spare, and runs no app until that is closed.
+func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 	view, err := r.cfg.Volume.ViewAt(r.newest.version)
 	if err != nil { // the volume is closed or has failed, which its owner deals with
 		r.schedule.failed(now, 0)
-		return
+		return nil
 	}
 	in := &instance{
-		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now,
+		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, needed: needed,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
 	in.ctx, in.stop = context.WithCancel(r.ctx)
-	r.starting, r.demand = in, demand{}
 	r.alive++
-	r.stats.Starts++
-	dir := filepath.Join(r.cfg.Dir, strconv.FormatUint(r.stats.Starts, 10))
+	r.created++
+	dir := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created))
 	held, findings := r.newest.held, r.findings
 	r.goroutines.Go(func() {
 		err := r.runMount(in, dir, view, held, findings)
 		view.Close()
 		r.ended(in, err)
 	})
+	return in
 }
 
 // runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
@@ -103,15 +118,12 @@ func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []lo
 		Mount: in.mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Findings: findings,
 	})
 	defer in.watch.Close()
-	if err := in.mount.HoldLocks(held); err != nil {
-		return err
-	}
 	return r.runApp(in, dir, held)
 }
 
 // runApp runs an instance's container until it is stopped or ends.
 func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error) {
-	if in.app, err = in.launcher.Start(dir); err != nil {
+	if in.app, err = in.launcher.Create(dir); err != nil {
 		return err
 	}
 	defer func() {
@@ -119,6 +131,17 @@ func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error)
 			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
 		}
 	}()
+	if in.needed != nil {
+		if held, err = r.awaitNeed(in); err != nil {
+			return err
+		}
+	}
+	if err := in.mount.HoldLocks(held); err != nil {
+		return err
+	}
+	if err := in.app.Run(); err != nil {
+		return err
+	}
 	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
 	took, err := awaitReady(in)
 	if stopReleasing(); err != nil {
@@ -194,6 +217,7 @@ func (r *Reader) install(in *instance, took time.Duration) {
 		r.retire(old)
 	}
 	r.current, r.starting = in, nil
+	r.settled.Broadcast()
 	r.gate.update(r.gate.controller.ExpectBacklog)
 	r.admitWaiters(now)
 	r.wakeSupervisor()
@@ -204,7 +228,7 @@ func (r *Reader) retireLive() { r.retireIf(func(in *instance) bool { return in.l
 func (r *Reader) retireAll()  { r.retireIf(func(*instance) bool { return true }) }
 
 func (r *Reader) retireIf(chosen func(*instance) bool) {
-	for _, in := range []*instance{r.current, r.starting} {
+	for _, in := range []*instance{r.current, r.starting, r.spare} {
 		if in != nil && chosen(in) {
 			r.retire(in)
 		}
@@ -218,6 +242,10 @@ func (r *Reader) retire(in *instance) {
 	}
 	if r.starting == in {
 		r.starting = nil
+		r.settled.Broadcast()
+	}
+	if r.spare == in {
+		r.spare = nil
 	}
 	in.retired = true
 	if len(in.reads) == 0 {
@@ -268,7 +296,7 @@ func (r *Reader) ended(in *instance, startErr error) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if startErr != nil {
+	if startErr != nil && in != r.spare && !errors.Is(startErr, errSpareUnfit) { // the next start will meet any real fault
 		r.retireFaulty(now, in, startErr)
 	}
 	r.retire(in)

@@ -107,6 +107,7 @@ type Reader struct {
 	goroutines sync.WaitGroup
 	wake       chan struct{}
 	gate       *gate
+	settled    notify.Signal // when a start has ended
 
 	mu        sync.Mutex
 	committed id.Version
@@ -116,7 +117,9 @@ type Reader struct {
 	findings  *tamper.Findings
 
 	current, starting *instance // either may be nil
-	alive             int       // those two, and the ones that are finishing their reads
+	spare             *instance // see [Reader.ExpectNewPrimary]; mostly nil
+	alive             int       // those three, and the ones that are finishing their reads
+	created           int
 	waiters           []*waiter
 	lastRead          time.Time
 	demand            demand

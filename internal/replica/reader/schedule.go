@@ -54,6 +54,7 @@ type schedule struct {
 	restUntil    time.Time // no container starts before this,
 	unusedUntil  time.Time // nor before this unless a read is waiting, because the last went unused
 	demotedUntil time.Time
+	tried        bool // a container has been started
 	awaitsLocks  bool // the demotion ends once the primary's app holds a lock
 
 	failures, unused, demotions notify.Backoff

@@ -253,6 +253,8 @@ func (r *Reader) expectedWait(now time.Time, atLeast id.Version) (wait time.Dura
 		return wait + time.Duration(r.schedule.advance), true
 	case in.advances():
 		return max(wait, now.Sub(in.stuck)), true
+	case r.spare != nil:
+		return wait + start, true
 	case next != nil:
 		return max(wait, start-now.Sub(next.born)+restAfter(start)) + start, true
 	}

@@ -30,7 +30,8 @@ func (r *Reader) supervise() {
 		case <-timer.C:
 		}
 		r.mu.Lock()
-		next := earliest(r.demoteIfLockedOut(time.Now()), r.stopIfIdle(time.Now()), r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
+		next := earliest(r.demoteIfLockedOut(time.Now()), r.stopIfIdle(time.Now()), r.dropSpareIfUnused(time.Now()),
+			r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
 		r.mu.Unlock()
 		if timer.Stop(); !next.IsZero() {
 			timer.Reset(time.Until(next))
@@ -96,11 +97,13 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 		if wanted = !in.stuck.IsZero() && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
 			due = in.stuck.Add(stuckLimit)
 		}
+	} else if r.spare != nil { // there is one for each change of leader, so no rest is needed
+		due = now
 	} else if !waiting && due.Before(r.schedule.unusedUntil) {
 		due = r.schedule.unusedUntil
 	}
 	switch {
-	case !wanted || r.starting != nil || r.alive >= maxContainers:
+	case !wanted || r.starting != nil || r.alive >= maxContainers && r.spare == nil:
 		return never
 	case now.Before(due):
 		return due
@@ -124,7 +127,7 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 		resume()
 		return never
 	}
-	if wanted, _ := r.wanted(); !wanted && !in.paused && now.Before(in.moved.Add(liveRefresh)) {
+	if wanted, _ := r.wanted(); !wanted && !in.paused && r.spare == nil && now.Before(in.moved.Add(liveRefresh)) {
 		return in.moved.Add(liveRefresh)
 	}
 	if len(in.reads) == 0 {
@@ -168,6 +171,9 @@ func (r *Reader) advance(in *instance) {
 		// Every change of primary ends here. The mount has not moved, so the container is
 		// as good as a snapshot, and is replaced like one: when reads need that, and not before.
 		in.pinned, in.stuck = true, never
+		if r.spare != nil { // then reads are frequent, and the next would have to wait
+			r.demand.add(to.version)
+		}
 		r.stats.Restarts++
 		r.report(now, EventRestarted, liveRestartMessage(err))
 	default:

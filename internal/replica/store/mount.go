@@ -20,14 +20,14 @@ const (
 	importWarmShare = 3
 )
 
-// StandBy keeps a mount and a container ready for the current release's next primary, and
-// returns once they are. See [standby.Keeper.Prepare].
+// StandBy keeps a mount and a container ready for the current release's next primary, and returns
+// once they are, and a live reader has been tried. See [standby.Keeper.Prepare] and [reader.Reader.Prepare].
 func (s *Store) StandBy(ctx context.Context) error {
 	launcher, err := s.cfg.Sandbox.Launcher(ctx, s.Releases().Current, sandbox.Primary)
 	if err != nil {
 		return err
 	}
-	return s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher)
+	return errors.Join(s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher), s.Reader.Prepare(ctx))
 }
 
 // StandByFor is like StandBy, for the trial start of a release with the given spec. That makes its own container.
