@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -68,6 +69,7 @@ func decodeCallFrame(data []byte) (callFrame, error) {
 // receives, and ends with the connection.
 type caller struct {
 	session *session
+	socket  net.Conn
 	writer  frameWriter
 	numbers atomic.Uint64
 	ended   chan struct{} // closed once err is set and no reply will come
@@ -79,9 +81,10 @@ type caller struct {
 
 // startCaller takes over conn, for no longer than the session lasts.
 func startCaller(s *session, conn *tls.Conn) *caller {
-	c := &caller{session: s, ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
+	greeted := conn.NetConn().(*greetedConn)
+	c := &caller{session: s, socket: greeted.Conn, ended: make(chan struct{}), waiting: map[uint64]chan callFrame{}}
 	ctx, end := context.WithCancel(s.ctx)
-	c.writer = frameWriter{conn: conn, hasRoom: conn.NetConn().(*greetedConn).HasRoom, fail: end}
+	c.writer = frameWriter{conn: conn, hasRoom: greeted.HasRoom, fail: end}
 	// Only the socket is closed: a polite goodbye would wait for a dead peer.
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	go func() {

@@ -190,13 +190,21 @@ func (in *inbound) forget(conn net.Conn) {
 	delete(in.conns, conn)
 }
 
-func (in *inbound) closeFrom(node id.Node) {
+// from returns the connections that a node has made.
+func (in *inbound) from(node id.Node) (conns []net.Conn) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for conn, from := range in.conns {
 		if from == node {
-			_ = conn.Close()
+			conns = append(conns, conn)
 		}
+	}
+	return conns
+}
+
+func (in *inbound) closeFrom(node id.Node) {
+	for _, conn := range in.from(node) {
+		_ = conn.Close()
 	}
 }
 

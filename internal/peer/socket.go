@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
@@ -108,4 +110,24 @@ type watchedConn struct {
 func (c *watchedConn) Close() error {
 	c.once.Do(c.onClose)
 	return c.Conn.Close()
+}
+
+// Losses returns a count that rises when packets from node are lost: those of its messages and calls,
+// and of its replies to this node's calls. The streams that this node has opened are left out, so that
+// one can tell whether it harms the rest. The count falls when a connection ends.
+func (m *Mesh) Losses(node id.Node) (losses uint64) {
+	conns := m.server.inbound.from(node)
+	if s, err := m.sessionWith(node); err == nil {
+		s.mu.Lock()
+		if d := s.calls.dialing; d != nil && notify.Closed(d.done) && d.caller != nil {
+			conns = append(conns, d.caller.socket)
+		}
+		s.mu.Unlock()
+	}
+	for _, conn := range conns {
+		if tcp, ok := conn.(*socket.Conn); ok {
+			losses += tcp.OutOfOrder()
+		}
+	}
+	return losses
 }

@@ -1,5 +1,5 @@
 // Package socket asks of a TCP connection what the net package cannot: whether a
-// read or a write would wait, and for another congestion control.
+// read or a write would wait, whether packets are being lost, and for another congestion control.
 //
 // The package starts no goroutines.
 package socket
@@ -36,6 +36,17 @@ func (c *Conn) PreferSteadyDelay() {
 	_ = c.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") // it works without
 	})
+}
+
+// OutOfOrder returns how many packets have arrived before an earlier one, which mostly means that
+// it was lost. It is zero if the kernel does not say.
+func (c *Conn) OutOfOrder() (packets uint64) {
+	_ = c.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			packets = uint64(info.Rcv_ooopack)
+		}
+	})
+	return packets
 }
 
 // Silent reports whether the connection is open and has nothing to read.

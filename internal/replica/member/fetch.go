@@ -140,7 +140,7 @@ func (n *Node) paceFrom(source id.Node, voter bool) transfer.Pace {
 	pacer := pace.New(func() time.Duration {
 		n.Peers.Monitor(source)
 		return n.Peers.LatestRTT(source)
-	})
+	}, func() uint64 { return n.Peers.Losses(source) })
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
 		if n.FreeBytes() < reserveBytes {
 			if n.SweepRetained(RetainedReserveBytes); n.FreeBytes() < reserveBytes {

@@ -9,11 +9,16 @@
 // know the link's rate, a delay that is not the transfer's doing costs it little,
 // and where the network already lets small flows go first, nothing is held back.
 //
+// A link with a short queue drops packets before it delays them much, and a connection that
+// loses some slows down far more than the transfer's many do. So the rate also has a ceiling,
+// which falls whenever other traffic from the same source has lost a packet, and rises slowly.
+//
 // The package starts no goroutines.
 package pace
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -50,6 +55,10 @@ const (
 	// A delay that outlasts maxYields, and does not shrink, is not this transfer's doing, but the link's new round trip.
 	maxYields = 3
 
+	// A loss leaves lossShare of the rate. The ceiling then rises by ceilingGrowth a step, which
+	// across an ocean gives the connection that suffered about 15 s to recover.
+	lossShare, ceilingGrowth = 0.7, 0.01
+
 	// What is on its way may be this much more than the link holds. It covers the
 	// source's own delays, and bounds the queue while the rate is too high.
 	windowSlack    = 60 * time.Millisecond
@@ -60,7 +69,8 @@ const (
 
 // Pacer paces one transfer. It is safe for concurrent use.
 type Pacer struct {
-	probe func() time.Duration
+	probe  func() time.Duration
+	losses func() uint64
 
 	mu            sync.Mutex
 	inFlightBytes int
@@ -76,6 +86,9 @@ type Pacer struct {
 	queue        time.Duration // at the last yield
 	noise        time.Duration
 	step         step
+	ceiling      float64
+	lost         uint64 // by the end of the last step
+	lowered      bool   // the ceiling, at the end of the last step
 	// arrivals are the rates of the last steps, the latest first.
 	arrivals [stepsRemembered]float64
 }
@@ -89,9 +102,10 @@ type step struct {
 }
 
 // New returns a Pacer for the link whose latest round trip probe returns. The
-// probe must be cheap, and must be renewed about ten times a second.
-func New(probe func() time.Duration) *Pacer {
-	return &Pacer{probe: probe, rate: 2 * minBytesPerSecond, growth: maxGrowth}
+// probe must be cheap, and must be renewed about ten times a second. losses returns a
+// count that rises when the link's other traffic loses packets.
+func New(probe func() time.Duration, losses func() uint64) *Pacer {
+	return &Pacer{probe: probe, losses: losses, lost: losses(), ceiling: math.Inf(1), rate: 2 * minBytesPerSecond, growth: maxGrowth}
 }
 
 // Admit returns when that many bytes may be asked for. The caller calls arrived,
@@ -125,7 +139,7 @@ func (p *Pacer) reserve(bytes int) (wait time.Duration, retry <-chan struct{}) {
 	p.observe(now, bytes)
 	// Requests that wait for their time hold room too.
 	ahead := max(p.nextAt.Sub(now), 0)
-	window := max(minWindowBytes, p.rate*(p.base+windowSlack+ahead).Seconds())
+	window := max(minWindowBytes, min(p.rate, p.ceiling)*(p.base+windowSlack+ahead).Seconds())
 	// A lost packet holds up all behind it for one more round trip, and the link must not idle meanwhile.
 	if p.probe() < p.base+windowSlack {
 		window += min(p.rate, p.linkRate) * p.base.Seconds()
@@ -140,7 +154,7 @@ func (p *Pacer) reserve(bytes int) (wait time.Duration, retry <-chan struct{}) {
 }
 
 func (p *Pacer) timeFor(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / p.rate * float64(time.Second))
+	return time.Duration(float64(bytes) / min(p.rate, p.ceiling) * float64(time.Second))
 }
 
 func (p *Pacer) release(bytes int) {
@@ -172,6 +186,7 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 	got := float64(s.arrivedBytes) / length.Seconds()
 	p.arrivals[0] = min(got, p.rate)
 	asked := p.rate
+	p.moveCeiling()
 	p.noise = p.noise * noiseKeptPercent / 100
 	// A probe may fall behind one answer even on a link with time to spare.
 	switch queue := s.least - p.base; {
@@ -186,6 +201,17 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 	}
 	p.askedBefore = asked
 	p.rate, *s = max(p.rate, minBytesPerSecond), step{began: now}
+}
+
+// moveCeiling ignores the losses of the step after it has lowered the ceiling, which date from before.
+func (p *Pacer) moveCeiling() {
+	lost := p.losses()
+	if p.lowered = lost > p.lost && !p.lowered; p.lowered {
+		p.ceiling = max(min(p.rate, p.ceiling)*lossShare, minBytesPerSecond)
+	} else {
+		p.ceiling *= 1 + ceilingGrowth
+	}
+	p.lost = lost
 }
 
 // blameless reports whether a delay cannot be this transfer's doing: all that it asked for

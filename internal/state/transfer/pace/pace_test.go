@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 type link struct {
 	bytesPerSecond float64
 	rtt            time.Duration
+	// maxQueue, if set, is the longest that a probe can queue. Beyond it the link drops packets.
+	maxQueue   time.Duration
+	lostProbes atomic.Uint64
 
 	mu     sync.Mutex
 	freeAt time.Time
@@ -40,6 +44,10 @@ func (l *link) carry(bytes int) (queued time.Duration) {
 
 func (l *link) sendProbe() {
 	delay := l.carry(0)
+	if l.maxQueue > 0 && delay > l.maxQueue {
+		l.lostProbes.Add(1)
+		delay = l.maxQueue
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.delays = append(l.delays, delay)
@@ -67,7 +75,7 @@ func (l *link) transfer(t *testing.T, noise func(elapsed time.Duration) time.Dur
 			}
 		})
 		began := time.Now()
-		pacer := New(func() time.Duration { return l.latestRTT() + noise(time.Since(began)) })
+		pacer := New(func() time.Duration { return l.latestRTT() + noise(time.Since(began)) }, l.lostProbes.Load)
 		for ; ctx.Err() == nil; used += requestBytes / l.bytesPerSecond / length.Seconds() {
 			if arrived, err := pacer.Admit(ctx, requestBytes); err == nil {
 				running.Go(func() { l.carry(requestBytes); arrived() })
@@ -128,6 +136,15 @@ func TestATransferGivesWayWhenTheLinkSlows(t *testing.T) {
 	}
 }
 
+func TestATransferGivesWayOnALinkThatDropsRatherThanDelays(t *testing.T) {
+	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond, maxQueue: 3 * time.Millisecond}
+	used := l.transfer(t, func(time.Duration) time.Duration { return 0 })
+	lost := float64(l.lostProbes.Load()) / float64(len(l.delays))
+	if t.Logf("%.0f%% used, %.0f%% of probes lost", 100*used, 100*lost); used < 0.6 || lost > 0.1 {
+		t.Error("want 60% of the link, and a tenth lost at most")
+	}
+}
+
 func TestATransferKeepsMovingOnABusyMachine(t *testing.T) {
 	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
 	used := l.transfer(t, func(at time.Duration) time.Duration { return at / probeInterval % 3 * 20 * time.Millisecond })
@@ -153,7 +170,7 @@ func TestJitterCostsATransferLittle(t *testing.T) {
 
 func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		pacer := New(func() time.Duration { return 0 })
+		pacer := New(func() time.Duration { return 0 }, func() uint64 { return 0 })
 		admit := func(bytes int) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
