@@ -194,7 +194,9 @@ func (m moveRun) reportHandovers(all span) {
 			m.printTimeline(e.Message, at)
 			m.reportReads("the handover", span{at - oceanRTT, at + 2*time.Second}, "paris", "amsterdam", "london", "tokyo", "seoul")
 			m.table.AtMost("waits normal after the handover", "%.0f ms", millis(span{at, min(at+faultGrace, all.to)}.lastSlowAnswer(m.waits)), 2000)
-			later := m.requests.those(func(r request) bool { return !r.teleported && span{at + 2*time.Second, at + 4*time.Second}.holds(r.Due) })
+			later := m.requests.those(func(r request) bool {
+				return !r.teleported && span{at + 2*time.Second, at + 4*time.Second}.holds(r.Due)
+			})
 			m.table.Notef("p99 excess from 2 to 4 s after it", "%.0f ms", later.worstP99Millis())
 			changes = span{cmp.Or(changes.from, at-time.Second), all.to}
 		}
