@@ -61,6 +61,8 @@ A live reader's disposable file is therefore flushed after each answer like any 
 At first this raised the p99 of reads from 4 to 16 ms, in `BenchmarkReads/live/fresh=100` of the reader's package on four shared cores. The node waits in `fsync` for its own FUSE server, and
 when that thread has just left Go's network poller, no other polls for 10 ms. Yielding before the first flush after an advance brought the p99 back to between 4 and 6 ms, against 3 to 6 before.
 The share of reads served is the same, and the CPU of the whole benchmark about 4% higher, in two runs of each.
+In one run each of `BenchmarkReads/live-session` in `bench` (`-state-mib 64 -reads-rate 1200 -length 25s`, on the same cores), all reads were answered on the client's continent before and after,
+and the four nodes with readers took 2.16 cores before and 2.22 after.
 
 ## Start-up
 
@@ -83,7 +85,7 @@ directory in which files are made or removed. The other rests for longer than an
 | Refuse an answer that differs between two instances | Ends them for an app that has a pid file and names its instance in its answers. |
 | Ask a second instance only if its start-up wrote other bytes | Chosen. It costs one more start for each observation, and for such apps a second container until 1,000 answers have been compared. |
 
-`driftwell check` makes the same comparison. It used to take whatever differed between two starts for noise.
+`driftwell check` makes the same comparison. It used to take whatever differed between two starts for noise, and gave at most a warning.
 What is left is in [open.md](open.md#promises-and-availability).
 
 ## Can the tests fail?
