@@ -48,10 +48,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Routes match case and a final slash exactly. If the app does not, as in Express, `GET /BUMP/` passes by `writes: [GET /bump]` and runs as a read.
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
-- An experiment's container is not counted in placement, nor does anything limit how many experiments a reader causes in a row.
-  Accepting its disposable files takes time that is quadratic in their number.
 - The container of an experiment or a twin is not counted in placement.
-  Accepting its disposable files takes time that is quadratic in their number. `placement pin` is not charged against the catalog's allowance.
+  Accepting its disposable files takes time that is quadratic in their number.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
 
