@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // maxReadFailures spares the app a read that may be what makes it fail.
@@ -51,7 +50,7 @@ type delivery struct {
 func newDelivery(cfg *Config, svc Service, t *tenant, req *exchange.Request) *delivery {
 	d := &delivery{
 		cfg: cfg, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
-		choice:   choice{need: req.Need, anyCopy: !req.Need.Linearizable && svc.Spec.Readers != spec.ReadersNone},
+		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need)},
 		obstacle: "no working primary was found",
 	}
 	d.route.follow(svc)

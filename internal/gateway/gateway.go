@@ -66,6 +66,16 @@ type Service struct {
 	Primary id.Node
 }
 
+// need returns what a copy must satisfy to answer a client that has seen a version.
+func (s Service) need(route spec.Route, seen id.Version) consistency.Need {
+	return consistency.Policy{Level: route.Level, Staleness: s.Spec.Staleness}.Need(route.Write, seen)
+}
+
+// anyCopyMeets reports whether a request can do without the primary.
+func (s Service) anyCopyMeets(need consistency.Need) bool {
+	return !need.Linearizable && s.Spec.Readers != spec.ReadersNone
+}
+
 // Directory is this node's knowledge of the cluster. Its methods never block.
 type Directory interface {
 	// Lookup finds the service for a Host header. [ErrUnknownService] gives the
@@ -117,6 +127,8 @@ type Config struct {
 	// The bodies of all services that wait for their clients may take twice as much, which must leave room in the spool. Default 1 GiB.
 	MaxBufferedBytes int64
 
+	// RunQueue, if set, returns how many of the process's goroutines wait for each of its threads.
+	RunQueue func() int
 	// Observe, if set, is called as each request for a known service ends. It
 	// must not block.
 	Observe func(Observation)
@@ -136,11 +148,22 @@ type Observation struct {
 	// Code is the Driftwell-Error, or empty if the answer was the app's.
 	Code     exchange.Code
 	Duration time.Duration
-	// Answered marks an outcome that the client waited for, and after which it will not try again.
-	// So it is set for just one of a client's tries at a request.
-	Answered bool
+	// Answered marks an outcome that the client waited for, and after which it will not try again. Unanswered marks
+	// one after which it may: a refusal, an unknown outcome, or its own leaving. A faulty request has neither.
+	Answered, Unanswered bool
+	// Key is the Idempotency-Key that the client sent with a write.
+	Key string
 	// Trip is the round trip to the primary, if the request needed it and was answered.
 	Trip time.Duration
+}
+
+// observe returns what is known of a request before it has an outcome.
+func observe(svc Service, route spec.Route, r *http.Request) Observation {
+	o := Observation{Service: svc.ID.Name, Write: route.Write, AnyCopy: svc.anyCopyMeets(svc.need(route, 0))}
+	if route.Write {
+		o.Key = r.Header.Get(headerKey)
+	}
+	return o
 }
 
 // Gateway is an [http.Handler] for all services.
@@ -150,6 +173,7 @@ type Gateway struct {
 	diskHung  atomic.Bool
 	requests  *fair.Pool
 	transfers transfers
+	cpu       saturation
 	// refusingUntil counts from began. See [Gateway.Refusing].
 	began         time.Time
 	refusingUntil atomic.Int64
@@ -186,7 +210,8 @@ func New(cfg Config) *Gateway {
 	}
 	return &Gateway{
 		cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)),
-		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, began: time.Now(), tenants: map[string]*tenant{},
+		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, cpu: saturation{runQueue: cfg.RunQueue},
+		began: time.Now(), tenants: map[string]*tenant{},
 	}
 }
 
@@ -231,7 +256,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if g.cfg.Observe != nil {
-		v.seen.Service, v.seen.Duration = svc.ID.Name, time.Since(start)
+		v.seen.Duration = time.Since(start)
 		g.cfg.Observe(v.seen)
 	}
 }
@@ -247,6 +272,7 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	defer g.mu.Unlock()
 	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
 		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{service: svc.Name, node: g.requests}}
+		t.reads, t.writes = throttle{cpu: &g.cpu, route: t.route}, throttle{cpu: &g.cpu, route: t.route}
 		g.tenants[svc.Name] = t
 	}
 	return t
@@ -268,7 +294,7 @@ type clientRequest struct {
 func (v *clientRequest) serve() *problem {
 	v.svc = v.tenant.newestRules.update(v.svc)
 	route := v.svc.Router.Route(v.r)
-	v.seen.Write = route.Write
+	v.seen = observe(v.svc, route, v.r)
 	v.session = readSession(v.svc, v.r)
 	v.session.secure = v.cfg.Proxies.isSecure(v.r)
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
@@ -276,6 +302,7 @@ func (v *clientRequest) serve() *problem {
 	}
 	throttle := v.tenant.throttle(route.Write)
 	if p := throttle.refuse(v.r.Context()); p != nil {
+		v.seen.Unanswered = true
 		return p
 	}
 	req, p := v.newRequest(route)
@@ -290,7 +317,8 @@ func (v *clientRequest) serve() *problem {
 
 	start := time.Now()
 	answer, p := v.admitAndDeliver(req, throttle)
-	if v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil; answer == nil {
+	v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil
+	if v.seen.Unanswered = !v.seen.Answered; answer == nil {
 		return p
 	}
 	defer answer.Body.Close()
@@ -311,9 +339,10 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 	place := fair.PlaceOf(v.r.Context())
 	place.BeginServing()
 	defer place.EndServing()
+	start := time.Now()
 	throttle.enter()
 	answer, p := v.deliver(req)
-	throttle.leave(answer, p)
+	throttle.leave(time.Since(start), answer, p)
 	return answer, p
 }
 
@@ -321,8 +350,7 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
 	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
 	if p == nil {
-		policy := consistency.Policy{Level: route.Level, Staleness: v.svc.Spec.Staleness}
-		req.Release, req.Need = v.svc.Release, policy.Need(route.Write, v.session.token.Version)
+		req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
 	}
 	return req, p
 }

@@ -44,6 +44,7 @@ type route struct {
 	mu             sync.Mutex
 	deposed        id.Node // the last to deny being the primary
 	primary        id.Node // may be down; empty if it denied being the primary
+	primarySince   time.Time
 	relay          id.Node // has offered to pass requests on to the primary
 	catalogPrimary id.Node
 	catalogMembers []id.Node
@@ -99,7 +100,7 @@ func (r *route) follow(svc Service) {
 
 func (r *route) setPrimary(node id.Node) {
 	if node != r.primary {
-		r.primary, r.relay, r.queueing = node, "", queueing{}
+		r.primary, r.primarySince, r.relay, r.queueing = node, time.Now(), "", queueing{}
 	}
 	if node != "" && r.members[node] == nil {
 		r.listMembers()
@@ -280,6 +281,13 @@ func isAboutRoute(code exchange.Code) bool {
 	default:
 		return false
 	}
+}
+
+// primaryAge returns for how long the gateway has known of the present primary.
+func (r *route) primaryAge() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.primarySince)
 }
 
 func (r *route) latestVersion() id.Version {

@@ -1,8 +1,14 @@
 package gateway
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
+	"strconv"
+	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
 )
 
 // screenFor is how long after the last refusal of an overload requests are still offered to [Gateway.Refuse].
@@ -16,29 +22,44 @@ func (g *Gateway) Refusing() bool {
 
 func (g *Gateway) noteRefusal() { g.refusingUntil.Store(int64(time.Since(g.began) + screenFor)) }
 
-// Refuse answers a request for which its service's throttle has no room, as [Gateway.ServeHTTP]
-// would, and reports whether it did. It is a shortcut for a caller below the HTTP server.
-func (g *Gateway) Refuse(w http.ResponseWriter, r *http.Request) bool {
-	start := time.Now()
+// Refuse appends to text the answer that [Gateway.ServeHTTP] would give a request for which its service's
+// throttle has no room. For any other it returns nil. It is a shortcut for a caller below the HTTP server.
+func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	svc, err := g.cfg.Directory.Lookup(r.Host)
-	if err != nil || isHealthCheck(r) {
-		return false
+	if err != nil || isHealthCheck(r) || prefersPage(r) {
+		return nil
 	}
 	tenant := g.tenant(svc.ID)
-	write := tenant.newestRules.update(svc).Router.Route(r).Write
-	throttle := tenant.throttle(write)
-	if throttle.hasRoom() { // Unlike refuse, this does not count the request, which ServeHTTP will do.
-		return false
+	svc = tenant.newestRules.update(svc)
+	route := svc.Router.Route(r)
+	throttle := tenant.throttle(route.Write)
+	if throttle.hasRoom() { // Unlike refuses, this does not count the request, which ServeHTTP will do.
+		return nil
 	}
-	p := throttle.refuse(r.Context())
-	if p == nil {
-		return false
+	retrySeconds, refused := throttle.refuses()
+	if !refused {
+		return nil
 	}
-	echoToken(w.Header(), r) // A refusal shows nothing, so the tokens need not be checked or signed.
-	p.write(w, r)
 	if g.cfg.Observe != nil {
-		g.cfg.Observe(Observation{Service: svc.ID.Name, Write: write, Status: p.Status, Code: p.Code, Duration: time.Since(start)})
+		seen := observe(svc, route, r)
+		seen.Status, seen.Code, seen.Unanswered = http.StatusServiceUnavailable, exchange.Overloaded, true
+		g.cfg.Observe(seen)
 	}
 	g.noteRefusal()
-	return true
+
+	head, body := excessText()
+	text = append(append(text, head...), "Retry-After: "...)
+	text = strconv.AppendInt(text, int64(retrySeconds), 10)
+	// A refusal shows nothing, so the tokens need not be checked or signed.
+	text = append(append(text, "\r\n"+headerSession+": "...), sentTokens(r)...)
+	return append(append(text, "\r\n\r\n"...), body...)
 }
+
+// excessText returns the parts that all of a throttle's refusals share.
+var excessText = sync.OnceValues(func() (head string, body []byte) {
+	p := excess(0)
+	body, _ = json.Marshal(p) // It has only strings and numbers.
+	body = append(body, '\n')
+	return fmt.Sprintf("HTTP/1.1 %d %s\r\nContent-Length: %d\r\nContent-Type: %s\r\nCache-Control: no-store\r\n%s: %s\r\n",
+		p.Status, p.Title, len(body), problemType, headerError, p.Code), body
+})

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
+	"io"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -16,10 +18,8 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 		w := newWorld(t, func(cfg *Config) { cfg.Observe = func(o Observation) { seen = o } })
 		write := request(http.MethodPost, "/", "")
 		write.Header.Set(headerSession, w.token(w.svc.ID.Incarnation, 7))
-		passes := func(r *http.Request) bool {
-			answer := httptest.NewRecorder()
-			return !w.Refuse(answer, r) && len(answer.Header()) == 0 && answer.Body.Len() == 0
-		}
+		write.Header.Set(headerKey, "key")
+		passes := func(r *http.Request) bool { return w.Refuse(nil, r) == nil }
 		if !passes(write) || w.Refusing() {
 			t.Fatal("the gateway refuses without an overload")
 		}
@@ -30,19 +30,27 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 			t.Fatal("after one refusal the gateway should be asked, and still have room")
 		}
 
-		for range minWindow {
+		for range 2 * minWindow {
 			w.tenants["shop"].writes.enter()
 		}
-		answer := httptest.NewRecorder()
-		if !w.Refuse(answer, write) {
+		text := w.Refuse(nil, write)
+		if text == nil {
 			t.Fatal("a write passed a full window")
 		}
-		expect(t, answer.Result(), http.StatusServiceUnavailable, exchange.Overloaded)
-		if got := answer.Header().Get(headerSession); got != write.Header.Get(headerSession) {
-			t.Errorf("the refusal has the token %q", got)
-		}
-		if !seen.Write || seen.Code != exchange.Overloaded || seen.Answered {
+		if !seen.Write || seen.Code != exchange.Overloaded || seen.Answered || !seen.Unanswered || seen.Key != "key" {
 			t.Errorf("the refusal was observed as %+v", seen)
+		}
+		early, usual := testkit.Must(http.ReadResponse(bufio.NewReader(bytes.NewReader(text)), nil)), w.do(write)
+		if got := early.Header.Get(headerSession); got != write.Header.Get(headerSession) || early.Header.Get("Retry-After") == "" {
+			t.Errorf("the refusal has the header %v", early.Header)
+		}
+		if early.StatusCode != usual.StatusCode || !bytes.Equal(testkit.Must(io.ReadAll(early.Body)), testkit.Must(io.ReadAll(usual.Body))) {
+			t.Errorf("the refusal %q is not the usual one", text)
+		}
+		for _, name := range []string{headerError, "Content-Type", "Cache-Control"} {
+			if early.Header.Get(name) != usual.Header.Get(name) {
+				t.Errorf("the refusal has %s: %q", name, early.Header.Get(name))
+			}
 		}
 		if !passes(request(http.MethodGet, "/", "")) {
 			t.Error("a read was refused for want of room for writes")

@@ -102,14 +102,16 @@ func (s *session) write(h http.Header) {
 
 // echoToken hands back all the tokens that were sent, when there is no service to
 // check them against. A client that keeps the latest answer's then keeps its session.
-func echoToken(answer http.Header, r *http.Request) {
+func echoToken(answer http.Header, r *http.Request) { answer.Set(headerSession, sentTokens(r)) }
+
+func sentTokens(r *http.Request) string {
 	tokens := slices.Clone(r.Header[headerSession])
 	for _, cookie := range r.Cookies() {
 		if isSessionCookie(cookie.Name) {
 			tokens = append(tokens, cookie.Value)
 		}
 	}
-	answer.Set(headerSession, cmp.Or(strings.Join(tokens, ","), blankToken))
+	return cmp.Or(strings.Join(tokens, ","), blankToken)
 }
 
 // isSessionCookie takes a pair from a Cookie field, or a whole Set-Cookie field.

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,6 +18,8 @@ const (
 	// last makes the gateway that is refusing most grow fastest, so that all refuse about the same share.
 	perRefusal, perAnswer, perOwnRefusal = -0.5, 0.04, 0.004
 	minWindow                            = 4
+	// manyRequests is how many a service may have in progress even if the node has no CPU to spare.
+	manyRequests = 64
 	// calmAfter is how long after its last refusal a service is taken to have room again.
 	calmAfter = 500 * time.Millisecond
 	// The gateway sends its own refusals together, at this interval, which slows a client that
@@ -24,50 +28,62 @@ const (
 	// Retry-After is drawn from one second up to a bound between these, which grows with the share
 	// that is refused. That spreads out the retries, and keeps them from adding much to the excess.
 	minRetrySeconds, maxRetrySeconds = 3, 10
-	// longQueue is a wait at a member that counts against the window, once there is one. A new
-	// primary refuses nothing at first, and would otherwise be sent more than it can ever catch up with.
-	longQueue = 250 * time.Millisecond
+	// longQueue is a wait at a member that counts against the window, once there is one. A first window has room
+	// for the whole queue, and a fixed amount for each refusal would shrink it too slowly.
+	longQueue = 150 * time.Millisecond
 )
 
 // throttle keeps an overloaded service's excess at the gateway, where a refusal costs least.
 //
-// Once a member has refused a request as overloaded, only a window of requests may be in
-// progress. It shrinks with each such refusal and grows with each answer, so it settles at what
-// the service takes from this gateway. It is lifted when nothing has been refused for a while.
+// Once a member has refused a request as overloaded, or this node's CPU is saturated, only a window of
+// requests may be in progress. It shrinks with each refusal and each long wait, and grows with each prompt answer,
+// so it settles at what the service takes from this gateway. It is lifted when nothing has been refused for a while.
 type throttle struct {
+	cpu   *saturation
+	route *route
+
 	mu         sync.Mutex
 	inProgress int
 	window     float64 // zero if there is none
 	// refusing is a moving average of the share of requests for which the window had no room.
 	refusing float64
-	// refusedAt is when a member last refused a request, and fullAt when the window did.
+	// refusedAt is when a member last refused a request or the CPU was saturated, and fullAt when the window last refused one.
 	refusedAt, fullAt time.Time
 }
 
 // refuse returns a refusal, after a delay, if the window has no room for a new request.
 func (t *throttle) refuse(ctx context.Context) *problem {
-	full, share := t.full()
-	if !full {
+	retrySeconds, refused := t.refuses()
+	if !refused {
 		return nil
 	}
 	notify.Sleep(ctx, time.Until(time.Now().Truncate(refusalInterval).Add(refusalInterval)))
+	return excess(retrySeconds)
+}
+
+func excess(retrySeconds int) *problem {
 	p := refusal(exchange.Overloaded, "The service has more requests than it can serve.")
-	p.retrySeconds = 1 + rand.N(int(min(minRetrySeconds/(1-share), maxRetrySeconds)))
+	p.retrySeconds = retrySeconds
 	return p
 }
 
-func (t *throttle) full() (full bool, refusing float64) {
+// refuses counts a new request, and reports whether the window has no room for it.
+func (t *throttle) refuses() (retrySeconds int, refused bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.window > 0 && min(time.Since(t.refusedAt), time.Since(t.fullAt)) > 2*calmAfter {
 		t.window, t.refusing = 0, 0
 	}
+	if t.inProgress >= manyRequests && t.cpu.saturated() && (t.window > 0 || t.route.primaryAge() > backlogTime) {
+		// Nothing enters, and the window falls as requests end.
+		t.window, t.refusedAt = min(cmp.Or(t.window, math.Inf(1)), float64(t.inProgress)), time.Now()
+	}
 	const weight = 0.01
 	if t.refusing *= 1 - weight; t.fits() {
-		return false, t.refusing
+		return 0, false
 	}
 	t.window, t.refusing, t.fullAt = t.window+perOwnRefusal, t.refusing+weight, time.Now()
-	return true, min(t.refusing, 1-weight)
+	return 1 + rand.N(int(min(minRetrySeconds/max(1-t.refusing, weight), maxRetrySeconds))), true
 }
 
 func (t *throttle) hasRoom() bool {
@@ -85,23 +101,40 @@ func (t *throttle) enter() {
 	t.inProgress++
 }
 
-// leave ends a request, with an answer or a problem.
-func (t *throttle) leave(answer *exchange.Answer, p *problem) {
-	overloaded := p != nil && p.Code == exchange.Overloaded
+// leave ends a request after it took that long, with an answer or a problem.
+func (t *throttle) leave(took time.Duration, answer *exchange.Answer, p *problem) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch t.inProgress--; {
-	case overloaded && t.window == 0:
-		t.window, t.refusedAt = max(float64(t.inProgress), minWindow), time.Now()
-	case overloaded:
-		t.window, t.refusedAt = max(t.window+perRefusal, minWindow), time.Now()
-	case answer == nil || t.window == 0:
-	case answer.Timing.Queue > longQueue:
-		t.window = max(t.window+perRefusal/4, minWindow)
-	case t.window > 2*float64(t.inProgress+1): // A window that is not used earns nothing.
-	case time.Since(t.refusedAt) > calmAfter && answer.Timing.Queue < longQueue/4:
-		t.window += 0.5
-	default:
-		t.window += perAnswer
+	t.inProgress--
+	if p != nil && p.Code == exchange.Overloaded {
+		if t.refusedAt = time.Now(); t.window == 0 {
+			t.window = float64(t.inProgress + 1)
+		}
 	}
+	if t.window > 0 {
+		t.window = max(t.window+t.change(took, answer, p), minWindow)
+	}
+}
+
+// change returns what one outcome adds to the window. The caller holds t.mu.
+func (t *throttle) change(took time.Duration, answer *exchange.Answer, p *problem) float64 {
+	switch calm := time.Since(t.refusedAt) > calmAfter; {
+	case answer == nil && !calm && took > longQueue && (p.Code == exchange.Overloaded || p.Code == codeClientLeft || p.Code == codeOutcomeUnknown):
+		return -1 // Its place was of no use.
+	case answer == nil && p.Code == exchange.Overloaded:
+		return perRefusal
+	case answer == nil:
+		return 0
+	case !calm && answer.Timing.Queue > longQueue:
+		// Over a window's worth of answers, this takes out of the window all that queued for longer.
+		return -float64(answer.Timing.Queue-longQueue) / float64(max(took, answer.Timing.Queue))
+	case answer.Timing.Queue > 2*longQueue:
+		// A new primary refuses nothing at first, and would otherwise be sent more than it can ever catch up with.
+		return perRefusal / 4
+	case t.window > 2*float64(t.inProgress+1): // A window that is not used earns nothing.
+		return 0
+	case calm && answer.Timing.Queue < longQueue/2:
+		return 0.5
+	}
+	return perAnswer
 }

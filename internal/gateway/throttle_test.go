@@ -78,6 +78,63 @@ func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
 	})
 }
 
+// The member queues all that it is sent, and refuses only what has waited for a quarter of a second.
+func TestAWindowThatBeginsAsLongAsTheQueueSoonKeepsItShort(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		c, began, app := newCrowd(t), time.Now(), make(chan struct{}, 1)
+		var late atomic.Int64
+		c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			arrived := time.Now()
+			select {
+			case app <- struct{}{}:
+			case <-time.After(max(250*ms, time.Until(began.Add(time.Second)))):
+				if time.Since(began) > 2*time.Second {
+					late.Add(1)
+				}
+				return nil, &exchange.Refused{Code: exchange.Overloaded}
+			}
+			<-time.After(ms)
+			<-app
+			answer, err := primaryAt("a", 1)(ctx, req)
+			answer.Timing.Queue = time.Since(arrived)
+			return answer, err
+		})
+		if _, _, answered := c.offer(4000, 3*time.Second); answered < 2900 || late.Load() > 0 {
+			t.Errorf("%d were answered, and the member still refused %d a second after its first refusal", answered, late.Load())
+		}
+	})
+}
+
+func TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var runQueue, takes atomic.Int64
+		c := &crowd{world: newWorld(t, func(cfg *Config) { cfg.RunQueue = func() int { return int(runQueue.Load()) } })}
+		c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			<-time.After(time.Duration(takes.Load()))
+			return primaryAt("a", 1)(ctx, req)
+		})
+		for _, phase := range []struct {
+			name             string
+			runQueue, rate   int
+			length, takes    time.Duration
+			wantsSomeRefused bool
+		}{
+			{"a new primary's backlog", longRunQueue, 200, backlogTime * 3 / 4, time.Second, false},
+			{"a backlog on an idle node", 0, 1000, time.Second, time.Second, false},
+			{"a short burst", longRunQueue, 2000, saturatedAfter * 3 / 4, time.Second, false},
+			{"a small service on a saturated node", longRunQueue, 40, 2 * time.Second, time.Second, false},
+			{"a large one", longRunQueue, 1000, time.Second, time.Second, true},
+			{"afterwards", 0, 1000, time.Second, 10 * ms, false},
+		} {
+			runQueue.Store(int64(phase.runQueue))
+			takes.Store(int64(phase.takes))
+			if sent, _, answered := c.offer(phase.rate, phase.length); (answered < sent) != phase.wantsSomeRefused {
+				t.Errorf("%s: %d of %d were answered", phase.name, answered, sent)
+			}
+		}
+	})
+}
+
 func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w, began := newWorld(t), time.Now()

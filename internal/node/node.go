@@ -44,6 +44,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 // finishTimeout is how long a stopping node waits for requests in flight.
@@ -235,8 +236,8 @@ func (n *node) openServers() {
 		ReadIndex: func(ctx context.Context, to id.Node, service id.Service) (readindex.Index, error) {
 			return peer.CallJSON[readindex.Index](ctx, n.peers, to, readindex.Method, service)
 		},
-		MaxNodeRequests: n.front.maxRequests(),
-		Deadline:        n.RequestDeadline, Logger: n.Logger,
+		MaxNodeRequests: n.front.maxRequests(), RunQueue: threads.RunQueue,
+		Deadline: n.RequestDeadline, Logger: n.Logger,
 		Observe: func(o gateway.Observation) {
 			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)

@@ -61,6 +61,15 @@ func (c *Conn) HasRoom() bool {
 	return err == nil && events != 0
 }
 
+// WriteNow writes text without waiting, and reports whether there was room for all of it.
+func (c *Conn) WriteNow(text []byte) (whole bool) {
+	_ = c.raw.Control(func(fd uintptr) { // fails only if the connection is closed
+		n, _ := unix.SendmsgN(int(fd), text, nil, nil, unix.MSG_NOSIGNAL)
+		whole = n == len(text)
+	})
+	return whole
+}
+
 // poll returns which of the wanted events, and of the failures, the connection has now.
 func (c *Conn) poll(wanted int16) (int16, error) {
 	polled := []unix.PollFd{{Events: wanted}}

@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -33,6 +34,13 @@ const (
 func Most() int { return most }
 
 var most = runtime.GOMAXPROCS(0)
+
+// RunQueue returns how many goroutines are waiting to run, for each thread that the process may have at work.
+func RunQueue() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64()) / most
+}
 
 // Fit keeps GOMAXPROCS between least and [Most] until stop is called, unless the environment sets it.
 func Fit(least int) (stop func()) {

@@ -3,7 +3,6 @@ package port
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -48,9 +47,7 @@ func MaxClients() (int, error) {
 func LimitClients(server *http.Server, listener net.Listener, limits Limits) net.Listener {
 	l := &limitedListener{TCPListener: listener.(*net.TCPListener), limits: limits, maxHeadBytes: int64(cmp.Or(server.MaxHeaderBytes, http.DefaultMaxHeaderBytes))}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		counted := unwrap(conn)
-		_, counted.secure = conn.(*tls.Conn)
-		return fair.WithPlace(ctx, counted.place)
+		return fair.WithPlace(ctx, unwrap(conn).place)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		counted := unwrap(conn)
@@ -133,7 +130,6 @@ type countedConn struct {
 	*socket.Conn
 	listener *limitedListener
 	place    *fair.Place
-	secure   bool
 	// active is set from the end of a request's head to the end of its answer.
 	active, released atomic.Bool
 	// headBytes is what has been read of the current request's head.
@@ -152,10 +148,14 @@ func (c *countedConn) Read(p []byte) (int, error) {
 func (c *countedConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.place.Moved(n)
-	if !c.active.Load() && !c.secure {
-		c.setHeadBytes(0) // a [Screen] has refused the request
-	}
 	return n, err
+}
+
+// WriteNow sends a [Screen]'s refusal, which ends a request that the server has not seen.
+func (c *countedConn) WriteNow(text []byte) bool {
+	c.place.Moved(len(text))
+	c.setHeadBytes(0)
+	return c.Conn.WriteNow(text)
 }
 
 func (c *countedConn) setHeadBytes(bytes int64) {

@@ -40,12 +40,13 @@ func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) 
 			conn.(*explainingConn).begun.Store(false)
 		}
 	}
-	return explainingListener{listener, screen, server.IdleTimeout}
+	return explainingListener{listener, screen, new(refusals), server.IdleTimeout}
 }
 
 type explainingListener struct {
 	net.Listener
 	screen      Screen
+	refusals    *refusals
 	idleTimeout time.Duration
 }
 
@@ -54,12 +55,13 @@ func (l explainingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &explainingConn{Conn: conn, screen: l.screen, idleTimeout: l.idleTimeout}, nil
+	return &explainingConn{Conn: conn, screen: l.screen, refusals: l.refusals, idleTimeout: l.idleTimeout}, nil
 }
 
 type explainingConn struct {
 	net.Conn
 	screen      Screen
+	refusals    *refusals
 	idleTimeout time.Duration
 	// begun is set once the server has read for its current request, and handled once a handler has it.
 	begun, handled atomic.Bool

@@ -3,23 +3,27 @@ package port
 import (
 	"bufio"
 	"bytes"
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
 )
 
+// batchInterval is how often a screen's refusals are sent. Sending them together is cheaper, and slows
+// a client that retries at once. It must be well below any client's patience.
+const batchInterval = 100 * time.Millisecond
+
 // A Screen refuses the excess of an overload before net/http's server has seen it.
-// That saves much of the cost of a refusal, which on a small node decides how much CPU is left for the rest.
+// That saves most of the cost of a refusal, which on a small node decides how much CPU is left for the rest.
 //
 // It is asked only about HTTP/1.1 requests that arrive whole in one read, and keep their
 // connection. The server's handler must be able to refuse the others.
 type Screen interface {
 	// Refusing reports whether it is worth reading a request twice in order to call Refuse.
 	Refusing() bool
-	// Refuse either answers r and reports true, or writes nothing. It must not read the body.
-	Refuse(w http.ResponseWriter, r *http.Request) bool
+	// Refuse appends a whole HTTP/1.1 answer to text if it refuses r, and otherwise returns nil.
+	// It must not read the body.
+	Refuse(text []byte, r *http.Request) []byte
 }
 
 // Read returns the next bytes that are not a request which the screen has refused.
@@ -30,22 +34,67 @@ func (c *explainingConn) Read(p []byte) (int, error) {
 	}
 	// The server offers less than its whole buffer if it holds the start of a pipelined request.
 	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && len(p) == c.bufferSize
-	for {
-		n, err := c.Conn.Read(p)
-		if err != nil || !betweenRequests || c.screen == nil || !c.screen.Refusing() {
-			return n, err
+	n, err := c.Conn.Read(p)
+	for text := []byte(nil); err == nil && betweenRequests && c.screen != nil && c.screen.Refusing(); {
+		r := wholeRequest(p[:n])
+		if r == nil {
+			break
 		}
-		r, answer := wholeRequest(p[:n]), earlyAnswer{header: http.Header{}}
-		if r == nil || !c.screen.Refuse(&answer, r) {
-			return n, nil
+		if text = c.screen.Refuse(text[:0], r); text == nil {
+			break
 		}
-		if _, err := c.Conn.Write(answer.appendTo(p[:0])); err != nil {
-			return 0, err
-		}
+		sent := c.refusals.add(c.Conn.(sender), text)
 		if c.idleTimeout > 0 {
 			_ = c.SetReadDeadline(time.Now().Add(c.idleTimeout)) // fails only if the next read will
 		}
+		// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
+		n, err = c.Conn.Read(p)
+		<-sent
 	}
+	return n, err
+}
+
+// sender is a connection that can be written to without waiting.
+type sender interface {
+	WriteNow(text []byte) bool
+	Close() error
+}
+
+// refusals are those that a port will send with its next batch. A connection has one at most.
+type refusals struct {
+	mu    sync.Mutex
+	batch []pendingRefusal
+	sent  chan struct{}
+}
+
+type pendingRefusal struct {
+	to   sender
+	text []byte
+}
+
+// add returns a channel that is closed once text has been sent.
+func (r *refusals) add(to sender, text []byte) (sent <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.batch == nil {
+		r.sent = make(chan struct{})
+		time.AfterFunc(batchInterval, r.send)
+	}
+	r.batch = append(r.batch, pendingRefusal{to, text})
+	return r.sent
+}
+
+func (r *refusals) send() {
+	r.mu.Lock()
+	batch, sent := r.batch, r.sent
+	r.batch = nil
+	r.mu.Unlock()
+	for _, refusal := range batch {
+		if !refusal.to.WriteNow(refusal.text) {
+			_ = refusal.to.Close() // Its client has gone, or takes no answers.
+		}
+	}
+	close(sent)
 }
 
 var requestReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
@@ -68,21 +117,4 @@ func wholeRequest(text []byte) *http.Request {
 	}
 	r.Body = http.NoBody
 	return r
-}
-
-// earlyAnswer is the [http.ResponseWriter] of a [Screen].
-type earlyAnswer struct {
-	header http.Header
-	status int
-	body   bytes.Buffer
-}
-
-func (a *earlyAnswer) Header() http.Header         { return a.header }
-func (a *earlyAnswer) WriteHeader(status int)      { a.status = status }
-func (a *earlyAnswer) Write(p []byte) (int, error) { return a.body.Write(p) }
-
-func (a *earlyAnswer) appendTo(text []byte) []byte {
-	out := bytes.NewBuffer(fmt.Appendf(text, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", a.status, http.StatusText(a.status), a.body.Len()))
-	_ = a.header.Write(out) // a buffer does not fail
-	return append(append(out.Bytes(), "\r\n"...), a.body.Bytes()...)
 }

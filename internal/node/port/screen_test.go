@@ -18,14 +18,11 @@ type pathScreen struct{ on bool }
 
 func (s pathScreen) Refusing() bool { return s.on }
 
-func (pathScreen) Refuse(w http.ResponseWriter, r *http.Request) bool {
+func (pathScreen) Refuse(text []byte, r *http.Request) []byte {
 	if r.URL.Path != "/excess" {
-		return false
+		return nil
 	}
-	w.Header().Set("Retry-After", "1")
-	w.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = io.WriteString(w, "refused")
-	return true
+	return append(text, "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nContent-Length: 7\r\n\r\nrefused"...)
 }
 
 // screenedClient is one connection to a server that echoes each request's path and body.
@@ -43,7 +40,7 @@ func dialScreened(t *testing.T, screen Screen) *screenedClient {
 		body, _ := io.ReadAll(r.Body)
 		_, _ = fmt.Fprintf(w, "%s %s", r.URL.Path, body)
 	}))
-	server.Listener = ExplainRefusals(server.Config, server.Listener, screen)
+	server.Listener = ExplainRefusals(server.Config, LimitClients(server.Config, server.Listener, Limits{Connections: 10, MemoryBytes: 1 << 30}), screen)
 	server.Start()
 	t.Cleanup(server.Close)
 	conn, err := net.Dial("tcp", server.Listener.Addr().String())
@@ -121,4 +118,47 @@ func TestAScreenDoesNotTakeTheEndOfAPipelinedRequestForAWholeOne(t *testing.T) {
 	c := dialScreened(t, pathScreen{on: true}).send(excess + "FOR")
 	c.expect("/excess ")
 	c.send(excess).expect("/excess ")
+}
+
+// signallingScreen says when it has refused a request.
+type signallingScreen struct {
+	pathScreen
+	refused chan struct{}
+}
+
+func (s signallingScreen) Refuse(text []byte, r *http.Request) []byte {
+	if text = s.pathScreen.Refuse(text, r); text != nil {
+		s.refused <- struct{}{}
+	}
+	return text
+}
+
+func TestARefusalThatWaitsForItsBatchIsNeitherOvertakenNorLost(t *testing.T) {
+	screen := signallingScreen{pathScreen{on: true}, make(chan struct{})}
+	c := dialScreened(t, screen).send(excess)
+	<-screen.refused
+	c.send("GET /other HTTP/1.1\r\nHost: a\r\n\r\n").expect("refused", "/other ")
+
+	c = dialScreened(t, screen).send(excess)
+	<-screen.refused
+	check(t, c.conn.(*net.TCPConn).CloseWrite())
+	c.expect("refused")
+}
+
+// fullConn has no room for another answer.
+type fullConn struct{ closed bool }
+
+func (*fullConn) WriteNow([]byte) bool { return false }
+
+func (c *fullConn) Close() error {
+	c.closed = true
+	return nil
+}
+
+func TestAClientThatTakesNoRefusalsIsCutOff(t *testing.T) {
+	var batch refusals
+	var conn fullConn
+	if <-batch.add(&conn, []byte("refused")); !conn.closed {
+		t.Error("the connection is still open, and may have half an answer")
+	}
 }
