@@ -50,6 +50,7 @@ func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
 		l.cfg.Store.RollBack()
 		return nil, l.endTrial(err)
 	}
+	l.cfg.Store.Reader.ExpectBacklog() // It takes the reads that have waited for a primary.
 	l.primary.Store(p)
 	l.cfg.Changed.Broadcast()
 	return p, nil

@@ -43,6 +43,16 @@ func (g *gate) update(input func(now time.Duration)) {
 	}
 }
 
+// ExpectBacklog says that reads have been held up, so that for a while a queue of them is no sign
+// of an overload. One that has already begun goes on.
+func (r *Reader) ExpectBacklog() {
+	r.gate.update(func(now time.Duration) {
+		if !r.gate.controller.Overloaded(now) {
+			r.gate.controller.ExpectBacklog(now)
+		}
+	})
+}
+
 func (g *gate) hasQueue() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -212,13 +212,15 @@ func (r *Reader) install(in *instance, took time.Duration) {
 	}
 	now := time.Now()
 	r.schedule.started(now, took)
+	if in.live || r.current == nil { // One snapshot follows another so often that no overload would be noticed.
+		r.ExpectBacklog()
+	}
 	if old := r.current; old != nil {
 		r.schedule.replaced(now, old.used)
 		r.retire(old)
 	}
 	r.current, r.starting = in, nil
 	r.settled.Broadcast()
-	r.gate.update(r.gate.controller.ExpectBacklog)
 	r.admitWaiters(now)
 	r.wakeSupervisor()
 }

@@ -87,8 +87,13 @@ func (c *Controller[T]) refusesEarly(now time.Duration) bool {
 	return true
 }
 
-// Dequeue takes back a request that is still waiting.
+// Dequeue takes back a request that is still waiting, because its client has left.
 func (c *Controller[T]) Dequeue(t *Ticket[T]) {
+	c.trend.abandonment.left++
+	c.remove(t)
+}
+
+func (c *Controller[T]) remove(t *Ticket[T]) {
 	if heap.Remove(&c.waiting, t.index); c.newest == t {
 		c.newest = nil
 	}
@@ -106,7 +111,7 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 	switch t = c.waiting[0]; {
 	case now >= c.refusalAt():
 		c.trend.refused++
-		c.Dequeue(t)
+		c.remove(t)
 		return t, false
 	case !open:
 		return nil, false
@@ -118,7 +123,8 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 		t = c.newest
 	}
 	c.trend.served++
-	c.Dequeue(t)
+	c.trend.abandonment.served++
+	c.remove(t)
 	c.limit.admit(now, t)
 	return t, true
 }

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"flag"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -68,6 +70,34 @@ func TestABacklogIsServedAndNotRefused(t *testing.T) {
 			}
 		}
 	})
+}
+
+func impatient(rng *rand.Rand) time.Duration {
+	return time.Duration(300 * math.Pow(10, rng.Float64()) * float64(ms))
+}
+
+func TestAQueueThatOnlyItsClientsLeavingKeepsShortIsAnOverload(t *testing.T) {
+	m := newModel(app{workers: 1, time: exponential(50 * ms)}, deadline, *seed)
+	m.patience = impatient
+	m.c.ExpectBacklog(0) // The queue reaches its length meanwhile.
+	if got := m.offer(1000, warmUp+2*time.Second); got.refused == 0 {
+		t.Errorf("at 50 times capacity: %v", got)
+	}
+}
+
+func TestABacklogIsServedThoughItsClientsKeepRetrying(t *testing.T) {
+	for _, name := range []string{"one lock", "eight cores"} {
+		m := newModel(apps[name], deadline, *seed)
+		m.patience, m.retries = impatient, 1
+		m.c.ExpectBacklog(0)
+		m.offer(0.8*m.capacity(), time.Minute)
+		m.stalled = true
+		refused := m.offer(0.8*m.capacity(), 2*time.Second).refused
+		m.stalled = false
+		if got := m.offer(0.8*m.capacity(), 20*time.Second); refused+got.refused > 0 {
+			t.Errorf("%s: %d refused in the stall, and then %v", name, refused, got)
+		}
+	}
 }
 
 // On a crowded machine a newcomer often wins the app's lock.

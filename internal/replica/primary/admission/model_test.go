@@ -51,6 +51,11 @@ type model struct {
 	events queue[func()]
 	wakeAt time.Duration
 
+	// patience, if set, says how long a client waits in the queue before it leaves.
+	patience func(*rand.Rand) time.Duration
+	// retries is the chance that it then sends its request anew.
+	retries float64
+
 	stalled bool
 	busy    int
 	inside  []*request
@@ -107,8 +112,19 @@ func (m *model) arrive() {
 	r.Request, r.Arrived = r, m.now
 	if !m.c.Enqueue(m.now, &r.Ticket) {
 		m.refused++
+	} else if m.patience != nil {
+		m.at(m.now+m.patience(m.rng), func() { m.abandon(r) })
 	}
 	m.admit()
+}
+
+func (m *model) abandon(r *request) {
+	if r.index >= len(m.c.waiting) || m.c.waiting[r.index] != &r.Ticket {
+		return
+	}
+	if m.c.Dequeue(&r.Ticket); m.rng.Float64() < m.retries {
+		m.arrive()
+	}
 }
 
 func (m *model) admit() {
