@@ -98,12 +98,12 @@ func (o *overload) exceedCapacity() {
 	length, multiples := Length(10*time.Second), []float64{1.5, 2, 4}
 	o.start(overloadPatience)
 	calm := o.offer(calmLoad, length)
-	stopSampling := o.Cluster.SampleEvery(time.Second)
+	stopSampling, readersBefore := o.Cluster.SampleEvery(time.Second), o.readerStarts()
 	var over, after []span
 	for _, multiple := range multiples {
 		over, after = append(over, o.offer(multiple, length)), append(after, o.offer(calmLoad, length))
 	}
-	samples := stopSampling()
+	samples, readers := stopSampling(), o.readerStarts()-readersBefore
 
 	o.offer(2, 2*leadIn)
 	asked := time.Now()
@@ -134,10 +134,18 @@ func (o *overload) exceedCapacity() {
 		o.judgeRecovery(after[i])
 	}
 	o.table.Notef("the primary's node: most memory", "%d MiB, from %d", rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
+	o.table.Notef("readers started meanwhile", "%.0f", readers)
 	o.table.Target("a move at 2×", fmt.Sprintf("%d attempts in %.1f s", attempts, took.Seconds()), "one attempt", errMove == nil && attempts == 1)
 	o.judgeRecovery(afterMove)
 	o.table.Notef("a stall at 0.8×", "%v", stallTime)
 	o.judgeRecovery(afterStall)
+}
+
+func (o *overload) readerStarts() (starts float64) {
+	for _, site := range o.topology.Sites {
+		starts += o.Cluster.Metrics(site.Name + "-1").Sum("driftwell_reader_starts_total")
+	}
+	return starts
 }
 
 // failOver first finds the capacity of two nodes. The lost node's gateway and reader
