@@ -241,8 +241,10 @@ func (n *node) openServers() {
 		Observe: func(o gateway.Observation) {
 			n.metrics.observe(o)
 			meter.Count(o.Service, o.Write, o.Status >= http.StatusInternalServerError, o.Duration)
-			if o.Answered {
-				n.demand.Count(o.Service, o.Write, o.AnyCopy, o.Duration-o.Trip)
+			if o.Answered || o.Unanswered {
+				n.demand.Count(telemetry.Attempt{
+					Service: o.Service, Write: o.Write, AnyCopy: o.AnyCopy, Key: o.Key, Answered: o.Answered, Took: o.Duration, Trip: o.Trip,
+				})
 			}
 		},
 	})

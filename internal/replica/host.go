@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -37,6 +38,7 @@ const (
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	*member.Node
+	demand telemetry.Tally
 
 	mu      sync.RWMutex
 	members map[id.Service]*member.Member

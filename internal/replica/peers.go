@@ -101,10 +101,10 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 }
 
 func (h *Host) addDemand(_ context.Context, report telemetry.DemandReport) (nothing, error) {
-	for name, count := range report.Counts {
+	for name := range report.Counts {
 		record, _ := h.Catalog.Service(name)
 		if m := h.member(record.ID); m != nil {
-			m.AddDemand(report.Site, report.Span, count)
+			m.AddDemand(report.Site, report.Span, h.demand.Requests(report, name))
 		}
 	}
 	return nothing{}, nil

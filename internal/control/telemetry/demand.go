@@ -26,14 +26,44 @@ const reportTimeout = 3 * time.Second
 // maxDelay keeps a few requests that are slow by nature from hiding what happens to the rest.
 const maxDelay = 5 * time.Second
 
+// maxReportedKeys bounds one service's keys in one report. Further attempts are reported as if they had none.
+const maxReportedKeys = 1 << 14
+
 // DemandReport is one gateway's counts, for the services that one node is a member of.
 type DemandReport struct {
-	Site   id.Site
-	Span   time.Duration
-	Counts map[string]placement.Count
+	Site id.Site
+	Span time.Duration
+	// Counts has the attempts that were answered, and Attempts what a [Tally] needs in order to turn those into requests.
+	Counts   map[string]placement.Count
+	Attempts map[string]Attempts `json:",omitempty"`
 }
 
-// Demand is the requests that a node's gateway has taken since its last report. It is
+// Attempt is one of a client's tries at a request, once it has ended.
+type Attempt struct {
+	Service string
+	Write   bool
+	// AnyCopy marks a read that does not need the primary.
+	AnyCopy bool
+	// Key is the client's own ID for a write, if it gave one.
+	Key string
+	// Answered is unset if the attempt was refused or abandoned, so that its client may try again.
+	Answered bool
+	// Took is how long it took, and Trip is the round trip to the primary within that.
+	Took, Trip time.Duration
+}
+
+// kind returns a count of one.
+func (a Attempt) kind() placement.Demand {
+	switch {
+	case a.Write:
+		return placement.Demand{Writes: 1}
+	case a.AnyCopy:
+		return placement.Demand{CopyReads: 1}
+	}
+	return placement.Demand{PrimaryReads: 1}
+}
+
+// Demand is the attempts that a node's gateway has taken since its last report. It is
 // safe for concurrent use.
 type Demand struct {
 	Site  id.Site
@@ -41,37 +71,38 @@ type Demand struct {
 	// Service looks in the node's mirror of the catalog.
 	Service func(name string) (catalog.Service, bool)
 
-	mu     sync.Mutex
-	counts map[string]placement.Count
+	mu       sync.Mutex
+	services map[string]*serviceDemand
 }
 
-// Count notes a request at this node's gateway, wherever it was answered.
-// anyCopy marks a read that did not need the primary. delay is how long the request took,
-// less its round trip to the primary if it needed one.
-func (t *Demand) Count(service string, write, anyCopy bool, delay time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.counts == nil {
-		t.counts = map[string]placement.Count{}
-	}
-	count := t.counts[service]
-	switch {
-	case write:
-		count.Writes++
-	case anyCopy:
-		count.CopyReads++
-	default:
-		count.PrimaryReads++
-	}
-	count.Delay += min(max(delay, 0), maxDelay).Seconds()
-	t.counts[service] = count
+type serviceDemand struct {
+	answered placement.Count
+	// unanswered leaves out those that are in keyed.
+	unanswered placement.Demand
+	keyed      []keyedAttempt
 }
 
-func (t *Demand) take() (counts map[string]placement.Count) {
+// Count notes an attempt at this node's gateway, wherever it was answered.
+func (t *Demand) Count(a Attempt) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	counts, t.counts = t.counts, nil
-	return counts
+	s := t.services[a.Service]
+	if s == nil {
+		if t.services == nil {
+			t.services = map[string]*serviceDemand{}
+		}
+		s = new(serviceDemand)
+		t.services[a.Service] = s
+	}
+	if a.Answered {
+		s.answered.Demand = s.answered.Plus(a.kind())
+		s.answered.Delay += min(max(a.Took-a.Trip, 0), maxDelay).Seconds()
+	}
+	if a.Key != "" && len(s.keyed) < maxReportedKeys {
+		s.keyed = append(s.keyed, keyedAttempt{hashKey(a.Service, a.Key), time.Now().Add(-a.Took), a.Answered})
+	} else if !a.Answered {
+		s.unanswered = s.unanswered.Plus(a.kind())
+	}
 }
 
 // Run reports until ctx ends. It sends nothing for a service without requests, and
@@ -82,28 +113,38 @@ func (t *Demand) Run(ctx context.Context) {
 	for last := time.Now(); notify.Sleep(ctx, placement.ReportInterval); {
 		span := time.Since(last)
 		last = last.Add(span)
-		for node, counts := range t.byMember(t.take()) {
+		for node, report := range t.takeReports(span) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 				defer cancel()
-				_, _ = peer.CallJSON[struct{}](ctx, t.Peers, node, DemandMethod, DemandReport{t.Site, span, counts})
+				_, _ = peer.CallJSON[struct{}](ctx, t.Peers, node, DemandMethod, report)
 			})
 		}
 	}
 }
 
-func (t *Demand) byMember(counts map[string]placement.Count) map[id.Node]map[string]placement.Count {
-	reports := map[id.Node]map[string]placement.Count{}
-	for name, count := range counts {
+// takeReports returns a report for each member of the services that have had attempts, and forgets those.
+func (t *Demand) takeReports(span time.Duration) map[id.Node]DemandReport {
+	t.mu.Lock()
+	services, now := t.services, time.Now()
+	t.services = nil
+	t.mu.Unlock()
+
+	reports := map[id.Node]DemandReport{}
+	for name, s := range services {
 		record, _ := t.Service(name)
 		if record.Spec.Placement != spec.PlacementAuto {
 			continue
 		}
+		attempts := Attempts{Keyed: packKeyed(s.keyed, now), Unanswered: s.unanswered}
 		for _, node := range record.Members {
-			if reports[node] == nil {
-				reports[node] = map[string]placement.Count{}
+			if _, ok := reports[node]; !ok {
+				reports[node] = DemandReport{t.Site, span, map[string]placement.Count{}, map[string]Attempts{}}
 			}
-			reports[node][name] = count
+			reports[node].Counts[name] = s.answered
+			if len(s.keyed) > 0 || s.unanswered.Total() > 0 {
+				reports[node].Attempts[name] = attempts
+			}
 		}
 	}
 	return reports
