@@ -15,8 +15,9 @@ type Cut struct {
 	parent, own frozen
 	release     sync.Once
 
-	list   sync.Once
-	blocks []position
+	compared sync.Once
+	meta     []byte
+	blocks   []position
 }
 
 type position struct {
@@ -59,18 +60,20 @@ func (c *Cut) Version() id.Version { return c.own.snapshot.version }
 func (c *Cut) Sum() Sum { return c.own.snapshot.sum() }
 
 // Meta encodes all of the cut but its blocks, for [Builder.Finish]: files,
-// entries, sizes and holes.
-func (c *Cut) Meta() []byte { return encodeMeta(c.parent.snapshot.state, c.own.snapshot.state) }
+// entries, sizes and holes. The caller must not change it.
+func (c *Cut) Meta() []byte {
+	c.compare()
+	return c.meta
+}
 
 func (c *Cut) positions() []position {
-	c.list.Do(func() {
-		diffBlocks(c.parent.snapshot.state, c.own.snapshot.state, func(ino Inode, n int64, _, r ref) {
-			if !r.isHole() {
-				c.blocks = append(c.blocks, position{ino, n})
-			}
-		})
-	})
+	c.compare()
 	return c.blocks
+}
+
+// compare finds what differs between the two versions, the first time that it is called.
+func (c *Cut) compare() {
+	c.compared.Do(func() { c.meta, c.blocks = encodeMeta(c.parent.snapshot.state, c.own.snapshot.state) })
 }
 
 // WrittenBytes counts a block that was written twice as two. Unlike the methods

@@ -69,6 +69,8 @@ type encoder struct {
 	ino, selected Inode
 	run           Range // of blocks not yet written to out
 	refs          []ref // the run's, or empty if it is of holes
+
+	omitted []position // the new blocks, if the detail is holesOnly
 }
 
 // encodeState emits what turns from into to, and then to's stamp.
@@ -83,15 +85,15 @@ func encodeState(from, to *state, version id.Version, mark []byte, d detail, emi
 	return e.err
 }
 
-// encodeMeta returns all that turns from into to, but for the new blocks.
-func encodeMeta(from, to *state) (meta []byte) {
+// encodeMeta returns all that turns from into to, but for the new blocks, which it lists.
+func encodeMeta(from, to *state) (meta []byte, omitted []position) {
 	e := encoder{detail: holesOnly, emit: func(frame []byte) error {
 		meta = append(meta, frame...)
 		return nil
 	}}
 	e.changes(from, to)
 	e.flush()
-	return meta
+	return meta, e.omitted
 }
 
 func (e *encoder) flush() {
@@ -132,8 +134,10 @@ func (e *encoder) changes(from, to *state) {
 			e.out.Uint(uint64(child))
 		})
 		diffTries(before.blocks, after.blocks, func(n uint64, _, r ref) {
-			// The new size implies the holes past it.
-			if int64(n) < blocksFor(after.size) && (r.isHole() || e.detail != holesOnly) {
+			switch {
+			case !r.isHole() && e.detail == holesOnly:
+				e.omitted = append(e.omitted, position{ino, int64(n)})
+			case int64(n) < blocksFor(after.size): // The new size implies the holes past it.
 				e.block(int64(n), r)
 			}
 		})
