@@ -144,6 +144,8 @@ func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
 	if s.ctx.Err() != nil {
 		return 0, ErrClosed
 	}
+	// Freeing the blocks that a large cut replaces takes a while, and its answers should not wait for that.
+	defer s.Volume.View().Close()
 	e, err := s.follower.Apply(committed.Term, committed.Data, committed.Mark)
 	if err != nil {
 		return 0, err
