@@ -125,7 +125,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
+.PHONY: bench-against bench-large bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -150,6 +150,14 @@ bench-capacity: can-run
 ## bench-cost: the CPU that a read and a write take at each hop, at the main job's peak (3 minutes; DRIFTWELL_BINARY measures another build)
 bench-cost: can-run
 	$(BENCH) -timeout 1h -bench 'Cost$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 80 GB of disk)
+bench-against: can-run
+	$(BENCH) -timeout 1h -bench 'Against$$' -home-cores 8 -length 10s -against $(abspath $(AGAINST)) $(BENCHFLAGS)
+
+## bench-large: a state of 64 GB through a power loss and a move, at 6,000 requests/s (20 minutes, 150 GB of disk; see -second-disk)
+bench-large: can-run
+	$(BENCH) -timeout 1h -bench 'Large$$' $(BENCHFLAGS)
 
 ## bench-overload: four apps at up to 4 times their capacity, then a move, a stall and a failover (25 minutes, 8 cores)
 bench-overload: can-run

@@ -107,11 +107,15 @@ func sizeName(bytes int64) string {
 // Up starts a cluster whose disks, which are sparse, have ample room for a state of that size.
 func Up(b testing.TB, topology devcluster.Topology, stateBytes int64) *rig.Cluster {
 	b.Helper()
+	return rig.Up(b, withRoom(topology, stateBytes))
+}
+
+func withRoom(topology devcluster.Topology, stateBytes int64) devcluster.Topology {
 	for i := range topology.Sites {
 		topology.Sites[i].Disk = sizeName(2*stateBytes + 16*GiB)
 		topology.Sites[i].Cores = cmp.Or(*cores, topology.Sites[i].Cores)
 	}
-	return rig.Up(b, topology)
+	return topology
 }
 
 // Quaystall is the example app as it is meant to be deployed.

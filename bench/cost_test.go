@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -30,7 +31,7 @@ const costSite = "tokyo"
 func BenchmarkCost(b *testing.B) {
 	for _, level := range levels {
 		b.Run(level, func(b *testing.B) {
-			table, hops := NewTable(b), deployForCost(b, level)
+			table, hops := NewTable(b), deployForCost(b, level, "")
 			mix := dayMix()
 			peak := hops.measure(mix, 1, level)
 			var reads cost
@@ -51,10 +52,11 @@ type hops struct {
 	primary, gateway, backup string
 }
 
-func deployForCost(b *testing.B, level string) hops {
+// deployForCost runs the program under test if binary is empty.
+func deployForCost(b *testing.B, level, binary string) hops {
 	topology := Reference(2)
-	topology.Sites[0].Cores = *homeCores
-	c := Up(b, topology, StateBytes())
+	topology.Sites[0].Cores, topology.LinkMbit = *homeCores, 10_000 // which only shortens the copying
+	c := rig.UpWith(b, devcluster.Options{Topology: withRoom(topology, StateBytes()), Binary: binary})
 	h := hops{Service: Deploy(c, Quaystall().With(rig.Spec{"consistency": level}), Seed(b, StateBytes()), costSite), b: b}
 	h.AwaitRedundant()
 	for _, site := range []string{"seoul", "paris", "newyork"} {
@@ -134,6 +136,18 @@ func (c cost) cores(node string, cpu func(rig.Usage) time.Duration) float64 {
 	return (cpu(c.after.Nodes[node]) - cpu(c.before.Nodes[node])).Seconds() / c.seconds()
 }
 
+func nodeCPU(u rig.Usage) time.Duration    { return u.CPU }
+func appCPU(u rig.Usage) time.Duration     { return u.AppCPU }
+func machineCPU(u rig.Usage) time.Duration { return u.CPU + u.FlusherCPU + u.AppCPU }
+
+func (c cost) unanswered() int {
+	return len(c.requests.those(func(r request) bool { return r.Wait == check.Forever }))
+}
+
+func (c cost) lateness() []time.Duration {
+	return c.requests.times(func(r request) time.Duration { return r.Late })
+}
+
 // split divides what the peak takes in each second between its reads and its writes.
 func split(peak, reads cost, perSecond func(cost) float64) (read, write float64) {
 	read = perSecond(reads) / reads.rate(load.Read)
@@ -150,22 +164,20 @@ func (h hops) report(table *Table, peak, reads cost) {
 		}
 		table.Notef(name, "%s", text)
 	}
-	node := func(u rig.Usage) time.Duration { return u.CPU }
-	apps := func(u rig.Usage) time.Duration { return u.AppCPU }
 	table.Notef("load", "%.0f reads/s, %.0f writes/s", peak.rate(load.Read), peak.rate(load.Write))
-	row("a gateway's node", h.gateway, peak.entered/float64(len(peak.requests)), node)
-	row("the primary's machine", h.primary, 1, func(u rig.Usage) time.Duration { return u.CPU + u.FlusherCPU + u.AppCPU })
-	row("  its node", h.primary, 1, node)
+	row("a gateway's node", h.gateway, peak.entered/float64(len(peak.requests)), nodeCPU)
+	row("the primary's machine", h.primary, 1, machineCPU)
+	row("  its node", h.primary, 1, nodeCPU)
 	row("  its flusher", h.primary, 1, func(u rig.Usage) time.Duration { return u.FlusherCPU })
-	row("  its containers", h.primary, 1, apps)
-	row("a backup's node", h.backup, 1, node)
-	row("  its reader", h.backup, 1, apps)
+	row("  its containers", h.primary, 1, appCPU)
+	row("a backup's node", h.backup, 1, nodeCPU)
+	row("  its reader", h.backup, 1, appCPU)
 	if *apart && peak.mountRequests > 0 {
 		read, write := split(peak, reads, func(c cost) float64 { return c.mountRequests / c.seconds() })
 		table.Notef("round trips to the mount", "%.2f a read, %.2f a write", read, write)
 	}
-	table.Notef("never answered", "%d", len(peak.requests.those(func(r request) bool { return r.Wait == check.Forever })))
+	table.Notef("never answered", "%d", peak.unanswered())
 	table.Notef("reads' excess", "%s", percentiles(peak.of(load.Read).those(request.possibleRead).excesses()))
 	table.Notef("writes' excess", "%s", percentiles(peak.of(load.Write).excesses()))
-	table.Notef("the generator's lateness", "%s", percentiles(peak.requests.times(func(r request) time.Duration { return r.Late })))
+	table.Notef("the generator's lateness", "%s", percentiles(peak.lateness()))
 }
