@@ -56,3 +56,18 @@ have stopped an honest tenant's deploys. Past half of the room, releases therefo
 
 **Old data.** The new limits are in `spec.Parse`, admission and `Store.PutWithin`, which only new input passes. Stored specs, and images that
 pass between nodes, do not meet them. A rollback or a restore is new input.
+
+## The heap of all of a tenant's services
+
+Files, names and block lists take up to a twentieth of `resources.disk` in the node's own memory, and a backup cannot refuse what has committed.
+The default terms allowed 100 services of 10 GiB, which is 50 GiB of heap. Three rules were weighed, by calculation only.
+
+| Rule | Outcome |
+|---|---|
+| A node sets that twentieth aside for each copy that is awake | A node of 32 GiB could wake some 60 services with default specs, however little they hold. |
+| The terms bound the sum of the disks | A spec that names no disk gets the most, so the first 20 would take everything, or else each would get whatever was left. |
+| **Every service may have 2 GiB, and ten may have more** | 14 GiB. A spec that names no disk is never refused, and small services need no accounting. |
+
+The line is at 2 GiB because files and names may take 32 MiB however small the disk is, so a lower one would save little.
+Counting the specs in the catalog is not enough, since a release appears there only when it has finished, and a tenant could enlarge all its services at once.
+So a deploy first makes a reservation in the tenant's record, as it does for an image.

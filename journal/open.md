@@ -38,8 +38,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
 - Images that were sent before `--all-images` existed are not counted against it.
-- **A node's heap is bounded for each service, and not for a tenant.** Files, names and block lists take up to about a twentieth of `resources.disk` at each copy that is awake, and no cgroup
-  counts that. With the default terms that is 0.5 GiB for each of 100 services. A backup cannot refuse what has committed. To try: have a copy that is over its share of the memory leave its group, as on a full disk.
+- **The terms bound a tenant's part of a node's heap, but nothing compares them with the node's memory.** The default terms allow 14 GiB for files and block lists, by calculation,
+  and each service under a flood takes [its bounded part](bounds.md#not-solved) besides. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
+  To try: have a copy that is over its share of the memory leave its group, as on a full disk.
 - The catalog's ports do not limit strangers' handshakes, and a name server's TCP slots are first come, first served.
 - Stalled bodies are cut off at 2 GiB. If the spool's disk has less room than that, they can get other large bodies refused for as long as they trickle.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in

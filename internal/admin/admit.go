@@ -51,8 +51,8 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if !ok {
 		return declared, "", unknownTenant(owner)
 	}
-	if declared, err = record.Confine(declared); err != nil {
-		return declared, "", errorf(Forbidden, "%v", err)
+	if declared, err = s.confine(ctx, record, existing, declared); err != nil {
+		return declared, "", err
 	}
 	return declared, owner, cmp.Or(s.checkHosts(record, declared), s.checkCount(owner, declared.Name))
 }

@@ -85,6 +85,9 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
 		return err
 	}
+	if err := s.reserveDisk(ctx, service.Tenant, service.ID, service.Spec); err != nil {
+		return err
+	}
 	if err := s.receiveImage(ctx, service, request, payload); err != nil {
 		return err
 	}

@@ -93,6 +93,9 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
+	if err := s.reserveDisk(r.Context(), service.Tenant, service.ID, code.Spec); err != nil {
+		return Deployed{}, err
+	}
 	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "deploy", Code: code}, progress)
 }
 

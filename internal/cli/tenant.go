@@ -81,6 +81,7 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 		})
 	}
 	flags.IntVar(&given.Services, "services", given.Services, "the most services at once")
+	flags.IntVar(&given.LargeServices, "large-services", given.LargeRoom(), "the most services with a disk of over "+spec.FormatSize(tenant.SmallDiskBytes))
 	flags.IntVar(&given.Copies, "copies", given.Copies, "the most full copies of a service")
 	flags.Float64Var(&given.Resources.CPUs, "cpus", given.Resources.CPUs, "the most CPUs for a container")
 	size(&given.Resources.MemoryBytes, "memory", "the largest `size` of a container's memory")
@@ -95,16 +96,17 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 	flags.StringSliceVar(&given.Domains, "domains", nil, "`domains` in which no other tenant may claim a host")
 	return func(t tenant.Terms) tenant.Terms {
 		for name, apply := range map[string]func(){
-			"services":   func() { t.Services = given.Services },
-			"copies":     func() { t.Copies = given.Copies },
-			"cpus":       func() { t.Resources.CPUs = given.Resources.CPUs },
-			"memory":     func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
-			"disk":       func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
-			"image":      func() { t.ImageBytes = given.ImageBytes },
-			"all-images": func() { t.AllImagesBytes = given.AllImagesBytes },
-			"processes":  func() { t.Resources.Processes = given.Resources.Processes },
-			"files":      func() { t.Resources.Files = given.Resources.Files },
-			"domains":    func() { t.Domains = given.Domains },
+			"services":       func() { t.Services = given.Services },
+			"large-services": func() { t.LargeServices = given.LargeServices },
+			"copies":         func() { t.Copies = given.Copies },
+			"cpus":           func() { t.Resources.CPUs = given.Resources.CPUs },
+			"memory":         func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
+			"disk":           func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
+			"image":          func() { t.ImageBytes = given.ImageBytes },
+			"all-images":     func() { t.AllImagesBytes = given.AllImagesBytes },
+			"processes":      func() { t.Resources.Processes = given.Resources.Processes },
+			"files":          func() { t.Resources.Files = given.Resources.Files },
+			"domains":        func() { t.Domains = given.Domains },
 		} {
 			if flags.Changed(name) {
 				apply()
@@ -122,11 +124,11 @@ func newTenantListCommand() *cobra.Command {
 }
 
 var printTenants = tableOf(
-	[]string{"TENANT", "SERVICES", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "DOMAINS"},
+	[]string{"TENANT", "SERVICES", "LARGE", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "DOMAINS"},
 	func(t tenant.Tenant) []string {
 		r := t.Resources
 		return []string{
-			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
+			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.LargeRoom()), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
 			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), spec.FormatSize(t.ImageRoom()),
 			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
 		}

@@ -28,6 +28,7 @@ type Brief struct {
 	Founder, Primary id.Node
 	Members          []id.Node
 	Consistency      consistency.Level
+	DiskBytes        int64
 	// Images are all that the service needs kept.
 	Images []string
 }
@@ -36,7 +37,7 @@ type Brief struct {
 func (s Service) Brief() Brief {
 	return Brief{
 		ID: s.ID, State: s.State, Tenant: s.Tenant, Founder: s.Founder, Primary: s.Primary, Members: s.Members,
-		Consistency: s.Spec.Consistency, Images: append([]string{s.ImageDigest}, s.KeptImages...),
+		Consistency: s.Spec.Consistency, DiskBytes: s.Spec.Resources.DiskBytes, Images: append([]string{s.ImageDigest}, s.KeptImages...),
 	}
 }
 

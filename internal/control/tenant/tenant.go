@@ -35,12 +35,16 @@ type Tenant struct {
 	Tokens []Token `json:"tokens,omitempty"`
 	// Images are those that counted against its terms when it last sent one.
 	Images []Image `json:"images,omitempty"`
+	// Reservations are those of its recent deploys of large services.
+	Reservations []Reservation `json:"reservations,omitempty"`
 }
 
 // Terms are what an operator grants a tenant.
 type Terms struct {
 	// Services is how many it may have at once.
 	Services int `json:"services"`
+	// LargeServices is how many of them may have over [SmallDiskBytes], unless it is zero. See [Terms.LargeRoom].
+	LargeServices int `json:"large_services,omitempty"`
 	// Resources is the most that one service may ask for, and what a silent spec gets.
 	Resources spec.Resources `json:"resources"`
 	// Copies is the most full copies that one service may ask for.
@@ -63,7 +67,7 @@ func DefaultTerms() Terms {
 
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
-	if r := t.Resources; t.Services < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 ||
+	if r := t.Resources; t.Services < 0 || t.LargeServices < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 ||
 		r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// confine applies a tenant's terms to the spec that is to follow an existing record. A spec that
+// names no disk gets the most that the terms allow, or a small one if the tenant has its fill of large services.
+func (s *Server) confine(ctx context.Context, owner tenant.Tenant, existing catalog.Service, declared spec.Spec) (spec.Spec, error) {
+	confined, err := owner.Confine(declared)
+	if err != nil {
+		return declared, errorf(Forbidden, "%v", err)
+	}
+	service := id.Service{Name: declared.Name, Incarnation: existing.ID.Incarnation}
+	if existing.State == catalog.Deleted {
+		service.Incarnation++
+	}
+	err = s.reserveDisk(ctx, owner.Name, service, confined)
+	if isCode(err, Forbidden) && declared.Resources.DiskBytes == 0 {
+		declared.Resources.DiskBytes = tenant.SmallDiskBytes
+		return s.confine(ctx, owner, existing, declared)
+	}
+	return confined, err
+}
+
+// reserveDisk counts a large service in its tenant's record, so that deploys at different nodes cannot take the same room.
+// A deploy asks again just before its spec takes effect, since a slow sender could outlast the first reservation.
+func (s *Server) reserveDisk(ctx context.Context, owner id.Tenant, service id.Service, declared spec.Spec) error {
+	record, _ := s.Catalog.Tenant(owner)
+	if owner == "" || declared.Resources.DiskBytes <= tenant.SmallDiskBytes || record.HasReserved(service, time.Now()) {
+		return nil
+	}
+	holdings := func(yield func(tenant.Holding) bool) {
+		for held := range s.Catalog.All() {
+			if held.Tenant == owner && !yield(tenant.Holding{Service: held.ID, Deleted: held.State == catalog.Deleted, DiskBytes: held.DiskBytes}) {
+				return
+			}
+		}
+	}
+	_, err := s.Catalog.EditTenant(context.WithoutCancel(ctx), owner, func(t *tenant.Tenant) error {
+		if err := t.ReserveLarge(service, holdings, time.Now()); err != nil {
+			return errorf(Forbidden, "%v", err)
+		}
+		return nil
+	})
+	return err
+}
