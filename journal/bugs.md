@@ -584,3 +584,10 @@ See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNo
   stores into a file that had been disposable only at earlier versions. [tampering.md](tampering.md) has the rules that replaced these.
 - **Found by** two independent attacks.
 - **Tests:** `TestAJobThatBeginsAfterSetUpNeverShows`, `TestAJobThatRunsAtStartUpIsNotTakenForRecovery`, `TestAStoreIntoANewPlaceWaitsForANewExperiment`.
+
+## gateway: a node that was cut off kept writes for 20 s
+
+- **What.** Clients go on choosing a gateway for half a second after its node is cut off. It kept their writes until its deadline, so they timed out.
+  Those with no key of their own could not retry: about 20 writes, when the cut came at a busy site. It now answers 503, or 504 with the key, a second after its health check first fails.
+- **Found by** listing each unanswered request of a [short day](main-job.md#a-short-day-that-seemed-slower).
+- **Test:** `TestACutOffNodeLetsGoOfTheWritesThatItWasSentInGoodFaith`.

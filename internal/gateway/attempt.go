@@ -75,12 +75,17 @@ func (d *delivery) pick(ctx context.Context) (target, bool) {
 	return d.route.pick(d.choice)
 }
 
-// mayGoOn reads the catalog's hints again, and reports whether there is time left
-// and the service is still the one that the request was meant for.
+// mayGoOn reads the catalog's hints again, and reports whether there is time left,
+// the service is still the one that the request was meant for, and this node is still the place to wait.
 func (d *delivery) mayGoOn(ctx context.Context) bool {
 	svc, err := d.cfg.Directory.Lookup(d.req.Host)
 	if err != nil || svc.ID != d.svc.ID {
 		d.obstacle = "the service was deleted or replaced"
+		return false
+	}
+	// With f of 1 or more, a primary needs another site. Left waiting here, a client with no key of its own could not retry.
+	if !d.choice.anyCopy && svc.Spec.F > 0 && d.isolation.strands(d.start) {
+		d.obstacle = "this node is not in touch with any other site"
 		return false
 	}
 	d.route.follow(svc)

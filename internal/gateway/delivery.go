@@ -24,6 +24,7 @@ var reroute = new(problem)
 // delivery is all the attempts at one request, and what their outcomes add up to.
 type delivery struct {
 	cfg         *Config
+	isolation   *isolation
 	svc         Service
 	route       *route
 	newestRules *newestRules
@@ -47,9 +48,9 @@ type delivery struct {
 	shown id.Version
 }
 
-func newDelivery(cfg *Config, svc Service, t *tenant, req *exchange.Request) *delivery {
+func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req *exchange.Request) *delivery {
 	d := &delivery{
-		cfg: cfg, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
+		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need)},
 		obstacle: "no working primary was found",
 	}

@@ -375,6 +375,33 @@ func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 	})
 }
 
+func TestACutOffNodeLetsGoOfTheWritesThatItWasSentInGoodFaith(t *testing.T) {
+	for name, c := range map[string]struct {
+		sentAfter, waits time.Duration
+		first            error
+		status           int
+		code             exchange.Code
+	}{
+		"one that never ran":          {0, rerouteWithin, &exchange.Refused{Code: exchange.NoQuorum}, 503, codeUnavailable},
+		"one that may have run":       {0, rerouteWithin, &exchange.Unknown{}, 504, codeOutcomeUnknown},
+		"one with nowhere else to go": {2 * rerouteWithin, DefaultDeadline, &exchange.Refused{Code: exchange.NoQuorum}, 503, codeUnavailable},
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.sites = map[id.Node]id.Site{"self": "paris", "a": "paris", "b": "tokyo", "c": "lima"}
+			w.down["b"], w.down["c"] = true, true
+			w.set("a", inTurn(failing(c.first), refusing(exchange.NoQuorum)))
+			expect(t, w.do(request("GET", HealthPath, "")), 503, codeIsolated)
+			time.Sleep(c.sentAfter)
+			sent := time.Now()
+			expect(t, w.do(request("POST", "/", "body")), c.status, c.code)
+			if waited := time.Since(sent); waited < c.waits || waited > c.waits+maxSpacing {
+				t.Errorf("%s waited %v", name, waited)
+			}
+		})
+	}
+}
+
 // A client that has closed only its sending half seems to have hung up, and still reads the answer.
 func TestNoRefusalForAClientThatHangsUpWhileAProbeIsPending(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {

@@ -171,6 +171,7 @@ type Gateway struct {
 	cfg       Config
 	draining  atomic.Bool
 	diskHung  atomic.Bool
+	isolation isolation
 	requests  *fair.Pool
 	transfers transfers
 	cpu       saturation
@@ -208,11 +209,13 @@ func New(cfg Config) *Gateway {
 	if cfg.Clock == nil {
 		cfg.Clock = bootclock.Now
 	}
-	return &Gateway{
+	g := &Gateway{
 		cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)),
 		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, cpu: saturation{runQueue: cfg.RunQueue},
 		began: time.Now(), tenants: map[string]*tenant{},
 	}
+	g.isolation.cfg = &g.cfg
+	return g
 }
 
 // Server returns an HTTP server for g, with limits fit for the open internet.
@@ -245,7 +248,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := clientRequest{cfg: &g.cfg, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID), transfers: &g.transfers}
+	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID), transfers: &g.transfers}
 	if p := v.serve(); p != nil {
 		v.session.write(w.Header())
 		p.write(w, r)
@@ -281,6 +284,7 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 // clientRequest is one client's request for a known service, from its head to its answer.
 type clientRequest struct {
 	cfg       *Config
+	isolation *isolation
 	w         http.ResponseWriter
 	r         *http.Request
 	svc       Service
@@ -359,7 +363,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 // spec it may need more, or be a write.
 func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 	for body := req.Body; ; req.Body = body {
-		d := newDelivery(v.cfg, v.svc, v.tenant, req)
+		d := newDelivery(v.cfg, v.isolation, v.svc, v.tenant, req)
 		answer, p := d.run(v.r.Context())
 		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
 		if answer != nil && !d.choice.anyCopy {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"io"
 	"net/http"
+	"sync/atomic"
+	"time"
 )
 
 // HealthPath is where a site's load balancer asks whether to use this node.
@@ -25,7 +27,7 @@ func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 		refusal(codeDraining, "This node is draining.").write(w, r)
 	case g.diskHung.Load():
 		refusal(codeDiskHung, "This node's disk has stopped taking writes.").write(w, r)
-	case !g.inTouch():
+	case g.isolation.check():
 		refusal(codeIsolated, "This node is not in touch with any other site.").write(w, r)
 	default:
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
@@ -34,15 +36,43 @@ func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// rerouteWithin is how long a load balancer is given to act on a failed health check.
+const rerouteWithin = time.Second
+
+// isolation is what health checks have said of this node's touch with the other sites.
+type isolation struct {
+	cfg *Config
+	// reroutedAt is set while they fail. From then on, clients are taken to be sent elsewhere.
+	reroutedAt atomic.Pointer[time.Time]
+}
+
+// check reports whether the node is isolated, for a health check.
+func (i *isolation) check() bool {
+	if i.inTouch() {
+		i.reroutedAt.Store(nil)
+		return false
+	}
+	at := time.Now().Add(rerouteWithin)
+	i.reroutedAt.CompareAndSwap(nil, &at)
+	return true
+}
+
+// strands reports whether a request that came at some time was sent here before its load balancer
+// knew better, and would now be sent to another node. One that came later has nowhere else to go.
+func (i *isolation) strands(came time.Time) bool {
+	at := i.reroutedAt.Load()
+	return at != nil && came.Before(*at) && time.Now().After(*at) && !i.inTouch()
+}
+
 // inTouch reports whether some node at another site is alive, if there is another
 // site. A neighbour is no proof: a site is usually cut off as a whole. Asking for
 // more than one could fail every node at once while services still work.
-func (g *Gateway) inTouch() bool {
-	sites := g.cfg.Directory.Sites()
+func (i *isolation) inTouch() bool {
+	sites := i.cfg.Directory.Sites()
 	others := false
 	for node, site := range sites {
-		if site != sites[g.cfg.Self] {
-			if g.cfg.Peers.Answers(node) {
+		if site != sites[i.cfg.Self] {
+			if i.cfg.Peers.Answers(node) {
 				return true
 			}
 			others = true
