@@ -153,7 +153,7 @@ func (s *service) situation() placement.Situation {
 		s.nodes[t.to].Holds = placement.Arriving
 	}
 	for _, site := range s.dead {
-		if s.nodes[site].Holds = placement.Arriving; sim.at-sim.lostAt[site] >= mover.ReplaceCopyAfter {
+		if s.nodes[site].Holds = placement.Arriving; sim.at-sim.lostAt[site] >= placement.LostAfter(s.StateBytes) {
 			s.nodes[site].Holds = placement.Lost
 		}
 	}
@@ -184,7 +184,7 @@ func (s *service) act() error {
 		return slices.IndexFunc(s.sim.World.Sites, func(site days.Site) bool { return site.Name == name })
 	}
 	site := index(step.Site)
-	if step.Copy.Node != "" && !s.ask(index(step.Copy.To), step.Copy.Gain) {
+	if step.Copy.Node != "" && !s.ask(index(step.Copy.To), step.Copy) {
 		return nil
 	}
 	s.planner.Took(s.now(), step)
@@ -209,9 +209,9 @@ func (s *service) act() error {
 }
 
 // ask reports whether a planned copy may begin, and otherwise keeps its place in line if it has one.
-func (s *service) ask(to int, gain float64) bool {
+func (s *service) ask(to int, wanted placement.Permit) bool {
 	sim, permit := s.sim, s.permit(to, false)
-	permit.Gain = gain
+	permit.Gain, permit.Opens = wanted.Gain, wanted.Opens
 	s.leaveLine()
 	verdict := permit.Judge(sim.permits)
 	if verdict == placement.Granted {

@@ -202,7 +202,8 @@ func TestAFleetKeepsToItsPermitsAndRepairsALostSite(t *testing.T) {
 	world := days.Invent(16, seed)
 	config := placesim.Config{World: world, Services: placesim.Fleet(world, 200, placesim.Daylight(day), seed), Length: day, Tick: 4 * time.Second}
 	calm := run(t, config)
-	if calm.MostPerSite != placement.PermitsPerSite || calm.MostPerLink != placement.PermitsPerLink {
+	// A region's first copy may be one more than the usual limit.
+	if calm.MostPerSite != placement.PermitsPerSite+1 || calm.MostPerLink != placement.PermitsPerLink {
 		t.Errorf("at most %d copies used a site and %d a link, which should just reach the limits", calm.MostPerSite, calm.MostPerLink)
 	}
 
@@ -220,5 +221,16 @@ func TestAFleetKeepsToItsPermitsAndRepairsALostSite(t *testing.T) {
 	}
 	if !reflect.DeepEqual(struck, run(t, config)) {
 		t.Error("the same configuration gave another result")
+	}
+}
+
+// Each spell is long enough to escape the pacing of copies, and is over by the time that one arrives.
+func TestNoCopyIsExchangedForASpellThatItWouldMiss(t *testing.T) {
+	const spell, length = 200 * time.Second, 3 * time.Hour
+	rate := crowd(func(at time.Duration) int { return int(at/spell) % len(bench.Continents) })
+	service := placesim.Service{StateBytes: 16 << 30, WriteShare: 0.04, Rate: rate}
+	o := run(t, placesim.Config{World: days.Reference(), Services: []placesim.Service{service}, Length: length, Tick: 2 * time.Second}).Outcomes[0]
+	if copies := o.MostCopies(length/3, length); copies > 2 {
+		t.Errorf("%d copies were begun after the first hour", copies)
 	}
 }

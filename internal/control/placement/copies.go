@@ -21,6 +21,8 @@ const (
 	deposit = 0.02
 	// A copy must save minShare of the expected wait, and minCopySaving seconds for each request.
 	minShare, minCopySaving = 0.05, 0.001
+	// exchangeLasts is the time in which an exchange of copies must make up for having had neither.
+	exchangeLasts = 5 * time.Minute
 )
 
 func (s *survey) copyPrice() float64 {
@@ -42,7 +44,7 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 	if s.pin >= 0 && s.holder[s.pin] == nil && s.vacancy[s.pin] != nil {
 		return p.copyTo(s, future, s.pin, math.MaxFloat32, Step{Reason: fmt.Sprintf("the primary is pinned to %s", s.Network.sites[s.pin])})
 	}
-	to, price := p.wishForCopies(s, future)
+	to := p.wishForCopies(s, future)
 	if len(p.copies) == 0 {
 		p.refusal = refusal{}
 		return Step{}
@@ -51,36 +53,29 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 		to = p.regionsFirst(s, future, to)
 	}
 	w := p.copies[s.Network.sites[to]]
-	left := w.untilPaid(price, minWait<<p.Memory.patience(s.Now))
+	left := w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now))
 	if p.refusal.verdict == Refused {
 		left = max(left, seconds(s.copyPrice()/w.gain)-s.Now.Sub(p.refusal.at))
 	}
 	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left))})
 }
 
-// wishForCopies renews the wishes for copies. It returns the site that gains most, and what its wish must save.
-func (p *Planner) wishForCopies(s *survey, future *prospects) (best int, price float64) {
+// wishForCopies renews the wishes for copies, and returns the site that gains most.
+func (p *Planner) wishForCopies(s *survey, future *prospects) (best int) {
 	before, gains, more := future.cost(s.expected), make([]float64, len(s.holder)), append(slices.Clone(s.expected), -1)
-	best, price = -1, deposit*s.copyPrice()
+	least := max(minShare*before, minCopySaving*future.present.total.Total(), s.rent())
 	for site, vacancy := range s.vacancy {
-		if vacancy != nil && s.holder[site] == nil {
-			more[len(more)-1] = site
-			if gains[site] = before - future.cost(more); best < 0 || gains[site] > gains[best] {
-				best = site
-			}
+		if vacancy == nil || s.holder[site] != nil {
+			continue
 		}
-	}
-	if best >= 0 && s.copies >= s.MaxCopies && s.lost == nil {
-		// Another copy has to go first. What it is worth comes off the gain, and half of what it would
-		// save while this one is in transit goes on the price.
-		_, loss := p.leastMissed(s, future, best)
-		price += loss * s.copyTime().Seconds() / 2
-		for site := range gains {
+		more[len(more)-1] = site
+		if gains[site] = before - future.cost(more); gains[site] > least && s.copies >= s.MaxCopies && s.lost == nil {
+			_, loss := p.leastMissed(s, future, site)
 			gains[site] -= loss
 		}
 	}
-	p.copies = p.copies.renew(s, gains, max(minShare*before, minCopySaving*future.present.total.Total(), s.rent()))
-	return best, price
+	p.copies = p.copies.renew(s, gains, least)
+	return slices.Index(gains, slices.Max(gains))
 }
 
 // regionsFirst puts a region's first copy before a second one elsewhere, since permits are few and its
@@ -101,7 +96,7 @@ func (p *Planner) regionsFirst(s *survey, future *prospects, best int) int {
 // copyTo completes a step towards a copy at site. At the limit, that is to make room.
 func (p *Planner) copyTo(s *survey, future *prospects, site int, gain float64, step Step) Step {
 	step.Kind, step.Node, step.Site = AddCopy, s.vacancy[site].Name, s.Network.sites[site]
-	step.Copy = Permit{Node: step.Node, To: step.Site, Gain: gain, Bytes: s.Needs.DiskBytes, FreeBytes: s.vacancy[site].Free.DiskBytes}
+	step.Copy = Permit{Node: step.Node, To: step.Site, Opens: s.opens(site), Gain: gain, Bytes: s.Needs.DiskBytes, FreeBytes: s.vacancy[site].Free.DiskBytes}
 	if s.copies < s.MaxCopies {
 		return step
 	}
@@ -139,15 +134,18 @@ func (p *Planner) mayDrop(s *survey, site int) bool {
 	return site != s.primary && site != s.pin && len(s.ready) > s.F+1 && !slices.Contains(p.Memory.Orders.Keep, s.Network.sites[site])
 }
 
-// leastMissed returns which copy can best be spared for a new one at a site, and what
-// that loses, or -1 and an infinite loss.
+// leastMissed returns which copy can best be spared for a new one at a site, and what that loses, or -1 and an infinite loss.
+// The old copy goes first, so the loss includes doing without both for a while.
 func (p *Planner) leastMissed(s *survey, future *prospects, added int) (spare int, loss float64) {
 	spare, loss = -1, math.Inf(1)
 	// A copy whose node is down may not return, so none is given up on the strength of it.
 	copies := slices.Concat(s.ready, s.arriving, []int{added})
-	with := future.cost(copies)
+	with, now, inTransit := future.cost(copies), future.cost(s.ready), s.copyTime().Seconds()/exchangeLasts.Seconds()
 	for _, site := range s.ready {
-		if lost := future.cost(without(copies, site)) - with; lost < loss && p.mayDrop(s, site) {
+		if !p.mayDrop(s, site) {
+			continue
+		}
+		if lost := future.cost(without(copies, site)) - with + inTransit*(future.cost(without(s.ready, site))-now); lost < loss {
 			spare, loss = site, lost
 		}
 	}

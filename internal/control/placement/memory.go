@@ -22,6 +22,8 @@ type Memory struct {
 	Centre      id.Site   `json:"centre,omitempty"`
 	CentreSince time.Time `json:"centre_since,omitzero"`
 	Unsettled   time.Time `json:"unsettled,omitzero"`
+	// Spell is a moving average of how long the centre has stayed before shifting.
+	Spell time.Duration `json:"spell_ns,omitempty"`
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
 	LastMove time.Time `json:"last_move,omitzero"`

@@ -20,6 +20,9 @@ type Permit struct {
 	To   id.Site `json:"to"`
 	// Urgent marks a copy that restores redundancy, or that an operator waits for.
 	Urgent bool `json:"urgent,omitempty"`
+	// Opens marks a planned copy that is the first in its region. One more of those may leave a site,
+	// so that a new service, which has only one backup, can reach three regions at once.
+	Opens bool `json:"opens,omitempty"`
 	// Gain is the seconds of waiting that a planned copy should save each second.
 	Gain float64 `json:"gain,omitempty"`
 	// Bytes is the room that the permit reserves on Node, which had FreeBytes when last asked.
@@ -84,6 +87,9 @@ func (p Permit) fits(held []Permit) bool {
 		if other.From == p.From && other.To == p.To || other.From == p.To && other.To == p.From {
 			link++
 		}
+	}
+	if p.Opens && !p.Urgent {
+		from--
 	}
 	// Whether a copy fits on a node by itself is for the mover to say.
 	hasRoom := reserved == 0 || p.Bytes == 0 || reserved+p.Bytes <= p.FreeBytes

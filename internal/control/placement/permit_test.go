@@ -11,6 +11,9 @@ func TestWhoGetsAPermit(t *testing.T) {
 	asked := placement.Permit{Node: "b-1", From: "a", To: "b", Gain: 5, Bytes: 60, FreeBytes: 100}
 	repair := asked
 	repair.Urgent = true
+	opener := asked
+	opener.Opens = true
+	leaving := permits{{Node: "c-1", From: "a", To: "c"}, {Node: "d-1", From: "a", To: "d"}, {Node: "e-1", From: "a", To: "e"}}
 	onLink := func(gain float64, queued bool) placement.Permit {
 		return placement.Permit{Node: "a-1", From: "b", To: "a", Gain: gain, Queued: queued}
 	}
@@ -20,6 +23,9 @@ func TestWhoGetsAPermit(t *testing.T) {
 		want   placement.Verdict
 	}{
 		"the link is in use":            {asked, permits{onLink(1, false)}, placement.NextInLine},
+		"two copies leave the site":     {asked, leaving[:2], placement.NextInLine},
+		"but this one opens a region":   {opener, leaving[:2], placement.Granted},
+		"and three leave already":       {opener, leaving, placement.NextInLine},
 		"a busier service waits for it": {asked, permits{onLink(9, true)}, placement.Refused},
 		"a quieter one does":            {asked, permits{onLink(1, true)}, placement.Granted},
 		"a repair passes the line":      {repair, permits{onLink(1, false), onLink(9, true)}, placement.Granted},

@@ -122,7 +122,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 		present = newModel(s, rates)
 	}
 	p.Memory.noteMove(s)
-	future := newProspects(s, present, window)
+	future := newProspects(s, present, window, p.Memory.spell(s.Now))
 	p.Memory.notePaid(s, future)
 
 	outlook := Outlook{Demand: map[id.Site]Demand{}, MeanWait: seconds(present.mean(s.primary, s.ready)), MoveCost: p.Memory.MoveCost}

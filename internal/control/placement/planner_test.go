@@ -322,3 +322,9 @@ func TestNoCopyIsDroppedBecauseOfANeighbourThatIsDown(t *testing.T) {
 		t.Errorf("got %v", step)
 	}
 }
+
+func TestACrowdKeepsItsOnlyCopyWhileABetterOneIsMade(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	w.MaxCopies, w.StateBytes = 3, 1<<30
+	w.expect(map[id.Site]placement.Demand{"a1": {Writes: 100}, "a2": {CopyReads: 300}, "b2": {CopyReads: 3000}}, placement.DropCopy, "a2")
+}

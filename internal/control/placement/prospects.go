@@ -1,6 +1,9 @@
 package placement
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// failoverWeight is how much the wait after losing the primary counts, beside the
@@ -25,15 +28,19 @@ type prospects struct {
 	pull []float64
 }
 
-func newProspects(s *survey, present *model, window int) *prospects {
+// newProspects is told for how long demand tends to stay in one place.
+func newProspects(s *survey, present *model, window int, spell time.Duration) *prospects {
 	p := &prospects{
 		network: s.Network, present: present, pull: make([]float64, len(present.rates)),
 		coming: newModel(s, s.History.forecast(s.Now, s.Network, max(window, 1), s.copyTime())),
 		usual:  newModel(s, s.History.average(s.Now, s.Network, max(window, usualWindow))),
 	}
+	// lasts is the chance that demand has not moved on before a new copy has been of use.
+	lasts := math.Exp(-(s.copyTime() + shortestStay).Seconds() / spell.Seconds())
 	for site, chance := range p.usual.turns() {
 		// The planner is not sensitive to these weights.
-		reads := 0.3*present.rates[site].CopyReads + 0.5*p.coming.rates[site].CopyReads + 0.2*p.usual.rates[site].CopyReads
+		now, coming, usual := present.rates[site].CopyReads, p.coming.rates[site].CopyReads, p.usual.rates[site].CopyReads
+		reads := usual + lasts*(0.3*(now-usual)+0.5*(coming-usual))
 		p.pull[site] = reads + turnWeight*chance*p.usual.total.Total()
 	}
 	return p

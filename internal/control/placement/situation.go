@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -136,7 +137,14 @@ func roomier(a, b *Node) bool {
 }
 
 // copyTime is an estimate, of how long a copy takes.
-func (s *survey) copyTime() time.Duration {
+func (s *survey) copyTime() time.Duration { return copyTime(s.StateBytes) }
+
+func copyTime(stateBytes int64) time.Duration {
 	const setUp, bytesPerSecond = 10 * time.Second, 64 << 20
-	return setUp + seconds(float64(s.StateBytes)/bytesPerSecond)
+	return setUp + seconds(float64(stateBytes)/bytesPerSecond)
+}
+
+// LostAfter is for how long a copy whose node is down is waited for, before it is [Lost]. It is no longer than a new one takes.
+func LostAfter(stateBytes int64) time.Duration {
+	return min(copyTime(stateBytes), mover.ReplaceCopyAfter)
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -29,7 +30,15 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 	if known && (m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= settled) {
 		m.Unsettled = s.Now
 	}
+	if known {
+		m.Spell = (3*cmp.Or(m.Spell, calm) + s.Now.Sub(m.CentreSince)) / 4
+	}
 	m.Centre, m.CentreSince = s.Network.sites[centre], s.Now
+}
+
+// spell is for how long demand can be expected to stay in one place.
+func (m *Memory) spell(now time.Time) time.Duration {
+	return max(cmp.Or(m.Spell, calm), now.Sub(m.CentreSince), shortestStay)
 }
 
 // whyTooSoon says why no copy may begin at a site yet, however much it would save. From when demand

@@ -170,19 +170,19 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		free, known := topology.Free[n.Name]
 		full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
 		s.Nodes = append(s.Nodes, placement.Node{
-			Name: n.Name, Site: n.Site, Holds: holding(n), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
+			Name: n.Name, Site: n.Site, Holds: holding(n, stateBytes), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
 		})
 	}
 	return s
 }
 
-func holding(n mover.Node) placement.Holding {
+func holding(n mover.Node, stateBytes int64) placement.Holding {
 	switch {
 	case !n.Member:
 		return placement.Nothing
 	case !n.Full:
 		return placement.Log
-	case n.Down >= mover.ReplaceCopyAfter:
+	case n.Down >= placement.LostAfter(stateBytes):
 		return placement.Lost
 	case n.HasCopy && n.Down == 0 && n.CaughtUp:
 		return placement.Ready
