@@ -70,6 +70,11 @@ func (r *run) shouldLeave(source id.Node, others []id.Node, p transfer.Progress)
 	return p.DoneBytes < p.TotalBytes*3/4 && r.driver.Status().Leader == source && slices.ContainsFunc(others, r.node.Peers.Alive)
 }
 
+func (r *run) copyIsNearlyWhole() bool {
+	p := r.copying.Load()
+	return p != nil && p.DoneBytes > p.TotalBytes*15/16
+}
+
 func isFull(err error) bool {
 	return errors.Is(err, diskspace.ErrDiskFull) || errors.Is(err, transfer.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -42,5 +45,16 @@ func TestAnEntryForACopyThatWasGivenUpIsNoFailure(t *testing.T) {
 			t.Errorf("with the group believing in a copy (%t), Apply returned %v", hasCopy, err)
 		}
 		r.driver.Stop(false)
+	}
+}
+
+func TestGatewaysAreToldWhenACopyIsAboutToAnswer(t *testing.T) {
+	for doneBytes, want := range map[int64]exchange.Code{500: exchange.NoReader, 990: exchange.Starting} {
+		v := &view{run: &run{}}
+		v.run.copying.Store(&transfer.Progress{TotalBytes: 1000, DoneBytes: doneBytes})
+		_, err := v.readCopy(t.Context(), &exchange.Request{Nearby: true})
+		if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != want {
+			t.Errorf("with %d bytes of 1000, a read got %v", doneBytes, err)
+		}
 	}
 }

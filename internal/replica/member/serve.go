@@ -23,6 +23,9 @@ const minLocalWait = 5 * time.Millisecond
 
 var errNoReader = &exchange.Refused{Code: exchange.NoReader, Reason: "this member has no copy that may answer the read"}
 
+// errNearlyWhole makes gateways try again soon. After errNoReader they would leave a new copy unused for seconds.
+var errNearlyWhole = &exchange.Refused{Code: exchange.Starting, Reason: "this member's copy has nearly arrived"}
+
 // Serve answers as the primary or from a reader, or else names the primary. While there is
 // none it holds the request, so that the gateway learns of the next the moment this member does.
 func (m *Member) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -179,6 +182,9 @@ func (v *view) readLeased(ctx context.Context, req *exchange.Request) (*exchange
 
 // readCopy answers a read from the reader on this member's committed state, or refuses.
 func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	if v.run != nil && v.store == nil && v.run.copyIsNearlyWhole() {
+		return nil, errNearlyWhole
+	}
 	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable {
 		return nil, v.noReader()
 	}
