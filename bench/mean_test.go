@@ -115,7 +115,7 @@ func (d *day) explainMean(figures map[string]float64) {
 func (d *day) compareWithSimulation(demand demandCurve, home string) {
 	fmt.Println("\nThe real plan:")
 	for _, e := range d.events {
-		if slices.Contains([]string{"planned-add-copy", "planned-drop-copy", "copy-started", "copied", "handover-started", "primary-started"}, e.Kind) {
+		if slices.Contains([]string{"planned-drop-copy", "copy-started", "copied", "handover-started", "primary-started"}, e.Kind) {
 			fmt.Printf("%8.1f s  %-12s %-18s %.110s\n", e.Time.Sub(d.began).Seconds(), e.Node, e.Kind, e.Message)
 		}
 	}

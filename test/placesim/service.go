@@ -201,6 +201,10 @@ func (s *service) act() error {
 	case placement.DropCopy:
 		gone := func(other int) bool { return other == site }
 		s.ready, s.dead = slices.DeleteFunc(s.ready, gone), slices.DeleteFunc(s.dead, gone)
+		if step.Copy.Node != "" {
+			s.note(placement.AddCopy, index(step.Copy.To), "")
+			s.beginCopy(index(step.Copy.To), false)
+		}
 	}
 	if !slices.Contains(s.ready, s.primary) || len(s.ready) <= f || s.copies() > maxCopies {
 		return fmt.Errorf("the primary is at %d, with working copies at %v and %d in all, after the step %v", s.primary, s.ready, s.copies(), step)

@@ -57,7 +57,7 @@ func (g Group) addCopies([]Node) (Step, bool) {
 	}
 	target, known := g.node(g.Plan.Add)
 	step := Step{Action: AddCopy, Node: target, Reason: cmp.Or(g.Plan.Reason, "an operator asked for it")}
-	return step, known && !target.Full && target.Down == 0 && g.roomForCopy()
+	return step, known && !target.Full && target.Down == 0 && g.roomForCopy() && g.Plan.Drop == ""
 }
 
 // roomForCopy does not let a copy that is lost or leaving hold up its own replacement.

@@ -45,7 +45,7 @@ const ArrangeFor = 15 * time.Second
 // Plan is a change that an operator or the planner asked for. It is kept in the
 // group's log until it is done or abandoned. The zero Plan asks for nothing.
 type Plan struct {
-	// Add is to hold a full copy, and Drop is to stop holding one.
+	// Add is to hold a full copy, and Drop is to stop holding one. Given both, the drop comes first.
 	Add  id.Node `json:"add,omitempty"`
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
@@ -262,6 +262,10 @@ func (g Group) abandon([]Node) (Step, bool) {
 func (g Group) finish([]Node) (Step, bool) {
 	added, _ := g.node(g.Plan.Add)
 	dropped, _ := g.node(g.Plan.Drop)
+	if rest := g.Plan; rest.Add != "" && rest.Drop != "" && !dropped.Full {
+		rest.Drop = ""
+		return Step{Action: Finish, Plan: rest, Reason: "there is room for the new copy"}, true
+	}
 	if g.Plan == (Plan{}) || g.Plan.Add != "" && !added.readyCopy() || dropped.Full ||
 		g.Plan.Primary != "" && g.Plan.Primary != g.Primary {
 		return Step{}, false

@@ -136,6 +136,20 @@ func TestANewGroupGrowsAtTheNearestSites(t *testing.T) {
 	}
 }
 
+func TestAnExchangeNeverExceedsTheLimitOnCopies(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1", "e1")
+	w.MaxCopies = 3
+	w.ask(AddCopyAt, "d")
+	w.expect("a1:P b1:V c1:W d1:C")
+	w.Plan = Plan{Drop: "b1", Add: "e1"}
+	for w.step() != Rest {
+		if w.catchUp(); w.count(Node.isFull) > w.MaxCopies || len(w.steps) > 100 {
+			t.Fatalf("the group is %q", w.shape())
+		}
+	}
+	w.expect("a1:P b1:W d1:V e1:C")
+}
+
 func TestRepairRestoresTheQuorumFirstAndTheCopyLater(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
 	w.expect("a1:P b1:V c1:W")

@@ -93,7 +93,7 @@ func (p *Planner) regionsFirst(s *survey, future *prospects, best int) int {
 	return best
 }
 
-// copyTo completes a step towards a copy at site. At the limit, that is to make room.
+// copyTo completes a step towards a copy at site. At the limit, that is to drop another in exchange.
 func (p *Planner) copyTo(s *survey, future *prospects, site int, gain float64, step Step) Step {
 	step.Kind, step.Node, step.Site = AddCopy, s.vacancy[site].Name, s.Network.sites[site]
 	step.Copy = Permit{Node: step.Node, To: step.Site, Opens: s.opens(site), Gain: gain, Bytes: s.Needs.DiskBytes, FreeBytes: s.vacancy[site].Free.DiskBytes}

@@ -45,8 +45,8 @@ type Step struct {
 	Reason string `json:"reason"`
 	// Waiting says why the step is not to be taken yet. It is empty if it is.
 	Waiting string `json:"waiting,omitempty"`
-	// Copy is the permit that must be obtained first, if the step makes a copy or makes room
-	// for one. The caller fills in its service and source.
+	// Copy is the permit that must be obtained first, if the step makes a copy or drops one in
+	// exchange for it. The caller fills in its service and source.
 	Copy Permit `json:"-"`
 }
 
@@ -63,7 +63,7 @@ func (s Step) Plan() mover.Plan {
 	case AddCopy:
 		return mover.Plan{Add: s.Node, Reason: s.Reason}
 	default:
-		return mover.Plan{Drop: s.Node, Reason: s.Reason}
+		return mover.Plan{Drop: s.Node, Add: s.Copy.Node, Reason: s.Reason}
 	}
 }
 
@@ -153,11 +153,11 @@ func (p *Planner) obstacle(s *survey) string {
 
 // Took notes that a step is being taken.
 func (p *Planner) Took(now time.Time, step Step) {
-	switch step.Kind {
-	case Move:
+	switch {
+	case step.Kind == Move:
 		p.Memory.moved(now, step.Site)
 		p.moves = nil
-	case AddCopy:
+	case step.Copy.Node != "":
 		p.Memory.LastCopy, p.refusal = now, refusal{}
 	}
 }

@@ -130,10 +130,9 @@ func TestAtTheLimitRoomIsMadeFirst(t *testing.T) {
 func TestRoomGoesToTheCopyThatItWasMadeFor(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "c1")
 	w.MaxCopies = 3
-	step := w.expect(strongCrowd, placement.DropCopy, "a2")
-	w.planner.Took(w.Now, step)
-	w.node("a2").Holds = placement.Nothing
-	w.expect(strongCrowd, placement.AddCopy, "b1")
+	if plan := w.expect(strongCrowd, placement.DropCopy, "a2").Plan(); plan.Drop != "a2" || plan.Add != "b1" {
+		t.Errorf("the plan is %+v", plan)
+	}
 }
 
 func TestRepairsAndOperatorsComeFirst(t *testing.T) {
