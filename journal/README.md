@@ -11,6 +11,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
+| [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
 | [Deletions](deletions.md) | Which small mechanisms for speed really pay? |
 

@@ -67,5 +67,25 @@ does not show in the day at all. What is left:
 
 1. **Writes have a p99 excess of about 100 ms on every continent.** At d77b316 their median was 22 to 29 ms, and the slow ones filled each peak, not only the seconds
    after a fault. [The write path](write-path.md#on-separate-machines-at-8-gb) has the stages.
-2. **At `session`, Europe's reads set the score.** Without the day's first tenth, when it has no copy yet, the score is 103 ms. A copy that answers reads before it is whole would attack that.
-3. **The means are 0.62× and 0.26×,** where the planner's simulation, on network time alone, gives 0.445× and 0.145×. The difference, 11 to 16 ms for each request, is not explained by where the copies are, unless the real plan differs from the simulated one.
+2. **At `session`, Europe's reads set the score.** Without the day's first tenth, when it has no copy yet, the score is 103 ms. [A copy that answers reads before it is whole](partial-copies.md) would end that.
+3. **The means are 0.62× and 0.26×,** where the planner's simulation, on network time alone, gives 0.445× and 0.145×. The real plan is the simulated one: both `linearizable` days
+   began their first copies within 6 s, and moved at 304, 906 and about 1,525 s. So the difference of 11 to 16 ms is excess. Its medians were 7 to 9 ms for a read and 24 to 29 ms
+   for a write, which alone make 11 ms. A day now prints both plans, and splits its mean by continent, kind and cause.
+
+## A short day that seemed slower
+
+On a 70 s day the mean at `session` was 53 ms, against 39 at ee1446f, and about 20 requests went unanswered, against 4 at most. The first guess was that admission
+let more writes into the app at once. It was wrong: not one of them was in doubt. **The second fault strikes whichever node is the primary, and that was no longer the same node.**
+
+| One run each, at 15% of the load | ee1446f | c64ca71 |
+|---|---|---|
+| The primary at America's peak, when it is cut off | Still in Amsterdam. The failover takes it to New York. | In New York for 5 s, at America's only copy. The failover takes it back to Amsterdam. |
+| Network time in the mean | 23.0 ms | 31.8 ms |
+| of which reads that crossed an ocean | 1.3 ms | 7.9 ms |
+| Unanswered requests, which count for 30 s each | 0 | 4, adding 2.5 ms |
+
+So the planner is punished for being on time, and its extra moves and copy are probably part of the extra CPU. But the trace showed three faults, which are now fixed:
+
+- The gateway of the node that was cut off [kept writes for 20 s](bugs.md#gateway-a-node-that-was-cut-off-kept-writes-for-20-s). At a busy site there are 18 times as many.
+- The copy that died at the first fault kept its place among the five for a minute, though a new one takes 5 s. It is now waited for no longer than a new one would take.
+- Dropping a copy and adding the one that it made room for were two plans, and a move or a failover could come between them. That cost 9 s. They are now one.
