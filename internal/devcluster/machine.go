@@ -272,6 +272,12 @@ func (m *machine) halt() error {
 	}
 	_ = r.process.Kill() // first, so that it never sees a container die; it may have ended already
 	m.thawDisk()
+	// Its flusher must outlive it, to free any thread that was waiting for one of its own mounts.
+	_ = m.cgroup.Thaw() // the groups may be gone
+	select {
+	case <-r.ended:
+	case <-time.After(time.Second):
+	}
 	if err := m.cgroup.Destroy(killTimeout); err != nil {
 		return err
 	}
