@@ -591,3 +591,9 @@ See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNo
   Those with no key of their own could not retry: about 20 writes, when the cut came at a busy site. It now answers 503, or 504 with the key, a second after its health check first fails.
 - **Found by** listing each unanswered request of a [short day](main-job.md#a-short-day-that-seemed-slower).
 - **Test:** `TestACutOffNodeLetsGoOfTheWritesThatItWasSentInGoodFaith`.
+
+## A node that was killed together with its flusher could hang
+
+After each answer the node calls `fsync` on a reader's files. Once SQLite's `-shm` was watched too, that often waited for the node's own mount, and about one power loss
+in forty under load caught a thread there. The flusher, which would have aborted the mount, was dying too. Dirty files are now left to the flusher, and a development
+cluster lets a killed node's flusher finish before it clears the control group.

@@ -12,6 +12,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
   ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
 
+- A node whose flusher is killed in the same instant can hang, if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
+  just changed. It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
   members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that

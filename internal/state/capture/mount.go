@@ -84,9 +84,7 @@ type Mount struct {
 	tracked []flusher.File // that the flusher has open
 	// flusherBehind is set on a following mount when tracked has changed and the flusher has not been told.
 	flusherBehind bool
-	// justAdvanced is set from an advance until the next flush of watched files.
-	justAdvanced bool
-	locks        lockState
+	locks         lockState
 
 	cuts, passes, freezes, watchFlushes atomic.Uint64
 }

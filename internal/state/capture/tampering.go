@@ -262,13 +262,15 @@ func (m *Mount) flushWatched() error {
 	}
 	m.watchFlushes.Add(1)
 	m.updateTracked()
-	if m.justAdvanced {
-		// The app has probably stored a word, so this flush will wait for the server. If this thread was the one polling the
-		// network, Go would leave nobody to hear the kernel's request for 10 ms. Yielding wakes another thread, which takes over.
-		m.justAdvanced = false
+	done, err := m.locks.locker.Flush(m.fs.tampering.watches)
+	if err == nil && !done {
+		// This flush will wait for the server. If this thread was the one polling the network, Go would leave
+		// nobody to hear the kernel's request for 10 ms. Yielding wakes another thread, which takes over.
 		runtime.Gosched()
+		m.flusherBehind = false
+		_, err = m.link.Track(m.tracked)
 	}
-	if err := m.locks.locker.Flush(m.fs.tampering.watches); err != nil {
+	if err != nil {
 		m.fs.fail(fmt.Errorf("flush the reader's files: %w", err))
 	}
 	return m.fs.err()
