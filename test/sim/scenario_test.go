@@ -365,6 +365,7 @@ func TestARemovedMemberIsToldUntilItHears(t *testing.T) {
 	s.change(group.Change{Op: group.Add, Node: spare.name, Site: spare.site, Kind: group.Full})
 	s.clients = false
 	s.until("converge", s.converged)
+	s.catalog.downUntil = group.Never
 	for _, n := range s.nodes {
 		s.network.link(n, spare).cut = true // and nobody notices
 	}
