@@ -6,7 +6,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
   runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
-  at every start, or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
+  at every start, or have the same visible effect in a second instance (as purging expired rows has), or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
 - **A mapped file that is disposable only at first can still mislead a reader,** and the tenant's word does not cover that. No test app does what it takes. A live reader must store, once the file is kept,
   nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
   A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
@@ -25,7 +25,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
   Nothing then makes one of the two give way ([why](former-members.md#a-second-group-is-not-stopped)), and `status` does not say that there are two.
   To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork and report it.
-  A deleted service has no leader, so nobody writes its tombstone back to a restored catalog.
+  The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often. A machine that is restored with its memory asks nobody.
+- If a service is deleted with `--force` while its leader is cut off, and the catalog is then rebuilt, that leader can write its record back before any node writes the tombstone. The service then lives on.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.

@@ -58,6 +58,33 @@ func saveCatalog(c *rig.Cluster) {
 	c.Must(c.Start(ctx, devcluster.Catalog))
 }
 
+// restoreCatalog puts those copies back, while the catalog is down.
+func restoreCatalog(c *rig.Cluster) {
+	for _, member := range testkit.Must(c.Status(c.T.Context())).Catalog {
+		c.Must(os.RemoveAll(member.Dir))
+		c.Must(os.Rename(member.Dir+savedSuffix, member.Dir))
+	}
+}
+
+func TestADeletedNameCanBeUsedAgainAfterTheCatalogIsRestored(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b"))
+	spec := rig.Quaystall().With(rig.Spec{"f": 0})
+	s := c.Deploy(spec, "--primary", "a")
+	saveCatalog(c)
+	c.Run("delete", s.Name, "--yes")
+	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
+	restoreCatalog(c)
+	c.Must(c.Start(t.Context(), devcluster.Catalog))
+	c.Eventually("the name to be free", func() error {
+		_, err := c.Try("deploy", c.WriteSpec(spec), "--primary", "a")
+		return err
+	})
+	if reported := s.AwaitRedundant(); reported.Incarnation < 2 {
+		t.Errorf("the new service is incarnation %d, which the tombstone has ended", reported.Incarnation)
+	}
+}
+
 // play starts the former members together under load, and demands that they never serve, and are cleaned up.
 func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []string) {
 	c, ctx := s.Cluster, s.Cluster.T.Context()
@@ -69,10 +96,7 @@ func (how comeback) play(s *rig.Service, clients *rig.Load, former, present []st
 		c.Must(c.PowerOff(ctx, devcluster.Catalog))
 	}
 	if how.oldCatalog {
-		for _, member := range testkit.Must(c.Status(ctx)).Catalog {
-			c.Must(os.RemoveAll(member.Dir))
-			c.Must(os.Rename(member.Dir+savedSuffix, member.Dir))
-		}
+		restoreCatalog(c)
 	}
 	if how.emptyCatalog {
 		for _, member := range testkit.Must(c.Status(ctx)).Catalog {

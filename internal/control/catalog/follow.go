@@ -270,6 +270,9 @@ func (c *Catalog) load(s *session) error {
 			return err
 		}
 	}
+	if err := c.writeBackTombstones(s, lacking); err != nil {
+		return err
+	}
 	c.reached = read
 	c.markUnstored(lacking)
 	c.markIfWhole()

@@ -5,6 +5,8 @@ package catalog
 // would then vouch for a group's former members. Each service's leader does.
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"maps"
 	"strings"
@@ -50,5 +52,42 @@ func (m *Mirror) markUnstored(lacking recordSet) {
 	for name, record := range lacking {
 		record.unstored.Store(true)
 		m.notifyOf(name)
+	}
+}
+
+// writeBackTombstones stores the tombstones that etcd has lost. They have no leader to do it, and vouch for nobody.
+func (c *Catalog) writeBackTombstones(s *session, lacking recordSet) error {
+	for name, record := range lacking {
+		if record.State != Deleted {
+			continue
+		}
+		write := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name, result: record.service()}
+		if err := write.restoreTombstone(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreTombstone spares a record with another token key, which is of a service that was created after the loss.
+func (c *change) restoreTombstone(s *session) error {
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	for {
+		reply, err := s.client.Get(ctx, c.key)
+		if err != nil {
+			return err
+		}
+		var before Service
+		var modified int64
+		for _, stored := range reply.Kvs {
+			if json.Unmarshal(stored.Value, &before) != nil || !bytes.Equal(before.TokenKey, c.result.TokenKey) || !c.result.newerThan(before) {
+				return nil
+			}
+			modified = stored.ModRevision
+		}
+		if done, err := c.swap(ctx, s.client, before, modified); done || err != nil {
+			return err
+		}
 	}
 }
