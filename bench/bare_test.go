@@ -24,7 +24,7 @@ import (
 type bareApp struct {
 	b               *testing.B
 	binary, dir, at string
-	flags           []string
+	command         []string
 	process         *exec.Cmd
 }
 
@@ -38,7 +38,7 @@ func startBareApp(b *testing.B, seed string, flags ...string) *bareApp {
 func startAppIn(b *testing.B, dir string, flags ...string) *bareApp {
 	binary, err := images.Quaystall.Binary(b.Context())
 	must(b, err)
-	app := &bareApp{b: b, binary: binary, dir: dir, at: freeAddress(b), flags: flags}
+	app := &bareApp{b: b, binary: binary, dir: dir, at: freeAddress(b), command: append([]string{"serve", "--synchronous", "off"}, flags...)}
 	app.start()
 	b.Cleanup(app.kill)
 	return app
@@ -53,8 +53,7 @@ func freeAddress(b *testing.B) string {
 
 // start returns once the app is healthy.
 func (a *bareApp) start() {
-	a.process = exec.Command(a.binary, "serve", "--data", a.dir, "--listen", a.at, "--synchronous", "off")
-	a.process.Args = append(a.process.Args, a.flags...)
+	a.process = exec.Command(a.binary, slices.Concat(a.command, []string{"--data", a.dir, "--listen", a.at})...)
 	a.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(a.b, a.process.Start())
 	for deadline := time.Now().Add(rig.Patience); time.Now().Before(deadline); Hold(a.b, time.Millisecond) {
