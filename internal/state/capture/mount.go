@@ -172,9 +172,6 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 			return fs.status(fmt.Errorf("panic while serving a request: %v", cause))
 		},
 	}
-	if fusedev.KillPriv {
-		opts.ExtraCapabilities |= fuse.CAP_HANDLE_KILLPRIV_V2
-	}
 	if !fs.opts.Follow {
 		opts.ExtraCapabilities |= fuse.CAP_WRITEBACK_CACHE
 	}

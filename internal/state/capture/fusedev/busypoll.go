@@ -34,20 +34,18 @@ var (
 // busyPoll decides when the server waits for a request awake. Being woken takes
 // several times as long as most answers do, and the app waits for both.
 type busyPoll struct {
-	until, namedAt, missedAt, openedAt, polledAt atomic.Int64 // since the epoch
+	until, namedAt, missedAt, openedAt atomic.Int64 // since the epoch
 }
 
 func (p *busyPoll) answered(op Op) {
 	now := int64(time.Since(epoch))
 	opening := op == OpOpen && now-p.openedAt.Swap(now) < int64(missGap)
-	if opening || tWide && op == OpOpen || op == opUnlink || op == opRename || op == opCreate {
+	if opening || op == opUnlink || op == opRename || op == opCreate {
 		p.namedAt.Store(now)
 	}
 	switch {
 	case op == opRead && now-p.missedAt.Swap(now) < int64(missGap):
 		p.until.Store(now + int64(missGap))
-	case tGap > 0 && now-p.namedAt.Load() < int64(namingTime):
-		p.until.Store(now + int64(tGap))
 	case now-p.namedAt.Load() < int64(namingTime):
 		p.until.Store(max(p.until.Load(), now+int64(namingGap)))
 	}
@@ -64,24 +62,19 @@ func (p *busyPoll) begin() bool {
 		return false
 	}
 	if int(busyPolls.Add(1)) > min(threads.Most()/processorsPerBusyPoll, runtime.GOMAXPROCS(0)/2) {
-		busyPolls.Add(-1)
+		p.end()
 		return false
 	}
 	return true
 }
 
-func (p *busyPoll) end() { busyPolls.Add(-1); p.polledAt.Store(int64(time.Since(epoch))) }
-
-func (p *busyPoll) works() bool {
-	now := int64(time.Since(epoch))
-	return tWorks && now >= restUntil.Load() && now-p.polledAt.Load() < int64(maxStreakGap)
-}
+func (p *busyPoll) end() { busyPolls.Add(-1) }
 
 // pause lets the app run, if it was woken on this processor, and reports whether to look again.
 func (p *busyPoll) pause() bool {
 	began := time.Since(epoch)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // never fails
-	if now := time.Since(epoch); now-began > crowdedYield && !tNoRest {
+	if now := time.Since(epoch); now-began > crowdedYield {
 		restUntil.Store(int64(now + crowdedRest))
 		p.cancel()
 	}

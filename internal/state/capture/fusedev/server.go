@@ -47,7 +47,6 @@ type server struct {
 	goroutines sync.WaitGroup
 	busyPoll   busyPoll
 	streak     streak
-	follower   follower
 
 	helpers    atomic.Int32
 	quickReads atomic.Int64 // in a row
@@ -65,15 +64,11 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 
 // serveReady is takeRequests, repeated without returning to the runtime's poller for as long as a streak lasts.
 func (s *server) serveReady() (connected bool) {
-	if connected = s.takeRequests(); !connected || tNoStreak || !s.streak.running() || s.busyPoll.works() {
+	if connected = s.takeRequests(); !connected || !s.streak.running() {
 		return connected
 	}
-	if tPin || tKeep || tNoSlice {
-		defer s.beginFollowing()()
-	} else {
-		defer shortenSlice()()
-	}
-	for connected && s.streak.running() && !s.busyPoll.works() {
+	defer shortenSlice()()
+	for connected && s.streak.running() {
 		s.poll(unix.POLLIN, maxStreakGap)
 		connected = s.takeRequests()
 	}
@@ -82,21 +77,18 @@ func (s *server) serveReady() (connected bool) {
 
 // takeRequests takes requests while there are or may soon be any. It returns false once there never will be.
 func (s *server) takeRequests() (connected bool) {
-	connected = s.drain(true)
-	if connected && !(tBlock && s.follower.on) && s.busyPoll.begin() {
+	connected = s.drain()
+	if connected && s.busyPoll.begin() {
 		defer s.busyPoll.end()
 		for connected && s.busyPoll.pause() {
-			connected = s.drain(true)
-			if !s.follower.on && !tNoStreak && (tPin || tKeep) && s.streak.running() {
-				break
-			}
+			connected = s.drain()
 		}
 	}
 	return connected
 }
 
 // drain takes requests until there is none.
-func (s *server) drain(main bool) (connected bool) {
+func (s *server) drain() (connected bool) {
 	in := buffers.Take()
 	defer buffers.Put(in)
 	for taken := 0; ; {
@@ -109,26 +101,12 @@ func (s *server) drain(main bool) (connected bool) {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
 			continue
 		case err != nil:
-			if main {
-				s.follower.empty++
-			}
 			return errors.Is(err, unix.EAGAIN)
 		}
-		if taken++; taken%longBurst == 0 && !(tPin && s.follower.on) {
+		if taken++; taken%longBurst == 0 {
 			s.addHelper()
 		}
-		began := time.Since(epoch)
-		if main && (tPin || tKeep) {
-			s.follow(headerOf(in).Pid)
-		}
 		s.dispatch(in[:n])
-		if tTrace {
-			traceOne(in, began)
-		}
-		if main && tPin && !s.follower.on && s.streak.running() {
-			s.ended.Add(1)
-			return true
-		}
 		s.ended.Add(1)
 	}
 }
@@ -137,7 +115,7 @@ func (s *server) addHelper() {
 	if n := s.helpers.Load(); n < maxHelpers && s.helpers.CompareAndSwap(n, n+1) {
 		s.goroutines.Go(func() {
 			defer s.helpers.Add(-1)
-			s.drain(false)
+			s.drain()
 		})
 	}
 }
@@ -214,8 +192,6 @@ func (s *server) answer(request []byte) {
 	// The kernel refuses an answer only if it no longer waits for one.
 	if !status.Ok() {
 		s.send(int32(-status), headerOf(request).Unique)
-	} else if h := headerOf(request); n > 0 && tToggle && s.follower.on && h.Opcode != 18 && int32(unix.Gettid()) == s.follower.self {
-		s.writeIdly(out[:n])
 	} else if n > 0 {
 		s.write(out[:n])
 	}
