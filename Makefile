@@ -124,7 +124,7 @@ placesim-days: setup
 	go run ./test/cmd/placesim -days 200 -seed 10001 $(SIMFLAGS)
 
 ### Benchmarks, which take BENCHFLAGS
-.PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
+.PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
 .PHONY: bench-against bench-large bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
@@ -158,6 +158,11 @@ bench-against: can-run
 ## bench-large: a state of 64 GB through a power loss and a move, at 6,000 requests/s (20 minutes, 150 GB of disk; see -second-disk)
 bench-large: can-run
 	$(BENCH) -timeout 1h -bench 'Large$$' $(BENCHFLAGS)
+
+## bench-files: an app that opens SQLite for each transaction, and one that reads 20,000 small files, against a plain directory (1 minute)
+bench-files: can-run
+	$(GO_TEST) ./internal/state/capture -run '^$$' -benchtime 1x -bench SmallFiles
+	$(BENCH) -bench Reopening $(BENCHFLAGS)
 
 ## bench-overload: four apps at up to 4 times their capacity, then a move, a stall and a failover (25 minutes, 8 cores)
 bench-overload: can-run

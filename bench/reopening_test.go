@@ -55,6 +55,7 @@ func BenchmarkReopening(b *testing.B) {
 
 // keepBooking returns how many bookings were confirmed in that time.
 func keepBooking(b *testing.B, url, host string, length time.Duration) float64 {
+	const pauseAfterRefusal = 50 * time.Millisecond
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *reopeningClients}}
 	defer client.CloseIdleConnections()
 	var confirmed atomic.Int64
@@ -71,7 +72,9 @@ func keepBooking(b *testing.B, url, host string, length time.Duration) float64 {
 					return
 				}
 				_, _ = io.Copy(io.Discard, answer.Body) // so that the connection is used again
-				if answer.Body.Close() == nil && answer.StatusCode == http.StatusCreated && time.Now().Before(until) {
+				if answer.Body.Close() != nil || answer.StatusCode != http.StatusCreated {
+					Hold(b, pauseAfterRefusal)
+				} else if time.Now().Before(until) {
 					confirmed.Add(1)
 				}
 			}
