@@ -6,6 +6,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | State | |
 |---|---|
 | [Capture](capture.md) | How do you take a cut that `kill -9` could have left, `mmap` included? |
+| [Round trips to the mount](round-trips.md) | Why are apps that open many files slow, and where should the server wait for them? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |

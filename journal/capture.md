@@ -107,7 +107,7 @@ on a quiet machine (the same benchmark with 4,000 files, under `taskset`, beside
 | the same, locked to its thread | 101–117 | 231–3,403 | 252–856 |
 | that thread at nice -10 | 109–125 | 438–5,664 | 213–647 |
 | that thread real-time | 108–159 | 105–578 | 113–440 |
-| that thread with a time slice of 0.1 ms (**kept**, while opens come one after another) | 94–118 | 197–441 | 174–501 |
+| that thread with a time slice of 0.1 ms (**kept**, while opens come one after another and [polling fails](round-trips.md)) | 94–118 | 197–441 | 174–501 |
 
 Real-time scheduling was not chosen because a tenant could then take a core from its neighbours. The short slice gives no larger share.
 
@@ -149,15 +149,7 @@ Requests for each booking of an app that opens SQLite anew each time, from `drif
 The reasons are from reading the kernel, and were not traced. Two flushes have gone. The rest is the kernel's own policy under the writeback cache, which no answer of the
 server's changes. Without `default_permissions` the directory's getattrs would go, but the server would have to check permissions itself, and the mount could not be ID-mapped.
 
-Bookings a second from 32 clients that each wait for their answer, in a throwaway benchmark with three nodes on one machine and no readers:
-
-| | Bare, syncs off | ee1446f | After the changes above |
-|---|---|---|---|
-| 16 cores of a quiet machine, three runs in turn | 1,370–1,570 | 495–531 | **380–417** |
-| 12 cores of a shared machine, two runs in turn | | 312, 344 | 328, 344 |
-
-**The fall on the quiet machine is not explained.** The commit pipeline and its admission were rewritten between the same two commits. On the shared machine, which does not
-show the fall, the server's staying on its thread during a run of opens mostly gained a tenth. Leaving out only the lock to that thread and the short slice was level or up to a fifth faster.
+What those round trips cost, and the ways of making them cheaper, are in [the cost of a round trip](round-trips.md).
 
 ## Errors
 

@@ -104,8 +104,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   ([why it is still made](capture.md#round-trips-for-a-small-file)). Under the race detector 20,000 files take 2 to 3 s, so the soak's audit has a margin of only about two.
   Listing a directory still takes three round trips, since the kernel may not cache listings whose offsets shift.
 - **An app that opens SQLite for each request, with a rollback journal,** makes [17 round trips for each write](capture.md#round-trips-for-a-rollback-journal), and
-  reaches 0.27 of the bare rate on a quiet machine, against a target of 0.6. **At ee1446f it reached 0.35,** and the cause of the fall is not known. To try: bisect there, first
-  the commit pipeline and then `shortenSlice`; and FUSE over io_uring, where the kernel allows it.
+  reaches 0.30 of the bare rate, against a target of 0.6. At ee1446f it reached 0.34, and that last tenth is not explained. [No way of waiting](round-trips.md)
+  for requests reaches either target. To try: FUSE over io_uring, on a machine that has it switched on.
 
 ## Placement and the main job
 
@@ -113,7 +113,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **On a 70 s day the mean at `session` is a third worse than at ee1446f,** about 20 requests go unanswered where up to 4 did, and the run takes 8% more CPU
   ([the runs](../docs/performance.md#against-ee1446f)). Not traced. To try first: count the moves and dropped copies of the new planner, and the writes in doubt at each fault.
-- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes`, 64 GB, and the baseline 610bb50.
+- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, 64 GB, and the baseline 610bb50.
 - **The worst generated day at session level is 1.4 to 2.8 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
   Next: let a new service's first copies use three permits at their source, if its link and disk can carry them.
 - **One quiet service in 60 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
