@@ -12,9 +12,10 @@ import (
 
 const (
 	// An app that makes or removes a file waits for some ten answers in a row. So for
-	// namingTime after a name has changed, the next request is expected within namingGap.
+	// namingTime after a name has changed, the next request is expected within namingGap,
+	// which allows for the app's own work between two of them.
 	// The same goes for an app that opens one file within missGap of another.
-	namingTime, namingGap = 2 * time.Millisecond, 150 * time.Microsecond
+	namingTime, namingGap = 2 * time.Millisecond, 400 * time.Microsecond
 	// Two misses within missGap are a cold cache, and another is expected as soon.
 	missGap = 700 * time.Microsecond
 
@@ -34,7 +35,7 @@ var (
 // busyPoll decides when the server waits for a request awake. Being woken takes
 // several times as long as most answers do, and the app waits for both.
 type busyPoll struct {
-	until, namedAt, missedAt, openedAt atomic.Int64 // since the epoch
+	until, namedAt, missedAt, openedAt, endedAt atomic.Int64 // since the epoch
 }
 
 func (p *busyPoll) answered(op Op) {
@@ -58,17 +59,27 @@ func (p *busyPoll) due() bool { return int64(time.Since(epoch)) < p.until.Load()
 
 // begin reports whether to stay awake, and if so end must follow.
 func (p *busyPoll) begin() bool {
-	if !p.due() || int64(time.Since(epoch)) < restUntil.Load() {
+	if !p.due() || resting() {
 		return false
 	}
 	if int(busyPolls.Add(1)) > min(threads.Most()/processorsPerBusyPoll, runtime.GOMAXPROCS(0)/2) {
-		p.end()
+		busyPolls.Add(-1)
 		return false
 	}
 	return true
 }
 
-func (p *busyPoll) end() { busyPolls.Add(-1) }
+func (p *busyPoll) end() {
+	busyPolls.Add(-1)
+	p.endedAt.Store(int64(time.Since(epoch)))
+}
+
+// hadProcessor reports whether a busy poll has ended within that time, and none has found the machine crowded.
+func (p *busyPoll) hadProcessor(within time.Duration) bool {
+	return !resting() && int64(time.Since(epoch)-within) < p.endedAt.Load()
+}
+
+func resting() bool { return int64(time.Since(epoch)) < restUntil.Load() }
 
 // pause lets the app run, if it was woken on this processor, and reports whether to look again.
 func (p *busyPoll) pause() bool {

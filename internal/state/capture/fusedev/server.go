@@ -62,17 +62,23 @@ func (d *Device) Serve(fs FileSystem, options fuse.MountOptions) {
 	d.poller.run(s.serveReady)
 }
 
-// serveReady is takeRequests, repeated without returning to the runtime's poller for as long as a streak lasts.
+// serveReady is takeRequests, repeated without returning to the runtime's poller for as long as a short slice is needed.
 func (s *server) serveReady() (connected bool) {
-	if connected = s.takeRequests(); !connected || !s.streak.running() {
+	if connected = s.takeRequests(); !connected || !s.needsShortSlice() {
 		return connected
 	}
 	defer shortenSlice()()
-	for connected && s.streak.running() {
+	for connected && s.needsShortSlice() {
 		s.poll(unix.POLLIN, maxStreakGap)
 		connected = s.takeRequests()
 	}
 	return connected
+}
+
+// needsShortSlice leaves out a streak that busy polls are serving. With processors to spare the short
+// slice gains nothing, and a server that keeps to its thread makes each answer slower.
+func (s *server) needsShortSlice() bool {
+	return s.streak.running() && !s.busyPoll.hadProcessor(maxStreakGap)
 }
 
 // takeRequests takes requests while there are or may soon be any. It returns false once there never will be.
