@@ -597,3 +597,9 @@ See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNo
 After each answer the node calls `fsync` on a reader's files. Once SQLite's `-shm` was watched too, that often waited for the node's own mount, and about one power loss
 in forty under load caught a thread there. The flusher, which would have aborted the mount, was dying too. Dirty files are now left to the flusher, and a development
 cluster lets a killed node's flusher finish before it clears the control group.
+## port, fair: memory that nothing weighed, and pools that one tenant could empty
+
+- **What.** Announced trailers, HTTP/2's frame buffer, the heads of apps' answers and the heads of requests being served each took far more memory
+  than was counted. A tenant's services, one after another, took a whole pool ([tenants.md](tenants.md#fair-shares)).
+- **Found by** an independent review.
+- **Tests:** `TestTrailersAreFewAndWeighed`, `TestALongHeadIsRefused`, `TestOneTenantsRequestsAndLongHeadsLeaveRoomForAnother`, and those beside them.

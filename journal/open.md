@@ -40,6 +40,10 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
+- **The queue to each peer, a link's bandwidth and the log's pace are shared by service, not by tenant.** On a congested link, several services of one tenant could fill
+  the queue, and others' messages would be dropped and sent again. This was found by reading. Strangers who flood the services of several tenants can still empty a pool.
+- An HTTP/2 connection counts as 32 KiB, though its buffers and an unfinished head can take several times that. A gateway bounds the long heads that it forwards, but a primary
+  does not weigh those that reach it from all gateways. A load balancer's connections are not closed for too many trailers or abandoned streams, so it must bound those itself.
 - Images that were sent before `--all-images` existed are not counted against it.
 - **The terms bound a tenant's part of a node's heap, but nothing compares them with the node's memory.** The default terms allow 14 GiB for files and block lists, by calculation,
   and each service under a flood takes [its bounded part](bounds.md#not-solved) besides. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).

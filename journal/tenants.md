@@ -63,7 +63,16 @@ namespace, which is the fallback working. The mount's `ENOSPC` works on both. No
 
 ## Fair shares
 
-Pools use the rule by which switches share buffers, and cost 90 ns to take and give (`-bench . ./internal/fair`, on another machine).
+Pools use the rule by which switches share buffers, and cost 200 ns to take and give (`-bench . ./internal/fair`, on a busy machine).
+
+*A wrong guess.* The rule leaves room for a newcomer if holders grow together. One after another, each takes 4/5 of what is left, so eight
+services of one tenant took all of a gateway's requests. The rule is now applied to the tenant, and again to the service within the tenant's room.
+With a factor of four at both levels a lone service would get 64% of a pool. With eight it gets 79%, as before, and a tenant leaves a ninth.
+
+A client's progress is judged by the writes to it. The kernel's send buffer hid a steady 64 KiB/s for long enough to look like a stall, so
+`TCP_NOTSENT_LOWAT` now keeps the unsent part to 64 KiB, at one system call for each connection. Over loopback 2 GiB took 0.56 and 0.73 s
+without it, and 0.74 and 0.71 s with it, on a busy machine. It was not timed on a long link.
+
 A link's calls are sorted by service only when it is congested.
 
 The queue to a peer had taken turns by message. On a busy link, a service of 1 MB messages would have held one of small commits to
@@ -97,7 +106,7 @@ have changed. The first is silent and the second is not, so cookies are now in, 
 
 ## Not solved
 
-- Shares are by service, so a tenant with many gets many.
+- Shares of links and of the log are by service, so a tenant with many gets many.
 - A flood is paced by what its primary's node sees. A neighbour that shares only a backup's node is not noticed.
 - When something outside Driftwell fills every disk to the last byte, an app's `DELETE` requests are still refused, since its
   log cannot grow. `driftwell delete --force` frees room. A file of ballast was considered and left: whatever filled the disk would take that too.

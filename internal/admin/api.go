@@ -176,7 +176,7 @@ func keepAlive() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		SendPingTimeout:               2 * time.Second,
 		PingTimeout:                   8 * time.Second,
-		MaxReadFrameSize:              64 << 10,
+		MaxReadFrameSize:              64 << 10, // for downloads; a node's port takes smaller frames
 		MaxReceiveBufferPerStream:     16 << 20,
 		MaxReceiveBufferPerConnection: 16 << 20,
 	}

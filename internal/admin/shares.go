@@ -39,7 +39,7 @@ const (
 
 // serveStranger serves a call that has no valid token.
 func (s *Server) serveStranger(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	client := exchange.ClientAt(r.RemoteAddr)
+	client := fair.Holder{Tenant: exchange.ClientAt(r.RemoteAddr)}
 	if s.strangers.Take(client, 1) {
 		defer s.strangers.Give(client, 1)
 	} else {

@@ -93,20 +93,22 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 	})
 	flags.IntVar(&given.Resources.Processes, "processes", given.Resources.Processes, "the most processes and threads in a container")
 	flags.IntVar(&given.Resources.Files, "files", given.Resources.Files, "the most open files for a process")
+	flags.DurationVar(&given.RequestTimeout, "request-timeout", tenant.DefaultRequestTimeout, "the longest limits.request_timeout of a service")
 	flags.StringSliceVar(&given.Domains, "domains", nil, "`domains` in which no other tenant may claim a host")
 	return func(t tenant.Terms) tenant.Terms {
 		for name, apply := range map[string]func(){
-			"services":       func() { t.Services = given.Services },
-			"large-services": func() { t.LargeServices = given.LargeServices },
-			"copies":         func() { t.Copies = given.Copies },
-			"cpus":           func() { t.Resources.CPUs = given.Resources.CPUs },
-			"memory":         func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
-			"disk":           func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
-			"image":          func() { t.ImageBytes = given.ImageBytes },
-			"all-images":     func() { t.AllImagesBytes = given.AllImagesBytes },
-			"processes":      func() { t.Resources.Processes = given.Resources.Processes },
-			"files":          func() { t.Resources.Files = given.Resources.Files },
-			"domains":        func() { t.Domains = given.Domains },
+			"services":        func() { t.Services = given.Services },
+			"large-services":  func() { t.LargeServices = given.LargeServices },
+			"copies":          func() { t.Copies = given.Copies },
+			"cpus":            func() { t.Resources.CPUs = given.Resources.CPUs },
+			"memory":          func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
+			"disk":            func() { t.Resources.DiskBytes = given.Resources.DiskBytes },
+			"image":           func() { t.ImageBytes = given.ImageBytes },
+			"all-images":      func() { t.AllImagesBytes = given.AllImagesBytes },
+			"processes":       func() { t.Resources.Processes = given.Resources.Processes },
+			"files":           func() { t.Resources.Files = given.Resources.Files },
+			"request-timeout": func() { t.RequestTimeout = given.RequestTimeout },
+			"domains":         func() { t.Domains = given.Domains },
 		} {
 			if flags.Changed(name) {
 				apply()
@@ -124,13 +126,13 @@ func newTenantListCommand() *cobra.Command {
 }
 
 var printTenants = tableOf(
-	[]string{"TENANT", "SERVICES", "LARGE", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "DOMAINS"},
+	[]string{"TENANT", "SERVICES", "LARGE", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "TIMEOUT", "DOMAINS"},
 	func(t tenant.Tenant) []string {
 		r := t.Resources
 		return []string{
 			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.LargeRoom()), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
 			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), spec.FormatSize(t.ImageRoom()),
-			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), strings.Join(t.Domains, ", "),
+			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), t.LongestRequest().String(), strings.Join(t.Domains, ", "),
 		}
 	})
 

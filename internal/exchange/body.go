@@ -23,7 +23,7 @@ type content struct {
 	file    *os.File // if on disk; already unlinked
 	size    int64
 	charged *fair.Pool // what size counts against, if anything
-	owner   string
+	owner   fair.Holder
 	holders atomic.Int32
 }
 

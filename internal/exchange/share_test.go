@@ -3,11 +3,32 @@ package exchange
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
+func byInitial(service string) id.Tenant { return id.Tenant(service[:1]) }
+
+func TestATenantThatFillsTheSpoolLeavesRoomForOthers(t *testing.T) {
+	spool := testkit.Must(NewSpool(SpoolConfig{
+		Dir: t.TempDir(), MemoryBytes: 1 << 20, DiskBytes: 4 << 20, Owner: byInitial,
+	}))
+	for i := range 12 {
+		for size := 1 << 22; size > 0; size /= 2 {
+			body, _ := spool.For(fmt.Sprint("m", i)).Read(bytes.NewReader(make([]byte, size)), 1<<30)
+			defer body.Close()
+		}
+	}
+	body, err := spool.For("alice").Read(bytes.NewReader(make([]byte, 300<<10)), 1<<30)
+	testkit.Check(t, err)
+	body.Close()
+}
+
 func TestAServiceThatFillsTheSpoolLeavesRoomForOthers(t *testing.T) {
-	spool, err := NewSpool(SpoolConfig{Dir: t.TempDir(), MemoryBytes: 4 << 20, DiskBytes: 16 << 20})
+	spool, err := NewSpool(SpoolConfig{Dir: t.TempDir(), MemoryBytes: 4 << 20, DiskBytes: 16 << 20, Owner: byInitial})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // smallBytes is the largest body that is kept in memory, and that travels
@@ -36,15 +37,18 @@ type SpoolConfig struct {
 	// ReserveBytes of the disk are left free, whatever the budget. Too little lets
 	// an upload take the room that the node's log needs.
 	ReserveBytes int64
+	// Owner returns the tenant of a service. If it is nil, all services are the operator's.
+	Owner func(service string) id.Tenant
 }
 
 // Spool buffers all the bodies of one node, and shares its room fairly between
-// services. It is safe for concurrent use.
+// tenants, and between the services of each. It is safe for concurrent use.
 type Spool struct {
 	dir          string
 	reserveBytes int64
 	memory, disk *fair.Pool
-	owner        string
+	owner        func(service string) id.Tenant
+	service      string
 }
 
 // SpoolStats is the room that open bodies take.
@@ -57,7 +61,7 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
-	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes}
+	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes, owner: cfg.Owner}
 	s.memory = fair.NewPool(cmp.Or(cfg.MemoryBytes, 256<<20))
 	s.disk = fair.NewPool(cmp.Or(cfg.DiskBytes, 4<<30))
 	return s, nil
@@ -66,8 +70,16 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 // For returns the same spool, charging what it buffers to the service of that name.
 func (s *Spool) For(service string) *Spool {
 	charged := *s
-	charged.owner = service
+	charged.service = service
 	return &charged
+}
+
+// holder is asked for each body, since a service may start before the node has heard whose it is.
+func (s *Spool) holder() fair.Holder {
+	if s.owner == nil {
+		return fair.Holder{Service: s.service}
+	}
+	return fair.Holder{Tenant: string(s.owner(s.service)), Service: s.service}
 }
 
 // Stats returns the room in use.
@@ -91,11 +103,12 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 	// The buffer is charged as it grows, so that slow senders count too.
 	var data []byte
 	var kept int64
-	defer func() { s.memory.Give(s.owner, int64(cap(data))-kept) }()
+	holder := s.holder()
+	defer func() { s.memory.Give(holder, int64(cap(data))-kept) }()
 	for {
 		if len(data) == cap(data) {
 			size := min(max(firstBytes, 4*len(data)), smallBytes+1)
-			if len(data) > smallBytes || !s.memory.Take(s.owner, int64(size-len(data))) {
+			if len(data) > smallBytes || !s.memory.Take(holder, int64(size-len(data))) {
 				return s.spill(io.MultiReader(bytes.NewReader(data), r), limitBytes)
 			}
 			data = append(make([]byte, 0, size), data...)
@@ -107,17 +120,17 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 			return nil, ErrTooLarge
 		case err == io.EOF:
 			kept = int64(len(data))
-			return s.keep(data), nil
+			return s.keep(holder, data), nil
 		case err != nil:
 			return nil, err
 		}
 	}
 }
 
-func (s *Spool) keep(data []byte) *Body {
+func (s *Spool) keep(holder fair.Holder, data []byte) *Body {
 	body := NewBody(data)
 	if body != nil {
-		body.content.charged, body.content.owner = s.memory, s.owner
+		body.content.charged, body.content.owner = s.memory, holder
 	}
 	return body
 }
@@ -127,7 +140,7 @@ func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
 	}
-	c := &content{file: file, charged: s.disk, owner: s.owner}
+	c := &content{file: file, charged: s.disk, owner: s.holder()}
 	body := c.hold()
 	if err = os.Remove(file.Name()); err != nil {
 		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
@@ -152,7 +165,7 @@ func (w spillWriter) Write(p []byte) (int, error) {
 	if int64(len(p)) > w.limitBytes-w.content.size {
 		return 0, ErrTooLarge
 	}
-	if free, _ := (disk.OS{}).Free(w.spool.dir); !w.spool.disk.TakeFrom(w.spool.owner, int64(len(p)), free-w.spool.reserveBytes) {
+	if free, _ := (disk.OS{}).Free(w.spool.dir); !w.spool.disk.TakeFrom(w.content.owner, int64(len(p)), free-w.spool.reserveBytes) {
 		return 0, ErrSpoolFull
 	}
 	w.content.size += int64(len(p))

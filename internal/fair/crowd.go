@@ -33,6 +33,10 @@ type Crowd struct {
 	held   map[string]int64
 }
 
+// PlaceBytes is about the memory of a connection or a stream whose request has a short head.
+// The places that [PlaceOf] returns are weighed in this unit.
+const PlaceBytes = 32 << 10
+
 // Place is one wait for a client.
 type Place struct {
 	crowd  *Crowd
@@ -88,9 +92,7 @@ func (c *Crowd) remove(p *Place) {
 	}
 	delete(c.waiting, p)
 	c.weight -= p.weight
-	if c.held[p.client] -= p.weight; c.held[p.client] == 0 {
-		delete(c.held, p.client)
-	}
+	subtract(c.held, p.client, p.weight)
 }
 
 // ShedOver sheds places until those that wait weigh no more than limit.
@@ -165,6 +167,16 @@ func (p *Place) Weigh(weight int64) {
 	if p.weight = weight; p.serving == 0 && !p.left {
 		p.crowd.add(p)
 	}
+}
+
+// Weight returns what the place weighs, or 1 for a nil place.
+func (p *Place) Weight() int64 {
+	if p == nil {
+		return 1
+	}
+	p.crowd.mu.Lock()
+	defer p.crowd.mu.Unlock()
+	return p.weight
 }
 
 // End ends the wait, as shedding the place would.

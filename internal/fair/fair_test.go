@@ -13,25 +13,42 @@ func TestNoNumberOfHogsShutsANewcomerOut(t *testing.T) {
 		for growing := true; growing; {
 			growing = false
 			for hog := range hogs {
-				growing = p.Take(fmt.Sprint(hog), 64) || growing
+				growing = p.Take(Holder{Tenant: fmt.Sprint(hog)}, 64) || growing
 			}
 		}
 		if p.Used() < limit*79/100 {
 			t.Errorf("%d hogs got only %d", hogs, p.Used())
 		}
-		if !p.Take("newcomer", limit/int64(6*hogs+1)) {
+		if !p.Take(Holder{Tenant: "newcomer"}, limit/int64(6*hogs+1)) {
 			t.Errorf("%d hogs left a newcomer no room", hogs)
 		}
 	}
 }
 
+func TestATenantLeavesRoomHoweverManyServicesItHas(t *testing.T) {
+	const limit = 1 << 20
+	p := NewPool(limit)
+	for i := range 100 {
+		hog := Holder{"mallory", fmt.Sprint(i)}
+		for n := int64(limit); n > 0; n /= 2 {
+			p.Take(hog, n)
+		}
+		if i == 0 && !p.Take(Holder{"mallory", "sibling"}, limit/20) {
+			t.Error("one service left no room for its sibling")
+		}
+	}
+	if !p.Take(Holder{"alice", "shop"}, limit/12) {
+		t.Errorf("one tenant holds %d of %d", p.Used(), limit)
+	}
+}
+
 func TestAPoolForgetsWhoHoldsNothing(t *testing.T) {
-	p := NewPool(100)
-	if !p.Take("a", 10) || p.TakeFrom("a", 10, 12) {
+	p, a := NewPool(100), Holder{"tenant", "a"}
+	if !p.Take(a, 10) || p.TakeFrom(a, 10, 12) {
 		t.Error("what is available was not heeded")
 	}
-	if p.Give("a", 10); len(p.held) > 0 || p.Used() != 0 {
-		t.Errorf("it holds %v", p.held)
+	if p.Give(a, 10); len(p.tenants)+len(p.services) > 0 || p.Used() != 0 {
+		t.Errorf("it holds %v and %v", p.tenants, p.services)
 	}
 }
 
@@ -62,8 +79,8 @@ func TestFlowsGetEqualBytesWhateverTheirItemsSize(t *testing.T) {
 func BenchmarkTakeAndGive(b *testing.B) {
 	p := NewPool(1 << 20)
 	for b.Loop() {
-		p.Take("quaystall", 1)
-		p.Give("quaystall", 1)
+		p.Take(Holder{"acme", "quaystall"}, 1)
+		p.Give(Holder{"acme", "quaystall"}, 1)
 	}
 }
 

@@ -14,46 +14,59 @@ const shareFactor = 4
 // Allows reports whether a holder may have held, if that leaves free to all.
 func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*free }
 
-// Pool counts what each holder has of something bounded. It is safe for concurrent use.
+// poolFactor takes the place of shareFactor in a [Pool], which applies the rule twice. A tenant
+// takes at most 8/9 of a pool, and a service 8/9 of what its tenant could: about 4/5 in all.
+const poolFactor = 2 * shareFactor
+
+// Holder is who takes from a [Pool]. The operator's own services count as one tenant with no name.
+type Holder struct{ Tenant, Service string }
+
+// Pool counts what each holder has of something bounded. However many services a tenant has, it leaves
+// room for other tenants, and each of its services leaves room for the rest. It is safe for concurrent use.
 type Pool struct {
 	limit int64
 
-	mu   sync.Mutex
-	used int64
-	held map[string]int64
+	mu       sync.Mutex
+	used     int64
+	tenants  map[string]int64
+	services map[Holder]int64
 }
 
 // NewPool returns a pool of that size, all of it free.
-func NewPool(limit int64) *Pool { return &Pool{limit: limit, held: map[string]int64{}} }
+func NewPool(limit int64) *Pool {
+	return &Pool{limit: limit, tenants: map[string]int64{}, services: map[Holder]int64{}}
+}
 
 // Take gives a holder n more, unless that would be more than its share.
-func (p *Pool) Take(holder string, n int64) bool { return p.TakeFrom(holder, n, p.limit) }
+func (p *Pool) Take(holder Holder, n int64) bool { return p.TakeFrom(holder, n, p.limit) }
 
 // TakeFrom is Take for a pool that shares its source with others, so that no
 // more than available is free, whatever its limit.
-func (p *Pool) TakeFrom(holder string, n, available int64) bool {
+func (p *Pool) TakeFrom(holder Holder, n, available int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !Allows(p.held[holder]+n, min(p.limit-p.used, available)-n) {
+	free, tenant, service := min(p.limit-p.used, available)-n, p.tenants[holder.Tenant]+n, p.services[holder]+n
+	if freeToTenant := (poolFactor*free - tenant) / (poolFactor + 1); free < 0 || service > poolFactor*freeToTenant {
 		return false
 	}
-	p.add(holder, n)
+	p.used, p.tenants[holder.Tenant], p.services[holder] = p.used+n, tenant, service
 	return true
 }
 
 // Give returns what was taken.
-func (p *Pool) Give(holder string, n int64) {
+func (p *Pool) Give(holder Holder, n int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.add(holder, -n)
+	p.used -= n
+	subtract(p.tenants, holder.Tenant, n)
+	subtract(p.services, holder, n)
 }
 
-func (p *Pool) add(holder string, n int64) {
-	p.used += n
-	if held := p.held[holder] + n; held != 0 {
-		p.held[holder] = held
+func subtract[K comparable](held map[K]int64, key K, n int64) {
+	if rest := held[key] - n; rest != 0 {
+		held[key] = rest
 	} else {
-		delete(p.held, holder)
+		delete(held, key)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // downloadChunkBytes is how much a client must take in each clientStallTimeout.
@@ -33,7 +34,15 @@ func (v *clientRequest) relay(a *exchange.Answer, took time.Duration) {
 	v.w.WriteHeader(a.Status)
 	waiting := transfer{all: v.transfers, r: v.r}
 	defer waiting.finish()
-	waiting.grow(a.Body.Len())
+	longHeadBytes := max(0, exchange.HeadMemoryBytes(a.Header, 0)-fair.PlaceBytes)
+	waiting.grow(longHeadBytes + a.Body.Len())
+	if longHeadBytes > 0 {
+		// With a short body the server would send the head after this returns, when it is no longer weighed.
+		control := http.NewResponseController(v.w)
+		if control.SetWriteDeadline(time.Now().Add(clientStallTimeout)) == nil {
+			_ = control.Flush() // the copy below fails too
+		}
+	}
 	// On any error the body falls short of its length, so the server closes the
 	// connection and the client can tell.
 	_, _ = io.Copy(download{v.w}, a.Body.NewReader())

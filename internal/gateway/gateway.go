@@ -55,6 +55,8 @@ var ErrUnknownService = errors.New("no such service")
 // Service is what the gateway needs of a service's record.
 type Service struct {
 	ID id.Service
+	// Tenant is empty for a service of the operator's own.
+	Tenant id.Tenant
 	// Release is the one that Spec and Router belong to.
 	Release id.Release
 	Spec    *spec.Spec
@@ -123,7 +125,9 @@ type Config struct {
 	// MaxNodeRequests bounds those of all services together, and is shared fairly.
 	// It must leave the listener room for new clients. Default 65,536.
 	MaxNodeRequests int64
-	// MaxBufferedBytes bounds the bodies of those requests, though one of the spec's largest size always fits.
+	// MaxNodeHeadBytes bounds the memory of the long heads among them, and is shared fairly. Default 1 GiB.
+	MaxNodeHeadBytes int64
+	// MaxBufferedBytes bounds the bodies of one service's requests, though one of the spec's largest size always fits.
 	// The bodies of all services that wait for their clients may take twice as much, which must leave room in the spool. Default 1 GiB.
 	MaxBufferedBytes int64
 
@@ -172,7 +176,7 @@ type Gateway struct {
 	draining  atomic.Bool
 	diskHung  atomic.Bool
 	isolation isolation
-	requests  *fair.Pool
+	room      room
 	transfers transfers
 	cpu       saturation
 	// refusingUntil counts from began. See [Gateway.Refusing].
@@ -210,7 +214,7 @@ func New(cfg Config) *Gateway {
 		cfg.Clock = bootclock.Now
 	}
 	g := &Gateway{
-		cfg: cfg, requests: fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)),
+		cfg: cfg, room: room{fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)), fair.NewPool(cmp.Or(cfg.MaxNodeHeadBytes, 1<<30))},
 		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, cpu: saturation{runQueue: cfg.RunQueue},
 		began: time.Now(), tenants: map[string]*tenant{},
 	}
@@ -226,7 +230,7 @@ func (g *Gateway) Server() *http.Server {
 		ReadHeaderTimeout: clientStallTimeout,
 		IdleTimeout:       5 * time.Minute,
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: clientStallTimeout},
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    exchange.MaxHeadBytes,
 		ErrorLog:          slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelWarn),
 	}
 }
@@ -274,7 +278,7 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
-		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{service: svc.Name, node: g.requests}}
+		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room}}
 		t.reads, t.writes = throttle{cpu: &g.cpu, route: t.route}, throttle{cpu: &g.cpu, route: t.route}
 		g.tenants[svc.Name] = t
 	}
@@ -335,12 +339,12 @@ func (v *clientRequest) serve() *problem {
 // admitAndDeliver is the part of a request in which its client waits for the node. Only this part
 // counts against the service, or clients that send or read slowly could get the others refused.
 func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttle) (*exchange.Answer, *problem) {
-	bodyBytes := req.Body.Len()
-	if !v.tenant.load.admit(bodyBytes, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
+	place := fair.PlaceOf(v.r.Context())
+	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}
+	if !v.tenant.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
 		return nil, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
 	}
-	defer v.tenant.load.release(bodyBytes)
-	place := fair.PlaceOf(v.r.Context())
+	defer v.tenant.load.release(held)
 	place.BeginServing()
 	defer place.EndServing()
 	start := time.Now()

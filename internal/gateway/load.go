@@ -14,29 +14,52 @@ const uncountedBytes = 4 << 10
 // Bounding it keeps a service that is down or flooded from taking the room of the others.
 // A request that waits for its client is no part of it, so slow clients cannot get others refused.
 type load struct {
-	service         string
-	node            *fair.Pool // all services' requests
+	node            room
 	requests, bytes atomic.Int64
 }
 
-// admit counts a request with a body of that size, if there is room for it.
-func (l *load) admit(bodyBytes, maxRequests, maxBytes int64) bool {
-	requests, bytes := l.requests.Add(1), l.bytes.Add(bodyBytes)
-	if requests > maxRequests || bytes > maxBytes || !l.node.Take(l.service, 1) {
+// room is what the loads of all services share.
+type room struct{ requests, headBytes *fair.Pool }
+
+// charge is what one request adds to a load.
+type charge struct {
+	holder fair.Holder
+	// headBytes is the memory that its head takes beyond what every request is allowed, and is mostly zero.
+	headBytes, bodyBytes int64
+}
+
+// admit counts a request, if there is room for it.
+func (l *load) admit(c charge, maxRequests, maxBytes int64) bool {
+	requests, bytes := l.requests.Add(1), l.bytes.Add(c.bodyBytes)
+	if requests > maxRequests || bytes > maxBytes || !l.node.take(c) {
 		l.requests.Add(-1)
-		l.bytes.Add(-bodyBytes)
+		l.bytes.Add(-c.bodyBytes)
 		return false
 	}
 	return true
 }
 
-func (l *load) release(bodyBytes int64) {
-	l.bytes.Add(-bodyBytes)
+func (l *load) release(c charge) {
+	l.bytes.Add(-c.bodyBytes)
 	l.requests.Add(-1)
-	l.node.Give(l.service, 1)
+	l.node.requests.Give(c.holder, 1)
+	if c.headBytes > 0 {
+		l.node.headBytes.Give(c.holder, c.headBytes)
+	}
 }
 
-// transfers are the bodies, of all services' requests and answers, that wait for their clients.
+func (r room) take(c charge) bool {
+	if !r.requests.Take(c.holder, 1) {
+		return false
+	}
+	if c.headBytes > 0 && !r.headBytes.Take(c.holder, c.headBytes) {
+		r.requests.Give(c.holder, 1)
+		return false
+	}
+	return true
+}
+
+// transfers are all services' answers and requests' bodies that wait for their clients.
 // Past maxBytes some are cut off to make room, the stalled ones first.
 type transfers struct {
 	crowd    fair.Crowd

@@ -7,15 +7,41 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+// listen serves the gateway at a port. send opens a connection to it from 127.0.0.host, and writes text.
+func (w *world) listen(t *testing.T, slots int) (send func(host byte, text string) *bufio.Reader) {
+	server, listener := w.Server(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	clients := port.LimitClients(server, listener, port.Limits{Connections: slots, MemoryBytes: 1 << 30})
+	go func() { _ = server.Serve(clients) }()
+	t.Cleanup(func() {
+		testkit.Check(t, server.Close())
+		testkit.Await(t, "all requests are let go", func() bool {
+			return w.spool.Stats() == exchange.SpoolStats{} && w.room.requests.Used()+w.room.headBytes.Used() == 0
+		})
+	})
+	return func(host byte, text string) *bufio.Reader {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+		conn := testkit.Must(dialer.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		_ = conn.SetDeadline(time.Now().Add(clientStallTimeout * 2 / 3))
+		_, _ = io.WriteString(conn, text) // it may have been shed already
+		return bufio.NewReader(conn)
+	}
+}
 
 func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 	const slots, bufferedBytes = 32, 64 << 10
@@ -42,21 +68,7 @@ func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 				}
 				return answer, err
 			})
-			server, listener := w.Server(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			clients := port.LimitClients(server, listener, port.Limits{Connections: slots, MemoryBytes: 1 << 30})
-			go func() { _ = server.Serve(clients) }()
-			defer func() {
-				testkit.Check(t, server.Close())
-				testkit.Await(t, "all bodies are let go", func() bool { return w.spool.Stats() == exchange.SpoolStats{} })
-			}()
-			send := func(host byte, text string) *bufio.Reader {
-				dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
-				conn := testkit.Must(dialer.Dial("tcp", listener.Addr().String()))
-				t.Cleanup(func() { _ = conn.Close() })
-				_ = conn.SetDeadline(time.Now().Add(clientStallTimeout * 2 / 3))
-				_, _ = io.WriteString(conn, text) // it may have been shed already
-				return bufio.NewReader(conn)
-			}
+			send := w.listen(t, slots)
 
 			served := send(2, "GET /wait HTTP/1.1\r\nHost: shop\r\n\r\n")
 			<-arrived
@@ -75,6 +87,73 @@ func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 }
 
 func TestAHeadOfManyFieldsIsRefused(t *testing.T) {
-	r := request("GET", "/", "", slices.Repeat([]string{"A", "b"}, maxHeaderFields+1)...)
+	r := request("GET", "/", "", slices.Repeat([]string{"A", "b"}, exchange.MaxHeadFields+1)...)
 	expect(t, newWorld(t).do(r), http.StatusRequestHeaderFieldsTooLarge, codeBadRequest)
+}
+
+func TestOneTenantsRequestsAndLongHeadsLeaveRoomForAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		cookieBytes int
+		fitting     int64
+	}{"short heads": {1, 90}, "long heads": {60_000, 30}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, func(cfg *Config) { cfg.MaxNodeRequests, cfg.MaxNodeHeadBytes = 100, 32<<20 })
+			arrived := make(chan bool, 1000)
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				if arrived <- true; req.Service.Name != "honest" {
+					<-t.Context().Done()
+				}
+				return primaryAt("a", 1)(ctx, req)
+			})
+			send := w.listen(t, 1000)
+			admitted := func(tenant id.Tenant, service string) bool {
+				w.locked(func() { w.svc.Tenant, w.svc.ID.Name = tenant, service })
+				answer := send(1, fmt.Sprintf("GET / HTTP/1.1\r\nHost: shop\r\nCookie: %s\r\n\r\n", strings.Repeat("x", test.cookieBytes)))
+				go func() {
+					if response, err := http.ReadResponse(answer, nil); err == nil && response.StatusCode != http.StatusOK {
+						arrived <- false
+					}
+				}()
+				return <-arrived
+			}
+			for service := 0; service < 12; {
+				if !admitted("mallory", fmt.Sprint("m", service)) {
+					service++
+				}
+			}
+			if held := w.room.requests.Used(); held > test.fitting || !admitted("alice", "honest") {
+				t.Errorf("one tenant holds %d requests", held)
+			}
+		})
+	}
+}
+
+// unread is a client that takes no byte of its answer until it is cut off.
+type unread struct {
+	*httptest.ResponseRecorder
+	cutOff chan struct{}
+}
+
+func (unread) SetWriteDeadline(time.Time) error { return nil }
+func (u unread) Flush()                         { <-u.cutOff }
+
+func TestAnswersWithLongHeadsAreCutOffLikeLargeBodies(t *testing.T) {
+	w := newWorld(t, func(cfg *Config) { cfg.MaxBufferedBytes = 256 << 10 })
+	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := primaryAt("a", 1)(ctx, req)
+		answer.Header = http.Header{"A": slices.Repeat([]string{"b"}, exchange.MaxHeadFields)}
+		return answer, err
+	})
+	const clients, fitting = 20, 4
+	var connections fair.Crowd
+	var served sync.WaitGroup
+	defer served.Wait()
+	var cut atomic.Int64
+	for range clients {
+		client := unread{httptest.NewRecorder(), make(chan struct{})}
+		place := connections.Join("a", sync.OnceFunc(func() { cut.Add(1); close(client.cutOff) }))
+		defer place.End()
+		served.Go(func() { w.ServeHTTP(client, request("GET", "/", "").WithContext(fair.WithPlace(t.Context(), place))) })
+	}
+	testkit.Await(t, "only the answers that fit are left", func() bool { return cut.Load() >= clients-fitting })
 }

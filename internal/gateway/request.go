@@ -15,8 +15,6 @@ import (
 
 const (
 	maxKeyBytes = 255
-	// maxHeaderFields keeps the memory of a parsed head near to its length.
-	maxHeaderFields = 500
 	// clientStallTimeout is how long a client may send or take nothing.
 	clientStallTimeout = 30 * time.Second
 	// lingerTime is how long the rest of a refused body is read and dropped.
@@ -51,12 +49,8 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 	if p := malformed(r); p != nil {
 		return nil, p
 	}
-	fields := 0
-	for _, values := range r.Header {
-		fields += len(values)
-	}
-	if fields > maxHeaderFields {
-		return nil, newProblem(http.StatusRequestHeaderFieldsTooLarge, codeBadRequest, fmt.Sprintf("Send at most %d header fields.", maxHeaderFields))
+	if exchange.Fields(r.Header) > exchange.MaxHeadFields {
+		return nil, newProblem(http.StatusRequestHeaderFieldsTooLarge, codeBadRequest, fmt.Sprintf("Send at most %d header fields.", exchange.MaxHeadFields))
 	}
 	if !strings.HasPrefix(req.URI, "/") {
 		req.URI = r.URL.RequestURI()

@@ -32,7 +32,7 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 		}
 	}
 	return gateway.Service{
-		ID: record.ID, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
+		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		Members: record.Members, Primary: record.Primary,
 	}, err
 }

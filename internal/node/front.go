@@ -68,7 +68,7 @@ func (n *node) claimFront() error {
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
 	f := &n.front
-	f.limits = port.Limits{Connections: clients, MemoryBytes: container.MachineBytes() / 4}
+	f.limits = port.Limits{Connections: clients, MemoryBytes: container.MachineBytes() / 4, Proxies: n.TrustedProxies}
 	if n.HTTPS.Listen != "" {
 		if f.secure, err = n.listen("the gateway for HTTPS", n.HTTPS.Listen); err != nil {
 			return err

@@ -1,5 +1,6 @@
 // Package socket asks of a TCP connection what the net package cannot: whether a
-// read or a write would wait, whether packets are being lost, and for another congestion control.
+// read or a write would wait, whether packets are being lost, and for another congestion
+// control or a shorter queue.
 //
 // The package starts no goroutines.
 package socket
@@ -35,6 +36,14 @@ func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 func (c *Conn) PreferSteadyDelay() {
 	_ = c.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") // it works without
+	})
+}
+
+// LimitUnsent makes a write wait while the kernel holds that many bytes which it has not yet sent.
+// Bytes in flight are not limited, so a long link stays full.
+func (c *Conn) LimitUnsent(bytes int) {
+	_ = c.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // it works without
 	})
 }
 

@@ -50,6 +50,12 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 	}
 	deploy("aliases", "health: &a /"+strings.Repeat("x", 100<<10)+"\ncommand: ["+strings.Repeat("*a,", 10_000)+"]", nil)
 	deploy("at most", "reads: ["+strings.Repeat("/a,", 15_000)+"]", nil)
+	var crossing []string
+	for i := range 240 {
+		crossing = append(crossing, fmt.Sprintf("'/a%d/{x}', '/{x}/b%d'", i, i))
+	}
+	deploy("conflicts with", "reads: ["+strings.Join(crossing, ",")+"]", nil)
+	deploy("request_timeout is at most 5m", "limits: {request_timeout: 1h}", nil)
 	deploy("cluster's domain", "hosts: [login."+s.honest.Name+".localhost]", nil)
 	deploy("too long or too deep", "", nil,
 		tar.Header{Typeflag: tar.TypeSymlink, Name: "l", Linkname: strings.Repeat(strings.Repeat("d", 250)+"/", 14)}, tar.Header{Name: "l/file"})
@@ -58,6 +64,14 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 		scattered = append(scattered, tar.Header{Name: "sparse", Size: 1, PAXRecords: map[string]string{"DRIFTWELL.offset": fmt.Sprint((i+1)<<27 - 1)}})
 	}
 	deploy("no space", "", tarOf(t, scattered...))
+	deep := strings.Repeat(strings.Repeat("d", 250)+"/", 16)
+	var repeated, distinct []tar.Header
+	for i := range 5000 {
+		repeated, distinct = append(repeated, tar.Header{Name: deep}), append(distinct, tar.Header{Name: fmt.Sprint(deep, i, "/")})
+	}
+	deploy("very long paths", "", tarOf(t, distinct...))
+	// A directory is remembered once however often it comes, so this import gets as far as its last entry.
+	deploy("last-entry", "", tarOf(t, append(repeated, tar.Header{Typeflag: tar.TypeChar, Name: "last-entry"})...))
 	deploy("no space", "", append(tarOf(t), tarOf(t, tar.Header{Name: "ledger.1", Size: 40 * mebibyte})...))
 	deploy("not one of its files", "", append(tarOf(t), tarOf(t, tar.Header{Name: "hoard", Size: mebibyte})...))
 

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -22,6 +23,9 @@ const maxSavedAnswerBytes = 16 << 20
 
 // maxStoredSpecBytes keeps the 10,000 revisions that the catalog retains well within its 2 GiB.
 const maxStoredSpecBytes = 64 << 10
+
+// DefaultRequestTimeout is the default of [Terms.RequestTimeout].
+const DefaultRequestTimeout = 5 * time.Minute
 
 // Tenant is the record of one tenant. Its slices are shared between all who
 // read the catalog's mirror, and must not be changed in place.
@@ -53,6 +57,8 @@ type Terms struct {
 	ImageBytes int64 `json:"image_bytes"`
 	// AllImagesBytes is for all of its images together, unless it is zero. See [Terms.ImageRoom].
 	AllImagesBytes int64 `json:"all_images_bytes,omitempty"`
+	// RequestTimeout is the longest that a service may keep a request. If it is zero, that is [DefaultRequestTimeout].
+	RequestTimeout time.Duration `json:"request_timeout_ns,omitempty"`
 	// Domains are reserved: no other tenant may claim a host in or under them.
 	Domains []string `json:"domains,omitempty"`
 }
@@ -67,7 +73,7 @@ func DefaultTerms() Terms {
 
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
-	if r := t.Resources; t.Services < 0 || t.LargeServices < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 ||
+	if r := t.Resources; t.Services < 0 || t.LargeServices < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 || t.RequestTimeout < 0 ||
 		r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}
@@ -78,6 +84,9 @@ func (t Terms) Check() error {
 	}
 	return nil
 }
+
+// LongestRequest returns the most that a spec may give as limits.request_timeout.
+func (t Terms) LongestRequest() time.Duration { return cmp.Or(t.RequestTimeout, DefaultRequestTimeout) }
 
 // Reserves reports whether a canonical host lies in one of the tenant's domains.
 func (t Terms) Reserves(host string) bool {
@@ -121,6 +130,13 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 	}
 	size("limits.ledger", &s.Limits.LedgerBytes, t.Resources.DiskBytes)
 	size("limits.saved_answer", &s.Limits.SavedAnswerBytes, maxSavedAnswerBytes)
+	longest := t.LongestRequest()
+	if s.Limits.RequestTimeout == usual.RequestTimeout {
+		s.Limits.RequestTimeout = min(usual.RequestTimeout, longest)
+	}
+	if s.Limits.RequestTimeout > longest {
+		excess = append(excess, fmt.Sprintf("limits.request_timeout is at most %v", longest))
+	}
 	if stored, err := json.Marshal(s); err != nil || len(stored) > maxStoredSpecBytes {
 		excess = append(excess, fmt.Sprintf("the spec is at most %s as it is stored", spec.FormatSize(maxStoredSpecBytes)))
 	}

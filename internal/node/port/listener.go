@@ -5,9 +5,10 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
+	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
@@ -15,12 +16,16 @@ import (
 )
 
 const (
-	// placeBytes is about the memory of a connection or a stream whose request has a short head. Weights are in this unit.
-	placeBytes = 32 << 10
-	// A parsed field takes fieldBytes beside its text, so a head of tiny ones takes headGrowth times its length.
-	fieldBytes, headGrowth = 100, 20
-	// maxWaitingStreams bounds the weight of one port's HTTP/2 streams that wait for their clients.
-	maxWaitingStreams = 1 << 14
+	// headGrowth is how many times its length a head of tiny fields takes when it is parsed.
+	headGrowth = 20
+	// maxTrailers is how many trailers a request may announce. The server keeps a map of their names.
+	maxTrailers = 32
+	// Trailers arrive after a request has been weighed, so it is charged for the most that the server takes:
+	// a read buffer of them after a chunked body, and as much as a head over HTTP/2 if any were announced.
+	chunkedTrailerBytes, streamTrailerMemoryBytes = 4 << 10, 256 << 10
+	// maxUnsentBytes keeps a download's progress visible. With the kernel's usual megabytes of
+	// buffer, a client that reads steadily would let no write through for many seconds, and seem stalled.
+	maxUnsentBytes = 64 << 10
 )
 
 // Limits are what the clients of one port may hold.
@@ -28,6 +33,8 @@ type Limits struct {
 	Connections int
 	// MemoryBytes is for the connections that wait for their clients, with the heads of their requests.
 	MemoryBytes int64
+	// Proxies are the networks of load balancers. Each of their connections counts as a client of its own.
+	Proxies []netip.Prefix
 }
 
 // MaxClients leaves half of the node's descriptors for its logs, volumes, peers
@@ -46,8 +53,11 @@ func MaxClients() (int, error) {
 // otherwise with [fair.Place.BeginServing]. So no path through the server needs a deadline to keep the port open.
 func LimitClients(server *http.Server, listener net.Listener, limits Limits) net.Listener {
 	l := &limitedListener{TCPListener: listener.(*net.TCPListener), limits: limits, maxHeadBytes: int64(cmp.Or(server.MaxHeaderBytes, http.DefaultMaxHeaderBytes))}
+	settings := *cmp.Or(server.HTTP2, &http.HTTP2Config{})
+	settings.MaxReadFrameSize, settings.MaxConcurrentStreams, server.HTTP2 = maxFrameBytes, maxConnStreams, &settings
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return fair.WithPlace(ctx, unwrap(conn).place)
+		counted := unwrap(conn)
+		return fair.WithPlace(context.WithValue(ctx, countedKey{}, counted), counted.place)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		counted := unwrap(conn)
@@ -57,14 +67,27 @@ func LimitClients(server *http.Server, listener net.Listener, limits Limits) net
 	}
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 {
-			handler.ServeHTTP(w, r)
-		} else {
-			l.serveStream(w, r, handler)
+		if len(r.Trailer) > maxTrailers {
+			// An answer, or the reset of one stream, would keep the names for as long as the client left it unread.
+			connOf(r).expel()
+			panic(http.ErrAbortHandler)
 		}
+		if r.ProtoMajor > 1 {
+			l.serveStream(w, r, handler)
+			return
+		}
+		if r.TransferEncoding != nil {
+			conn := connOf(r)
+			conn.setHeadBytes(conn.headBytes.Load() + chunkedTrailerBytes)
+		}
+		handler.ServeHTTP(w, r)
 	})
 	return l
 }
+
+type countedKey struct{}
+
+func connOf(r *http.Request) *countedConn { return r.Context().Value(countedKey{}).(*countedConn) }
 
 func unwrap(conn net.Conn) *countedConn {
 	for {
@@ -93,36 +116,22 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			_ = tcp.Close() // Every connection is being served, which the handlers' own bounds should prevent.
 			continue
 		}
-		l.connections.ShedOver(l.limits.MemoryBytes/placeBytes - 1)
+		l.connections.ShedOver(l.limits.MemoryBytes/fair.PlaceBytes - 1)
 		l.open.Add(1)
-		conn := &countedConn{Conn: socket.New(tcp), listener: l}
-		conn.place = l.connections.Join(exchange.ClientAt(tcp.RemoteAddr().String()), func() { _ = conn.release() })
+		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
+		conn := &countedConn{Conn: socket.New(tcp), listener: l, isProxy: isProxy}
+		conn.LimitUnsent(maxUnsentBytes)
+		conn.place = l.connections.Join(client, func() { _ = conn.release() })
 		return conn, nil
 	}
 }
 
-// serveStream keeps a stream's place until the client has taken the end of its answer.
-// Every error here means that the stream is over already.
-func (l *limitedListener) serveStream(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	weight := 1 + parsedBytes(r)/placeBytes
-	l.streams.ShedOver(int64(min(l.limits.Connections, maxWaitingStreams)) - weight)
-	control := http.NewResponseController(w)
-	place := l.streams.JoinWithin(fair.PlaceOf(r.Context()), func() { _ = control.SetWriteDeadline(time.Unix(1, 0)) })
-	defer place.Leave()
-	place.Weigh(weight)
-	handler.ServeHTTP(w, r.WithContext(fair.WithPlace(r.Context(), place)))
-	_ = r.Body.Close() // or it would be buffered meanwhile
-	_ = control.Flush()
-}
-
-func parsedBytes(r *http.Request) int64 {
-	bytes := len(r.RequestURI)
-	for name, values := range r.Header {
-		for _, value := range values {
-			bytes += fieldBytes + len(name) + len(value)
-		}
+func (l *limitedListener) clientAt(address string) (client string, isProxy bool) {
+	ip := exchange.ParseAddress(address)
+	if slices.ContainsFunc(l.limits.Proxies, func(network netip.Prefix) bool { return network.Contains(ip) }) {
+		return address, true
 	}
-	return int64(bytes)
+	return exchange.ClientAt(address), false
 }
 
 // countedConn can be half closed, which netutil's limited connections cannot.
@@ -130,10 +139,13 @@ type countedConn struct {
 	*socket.Conn
 	listener *limitedListener
 	place    *fair.Place
+	isProxy  bool
 	// active is set from the end of a request's head to the end of its answer.
 	active, released atomic.Bool
 	// headBytes is what has been read of the current request's head.
 	headBytes atomic.Int64
+	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
+	handlers, abandoned atomic.Int32
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
@@ -159,10 +171,17 @@ func (c *countedConn) WriteNow(text []byte) bool {
 }
 
 func (c *countedConn) setHeadBytes(bytes int64) {
-	weight := func(headBytes int64) int64 { return 1 + headBytes*headGrowth/placeBytes }
+	weight := func(headBytes int64) int64 { return 1 + headBytes*headGrowth/fair.PlaceBytes }
 	if weight(c.headBytes.Swap(bytes)) != weight(bytes) {
 		c.place.Weigh(weight(bytes))
-		c.listener.connections.ShedOver(c.listener.limits.MemoryBytes / placeBytes)
+		c.listener.connections.ShedOver(c.listener.limits.MemoryBytes / fair.PlaceBytes)
+	}
+}
+
+// expel closes a connection because of one of its requests, unless it is a load balancer's and so carries others' too.
+func (c *countedConn) expel() {
+	if !c.isProxy {
+		_ = c.Close()
 	}
 }
 

@@ -2,6 +2,7 @@ package port
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,12 +11,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -43,6 +48,8 @@ func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 			defer fair.PlaceOf(r.Context()).EndServing()
 			c.arrived <- struct{}{}
 			<-c.finish
+		case "/weight":
+			w.Header().Set("Weight", fmt.Sprint(fair.PlaceOf(r.Context()).Weight()))
 		case "/upload":
 			_, _ = io.Copy(io.Discard, r.Body)
 		case "/endless":
@@ -188,5 +195,130 @@ func TestStreamsThatStallDoNotPileUp(t *testing.T) {
 		}
 		close(c.finish)
 		served.Wait()
+	}
+}
+
+func TestANewcomerGetsInAtTheAddressOfTheStalled(t *testing.T) {
+	c := newCrowded(t, false)
+	for range 3 * slots {
+		c.send(2, false, "")
+	}
+	c.expectAnswer("a newcomer", c.send(2, false, "GET / HTTP/1.1\r\nHost: a\r\n\r\n"))
+}
+
+// accepter returns a function that connects from 127.0.0.host to a port with those limits, and returns the server's end.
+func accepter(t *testing.T, limits Limits) func(host byte) net.Conn {
+	limits.MemoryBytes = 1 << 30
+	c := &crowded{t: t, Server: &httptest.Server{Listener: LimitClients(&http.Server{}, testkit.Must(net.Listen("tcp", "127.0.0.1:0")), limits)}}
+	t.Cleanup(func() { _ = c.Listener.Close() })
+	return func(host byte) net.Conn {
+		c.send(host, false, "")
+		conn := testkit.Must(c.Listener.Accept())
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+}
+
+func countOpen(conns ...net.Conn) (open int) {
+	for _, conn := range conns {
+		if conn.SetDeadline(time.Time{}) == nil {
+			open++
+		}
+	}
+	return open
+}
+
+func TestClosingTwiceFreesOneSlot(t *testing.T) {
+	accept := accepter(t, Limits{Connections: 2})
+	first := accept(1)
+	check(t, errors.Join(first.Close(), first.Close()))
+	if open := countOpen(accept(1), accept(1), accept(1)); open != 2 {
+		t.Errorf("%d connections are open", open)
+	}
+}
+
+func TestALoadBalancerIsNotTakenForOneGreedyClient(t *testing.T) {
+	accept := accepter(t, Limits{Connections: slots, Proxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	var proxied []net.Conn
+	for range slots - 2 {
+		conn := accept(1)
+		testkit.Must(conn.Write(make([]byte, 16<<10))) // which excuses a pause of ten seconds
+		proxied = append(proxied, conn)
+	}
+	for range slots {
+		accept(2)
+	}
+	if open := countOpen(proxied...); open != len(proxied) {
+		t.Errorf("%d of the load balancer's %d connections are left", open, len(proxied))
+	}
+}
+
+// Progress is judged by writes, so what the kernel holds for a client must be little.
+func TestWritesKeepInStepWithTheClient(t *testing.T) {
+	conn := accepter(t, Limits{Connections: slots})(1)
+	check(t, conn.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+	if n, _ := conn.Write(make([]byte, 32<<20)); n > 1<<20 {
+		t.Errorf("%d bytes were written to a client that read none", n)
+	}
+}
+
+func TestTrailersAreFewAndWeighed(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		c := newCrowded(t, secure)
+		for trailers, want := range map[int]string{0: "light", 1: "heavy", maxTrailers + 1: "refused"} {
+			r := testkit.Must(http.NewRequest(http.MethodPost, c.URL+"/weight", strings.NewReader("body")))
+			if trailers > 0 {
+				r.ContentLength, r.Trailer = -1, http.Header{}
+			}
+			for i := range trailers {
+				r.Trailer.Set(fmt.Sprint("T", i), "x")
+			}
+			got := "heavy"
+			if response, err := c.Client().Do(r); err != nil {
+				got = "refused"
+			} else if response.Header.Get("Weight") == "1" {
+				got = "light"
+			}
+			if got != want {
+				t.Errorf("with TLS %v, a request with %d trailers is %s", secure, trailers, got)
+			}
+		}
+	}
+}
+
+// frames opens an HTTP/2 connection.
+func (c *crowded) frames() *http2.Framer {
+	conn := tls.Client(c.send(2, false, ""), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http2.NextProtoTLS}})
+	testkit.Must(io.WriteString(conn, http2.ClientPreface))
+	frames := http2.NewFramer(conn, conn)
+	check(c.t, frames.WriteSettings())
+	return frames
+}
+
+func TestFramesFitTheWeightOfAConnection(t *testing.T) {
+	settings := testkit.Must(newCrowded(t, true).frames().ReadFrame()).(*http2.SettingsFrame)
+	if bytes, _ := settings.Value(http2.SettingMaxFrameSize); bytes > fair.PlaceBytes {
+		t.Errorf("a frame may have %d bytes", bytes)
+	}
+}
+
+func TestResetStreamsCannotQueueBehindBusyHandlers(t *testing.T) {
+	c := newLimited(t, true, Limits{Connections: 1000, MemoryBytes: 1 << 30})
+	defer close(c.finish)
+	frames := c.frames()
+	var head bytes.Buffer
+	for name, value := range map[string]string{":method": "GET", ":scheme": "https", ":path": "/wait"} {
+		check(t, hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true}))
+	}
+	for i := range uint32(maxConnStreams) {
+		check(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: head.Bytes(), EndHeaders: true, EndStream: true}))
+		<-c.arrived
+	}
+	err := frames.WriteRSTStream(1, http2.ErrCodeCancel)
+	for err == nil {
+		_, err = frames.ReadFrame()
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection stayed open")
 	}
 }

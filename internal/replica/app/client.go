@@ -2,6 +2,7 @@ package app
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ var (
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
 
-	errNoHead = errors.New("read the head of the app's answer")
+	errNoHead   = errors.New("read the head of the app's answer")
+	errLongHead = fmt.Errorf("the head of the app's answer has more than %d KiB or %d fields", exchange.MaxHeadBytes>>10, exchange.MaxHeadFields)
 )
 
 const (
@@ -41,7 +43,6 @@ const (
 	maxIdleConns = 256
 	// A body up to maxInlineBytes fits the socket's buffer, so it can be sent before the answer is read.
 	maxInlineBytes = 32 << 10
-	maxHeaderBytes = 1 << 20
 	// streamPatience is how long a read's stream of events may take to turn out finite.
 	streamPatience = time.Second
 )
@@ -66,7 +67,7 @@ type client struct {
 type conn struct {
 	net.Conn
 	socket    net.Conn
-	limit     io.LimitedReader // bounds a header, which net/http leaves to its caller
+	limit     headLimit
 	r         *bufio.Reader
 	w         *bufio.Writer
 	idleSince time.Time
@@ -127,14 +128,10 @@ func (cn *conn) send(req *exchange.Request, last bool) error {
 var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
 
 func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answer, reusable bool, err error) {
-	cn.limit.N = maxHeaderBytes
-	var resp *http.Response
-	for resp == nil || resp.StatusCode < http.StatusOK { // informational answers precede the real one
-		if resp, err = http.ReadResponse(cn.r, &http.Request{Method: req.Method}); err != nil {
-			return nil, false, fmt.Errorf("%w: %w", errNoHead, err)
-		}
+	resp, err := cn.receiveHead(req.Method)
+	if err != nil {
+		return nil, false, err
 	}
-	cn.limit.N = 1<<63 - 1
 	body, err := c.receiveBody(cn, req, resp)
 	if err != nil {
 		return nil, false, err
@@ -148,6 +145,42 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	}
 	delete(resp.Header, "Connection")
 	return &exchange.Answer{Status: resp.StatusCode, Header: resp.Header, Body: body}, !resp.Close && cn.r.Buffered() == 0, nil
+}
+
+func (cn *conn) receiveHead(method string) (resp *http.Response, err error) {
+	cn.limit = headLimit{source: cn.Conn, inHead: true}
+	for err == nil && (resp == nil || resp.StatusCode < http.StatusOK) { // informational answers precede the real one
+		resp, err = http.ReadResponse(cn.r, &http.Request{Method: method})
+	}
+	cn.limit.inHead = false
+	switch {
+	case cn.limit.exceeded || err == nil && exchange.Fields(resp.Header)+len(resp.Trailer) > exchange.MaxHeadFields:
+		return nil, errLongHead
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errNoHead, err)
+	}
+	return resp, nil
+}
+
+// headLimit bounds a head, which net/http leaves to its caller. It counts lines as they
+// come, since an unfinished head of tiny fields takes twenty times its length.
+type headLimit struct {
+	source           io.Reader
+	inHead, exceeded bool
+	bytes, lines     int
+}
+
+func (l *headLimit) Read(p []byte) (int, error) {
+	if !l.inHead {
+		return l.source.Read(p)
+	}
+	// The parser wants more, so all that was read so far is head. Not every line is a field of the final answer.
+	if l.exceeded = l.bytes >= exchange.MaxHeadBytes || l.lines > 2*exchange.MaxHeadFields; l.exceeded {
+		return 0, errLongHead
+	}
+	n, err := l.source.Read(p[:min(len(p), exchange.MaxHeadBytes-l.bytes)])
+	l.bytes, l.lines = l.bytes+n, l.lines+bytes.Count(p[:n], []byte{'\n'})
+	return n, err
 }
 
 // receiveBody hangs up on a read's answer that cannot be kept. A write's is read
@@ -240,7 +273,6 @@ func (c *client) get(deadline time.Time) (*conn, error) {
 	if err := cn.SetDeadline(deadline); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	cn.limit.R = cn.Conn
 	cn.r, cn.w = bufio.NewReader(&cn.limit), bufio.NewWriter(cn.Conn)
 	return cn, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -106,6 +107,22 @@ func TestOnlyAWholeAnswerCounts(t *testing.T) {
 				t.Fatalf("got %q, error %v", got, err)
 			}
 		})
+	}
+}
+
+func TestALongHeadIsRefused(t *testing.T) {
+	const start, end = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n", "\r\n"
+	names := strings.ReplaceAll(strings.Trim(fmt.Sprint(rand.Perm(2*exchange.MaxHeadFields)), "[]"), " ", ",")
+	for reply, want := range map[string]error{
+		start + strings.Repeat("A: "+strings.Repeat("b", 120)+end, exchange.MaxHeadFields-1) + end: nil,
+		start + strings.Repeat("A: b\r\n", exchange.MaxHeadFields) + end:                           errLongHead,
+		start + strings.Repeat("A:\n", 10*exchange.MaxHeadFields):                                  errLongHead, // which never ends
+		start + "A: " + strings.Repeat("b", exchange.MaxHeadBytes) + end + end:                     errLongHead,
+		start + "Transfer-Encoding: chunked\r\nTrailer: " + names + end + end:                      errLongHead,
+	} {
+		if _, err := post(serve(t, func(*http.Request) (string, bool) { return reply, false }), nil); !errors.Is(err, want) {
+			t.Errorf("%.80q of %d bytes gave %v", reply, len(reply), err)
+		}
 	}
 }
 

@@ -324,3 +324,10 @@ func TestAKeyIsCalledStaleOnlyOnceThatIsCommitted(t *testing.T) {
 		r.expect(stale, "refused stale-key")
 	})
 }
+
+func TestASavedAnswerWithTooManyFieldsIsNotReplayed(t *testing.T) {
+	forged, _ := encodeAnswer(&exchange.Answer{Status: 200, Header: http.Header{"A": make([]string, exchange.MaxHeadFields+1)}}, 0)
+	if _, err := decodeAnswer(forged); err == nil {
+		t.Error("it was decoded")
+	}
+}

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -127,9 +128,14 @@ func writeValues(w *wire.Writer, values []string) {
 func decodeAnswer(saved []byte) (*exchange.Answer, error) {
 	r := wire.NewReader(saved)
 	answer := &exchange.Answer{Status: int(r.Uint()), Header: http.Header{}}
+	fields := 0
 	for range r.Count() {
-		name := r.Text()
-		for range r.Count() {
+		name, values := r.Text(), r.Count()
+		// A restored ledger may hold what no app could have answered.
+		if fields += values; fields > exchange.MaxHeadFields {
+			return nil, errors.New("the saved answer has too many header fields")
+		}
+		for range values {
 			answer.Header[name] = append(answer.Header[name], r.Text())
 		}
 	}
