@@ -36,3 +36,31 @@ func TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther(t *testing.T) 
 		clients.Wait()
 	})
 }
+
+func TestALiveReaderWaitsForReadsThatItsLoadMakesSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		queued    int
+		readAge   time.Duration
+		wantPause bool
+	}{
+		"slow reads in turn, behind a queue": {100, stuckLimit / 4, true},
+		"the same without a queue":           {0, stuckLimit / 4, false},
+		"one long read, behind a queue":      {100, 2 * stuckLimit, false},
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			now := time.Now()
+			in := &instance{live: true, at: &point{version: 1}, stuck: now.Add(-stuckLimit), reads: map[*read]struct{}{}}
+			r := &Reader{gate: newGate(time.Minute), schedule: newSchedule(), current: in, newest: &point{version: 2}}
+			in.begin(now.Add(-test.readAge))
+			for range test.queued {
+				r.gate.enqueue()
+			}
+			if r.advanceIfDue(now); in.paused != test.wantPause {
+				t.Errorf("%s: paused is %v", name, in.paused)
+			}
+			if in.paused && (r.startIfDue(now) != never || r.starting != nil) {
+				t.Errorf("%s: the container is replaced while it drains", name)
+			}
+		})
+	}
+}

@@ -94,7 +94,7 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 	wanted, waiting := r.wanted()
 	due := r.schedule.restUntil
 	if in := r.current; in.advances() {
-		if wanted = !in.stuck.IsZero() && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
+		if wanted = !in.stuck.IsZero() && !in.paused && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
 			due = in.stuck.Add(stuckLimit)
 		}
 	} else if r.spare != nil { // there is one for each change of leader, so no rest is needed
@@ -139,7 +139,12 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 	for rd := range in.reads {
 		oldest = earliest(oldest, rd.began)
 	}
-	if giveUp := oldest.Add(r.schedule.slowRead()); now.Before(giveUp) {
+	patience := r.schedule.slowRead()
+	if !in.stuck.IsZero() && oldest.After(in.stuck) && r.gate.hasQueue() {
+		// One slow read follows another because of the load, and a new container would only add to that.
+		patience = max(patience, stuckLimit)
+	}
+	if giveUp := oldest.Add(patience); now.Before(giveUp) {
 		in.paused = true
 		return giveUp
 	}
