@@ -137,8 +137,9 @@ func (r *run) redirect(req *exchange.Request) *exchange.Refused {
 
 // serveAsPrimary tries the reader first for a read, so that it does not wait for other
 // clients' writes to commit. The primary's own container takes what that refuses, unless it is overloaded.
+// It also takes the backlog of a new reader, which is colder than itself and has less of a busy machine.
 func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
-	if !req.Write {
+	if !req.Write && !v.store.Reader.Backlogged() {
 		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil || exchange.IsOverloaded(err) {
 			return answer, err
 		}

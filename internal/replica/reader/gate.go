@@ -53,6 +53,13 @@ func (r *Reader) ExpectBacklog() {
 	})
 }
 
+// Backlogged reports whether reads are queueing for a container that has only just started, or just after a failover.
+func (r *Reader) Backlogged() bool {
+	r.gate.mu.Lock()
+	defer r.gate.mu.Unlock()
+	return r.gate.controller.Backlogged(time.Since(r.gate.born))
+}
+
 func (g *gate) hasQueue() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -64,3 +64,21 @@ func TestALiveReaderWaitsForReadsThatItsLoadMakesSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAQueueSoonAfterAFailoverIsABacklog(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		r := &Reader{gate: newGate(time.Minute)}
+		if r.ExpectBacklog(); r.Backlogged() {
+			t.Error("a reader without a queue has a backlog")
+		}
+		for range 100 {
+			r.gate.enqueue()
+		}
+		if !r.Backlogged() {
+			t.Error("a queue is no backlog")
+		}
+		if <-time.After(5 * time.Second); r.Backlogged() || !r.gate.hasQueue() {
+			t.Error("the primary would go on taking a reader's excess")
+		}
+	})
+}

@@ -165,6 +165,11 @@ func (c *Controller[T]) MissedDeadline() { c.limit.restart() }
 // for a while a queue that grows is no sign of an overload.
 func (c *Controller[T]) ExpectBacklog(now time.Duration) { c.trend.excuse(now) }
 
+// Backlogged reports whether requests are queued while a backlog is expected.
+func (c *Controller[T]) Backlogged(now time.Duration) bool {
+	return len(c.waiting) > 0 && now < c.trend.excusedUntil
+}
+
 // Overloaded reports whether requests arrive faster than the app can ever serve them.
 func (c *Controller[T]) Overloaded(now time.Duration) bool {
 	c.judge(now)
