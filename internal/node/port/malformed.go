@@ -51,10 +51,6 @@ type explainingListener struct {
 }
 
 func (l explainingListener) Accept() (net.Conn, error) {
-	// While the screen refuses, only a few connections are kept, and the rest wait in the kernel.
-	for l.screen != nil && l.screen.Refusing() && l.Listener.(*limitedListener).open.Load() >= maxRefusingConns {
-		<-time.After(10 * time.Millisecond)
-	}
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package port
 import (
 	"bufio"
 	"bytes"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -13,9 +12,6 @@ import (
 // batchInterval is how often a screen's refusals are sent. Sending them together is cheaper, and slows
 // a client that retries at once. It must be well below any client's patience.
 const batchInterval = 100 * time.Millisecond
-
-// maxRefusingConns bounds the connections in an overload, and so the refusals in each batch.
-const maxRefusingConns = 500
 
 // A Screen refuses the excess of an overload before net/http's server has seen it.
 // That saves most of the cost of a refusal, which on a small node decides how much CPU is left for the rest.
@@ -48,10 +44,6 @@ func (c *explainingConn) Read(p []byte) (int, error) {
 			break
 		}
 		sent := c.refusals.add(c.Conn.(sender), text)
-		if c.Conn.(*countedConn).listener.open.Load() > maxRefusingConns {
-			<-sent
-			return 0, io.EOF
-		}
 		if c.idleTimeout > 0 {
 			_ = c.SetReadDeadline(time.Now().Add(c.idleTimeout)) // fails only if the next read will
 		}
