@@ -603,3 +603,17 @@ cluster lets a killed node's flusher finish before it clears the control group.
   than was counted. A tenant's services, one after another, took a whole pool ([tenants.md](tenants.md#fair-shares)).
 - **Found by** an independent review.
 - **Tests:** `TestTrailersAreFewAndWeighed`, `TestALongHeadIsRefused`, `TestOneTenantsRequestsAndLongHeadsLeaveRoomForAnother`, and those beside them.
+## gateway, admission: three overloads that nothing noticed
+
+- **What.** Nothing was refused, and almost nothing was answered, if the node's own process was out of CPU, if clients left a queue as fast as it grew,
+  or if snapshot readers replaced each other, since each began with four seconds' grace. [overload.md](overload.md#overloads-that-nothing-noticed) has the fixes.
+- **Found by** `make bench-overload`, with its attempts listed second by second. The third was found by reading.
+- **Tests:** `TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes`, `TestAQueueThatOnlyItsClientsLeavingKeepsShortIsAnOverload` and
+  `TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther`.
+
+## reader: a live reader was replaced because it was overloaded
+
+- **What.** Under load some read was always four times as slow as the average, so the reader never paused to advance. After 500 ms it was taken to be
+  held up by a long read, and a cold one was started. It now waits for slow reads that follow each other behind a queue.
+- **Found by** logging each start: all five in three overloads were of this kind.
+- **Test:** `TestALiveReaderWaitsForReadsThatItsLoadMakesSlow`.
