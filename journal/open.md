@@ -63,16 +63,18 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Overload
 
-- **Refusals can take a small node's CPU.** With one core for a gateway and a quick app, useful answers fall to 1–67% of capacity at four times the load, and for the
-  quickest app to 22–44% at twice the load ([the tables](overload.md#cheaper-refusals)). A node that serves HTTPS lacks the cheaper refusals. To try: a smaller first window, or cores for gateways alone.
-- **An overload can go unnoticed while clients abandon their attempts.** In one run, begun just after an import, a one-core primary answered and refused almost no write for the whole of each
-  overload. Gateways throttle only after a refusal, so they sent everything on. The cause was not traced, and three repeats did not show it.
-- Live readers were seen to restart during overloads on one-core nodes, when they can least afford it. The cause was not traced.
-- **A failover at 80% takes 6 to 8 s to be normal again,** or longer, and in about half of the runs on one-core nodes it turned into an overload that refused requests.
-  One such run left 591 requests unanswered.
+- **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, useful answers at four times capacity are 18–28% of it for the quickest app, 67–73% for Quaystall,
+  and 81–108% for the others. At twice the load three cases of eight miss 90%, with 67–89%. The two quick apps' p99 is then up to 2.4 s ([the table](overload.md#where-it-stands)).
+  A node that serves HTTPS lacks the cheaper refusals. Nodes of two cores have not been measured.
+- A gateway that refuses for want of its own CPU, while no member does, appears in the metrics but not in `status` or the events. Many services with under 64 requests in progress each can still saturate a node unrefused.
+- Live readers still restart now and then in an overload of a one-core node: six times in 24 overloads. One read that takes over 500 ms is enough.
+- **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
+  ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
+  The app that reopens its database has some writes refused at a steady 80%.
 - **A crowd from across an ocean, with a power loss meanwhile, left 7,053 of 1.07 million requests unanswered or in doubt,** though it had its primary 4.6 s after the copy
   ([the run](main-job.md#a-flash-crowd)). The cause was not traced. Both 8-core primaries in Asia reported overloads of a second or two, which the whole days did not show.
-- **Demand counts a request at the site that answered it,** not the one that it first came to, and leaves out those that were never answered. Nothing marks a read as a retry.
+- **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
+  are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
   With others, the two slow apps miss their bounds in a third to a half of 24 seeds, and one app that calls out has part of a backlog refused in three.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.

@@ -4,7 +4,7 @@
 writes into the app and queued the rest for 10 s, so nearly all work was done for clients that had gone. Cuts stopped being quiet,
 readers stood still, and their reads fell on the primary. A handover could not drain the app. `make bench-overload` reproduces it.
 
-[docs/overload.md](../docs/overload.md) says what is done now.
+[docs/overload.md](../docs/overload.md) says what is done now, and [the last table](#where-it-stands) how well.
 
 ## How many requests enter the app
 
@@ -60,7 +60,7 @@ Readers see only cuts at which no write was running, and there were three ways t
 
 Those are single runs on a shared machine.
 
-## Where it stands
+## The first measurements
 
 `make bench-overload`, one run each on an idle 8-core virtual machine that also ran the clients. Each of three nodes has **one core** for
 its gateway, member and containers. Each build is offered multiples of its own capacity, which other work had raised meanwhile. The checker passed in all.
@@ -117,9 +117,78 @@ Those runs alone would not decide it. Prototypes were also compared at fixed rat
 - **A longer `Retry-After` is not kept.** These clients give up after 3 s, so it gains by sending them away, and it would prolong every mild overload.
 - **Wrong guess: that the gateway's own work mattered.** Skipping the token and the JSON inside the handler gave 51, 17 and 7% for the mapped app at `session`, against 42, 28 and 5%.
   Holding each refusal for 200 ms as well gave 59, 18 and 2%. A client that ignores `Retry-After` backs off anyway, so by arithmetic that saves one of its seven attempts.
-- **Not built: serving admitted requests first by accepting no connections.** The health check and other tenants share the port.
 
 Recovery did not improve. Of the four failovers in each row of the first table, 2, 3, 3 and 2 had requests refused, and 1, 1, 0 and 1 were normal within 5 s.
+
+## Overloads that nothing noticed
+
+Listing the clients' attempts second by second showed that the worst collapses had almost no refusals at all. At four times the mapped app's capacity,
+228 attempts a second were answered, 1,100 refused and 11,900 abandoned. In a profile of such a collapse the node's own process had nine tenths of its core, and the app a twentieth.
+The excess was waiting in Go's run queue and in the kernel, so no member's queue grew. The commit path waited there too, at each of its steps.
+
+- **A gateway now watches the run queue** (`gateway/saturation.go`), and begins to throttle when that has been long for 200 ms. With it, that run's 5% became 18 to 55%.
+  It also fired in failovers at 80%, and then starved its own clients for seconds while the other gateway sent everything on. So a new primary has four seconds' grace.
+- **A first window shrinks in one pass.** Each request that waited too long gives up the part of its place that it spent waiting. That does what the flat quarter did, and loses
+  nothing where a member refuses without a long queue. It applies only within half a second of a refusal, or one hiccup at 80% would shut a window that was about to be lifted.
+- **A queue that clients leave as fast as it grows** never counted as an overload, and neither did one at a snapshot reader, whose every replacement began a new grace. Both do now.
+- **Live readers restarted** because load made some read slow at every moment ([bugs.md](bugs.md#reader-a-live-reader-was-replaced-because-it-was-overloaded)). That is now rarer, and has not ended.
+
+Other designs, each run once or twice at four times a fixed capacity (2,400 and 4,400). Machines differ by more than most of these differences.
+
+| | Quaystall, linearizable | Mapped, session |
+|---|---|---|
+| **Refusals from fixed text, written by one goroutine every 100 ms** | 57, 65, 96% | 23, 25% |
+| The same every 10 ms, to keep fewer connections | 49, 76% | 18, 23% |
+| The same every 250 ms, so that clients make fewer attempts | | 33% |
+| Two threads for Go on the one core | 50, 108% | 18, 26% |
+| At most 500 connections, and the excess waits in the kernel | 50% | 37% |
+
+The last bounds what refusals cost, and is in "port: try leaving an overload's excess in the kernel, for comparison". It is not kept. Some 14,000 attempts a second were
+abandoned unread, and a health check or another tenant's request waits among them. Holding a refused connection until its client leaves was not built, because
+a new connection costs more than a refusal, and such a client makes more attempts than one that is told to wait. The containers already have four times the weight of the node's one thread.
+
+**Where the time goes.** A refusal still takes about 50 µs on these virtual machines, with cold caches: 19 to write, 13 to read, 9 to parse, 6 in the gateway and 6 in the scheduler.
+At four times the mapped app's capacity each node gets 10,000 a second, which is half of its core. The two system calls alone would take a third, so 90% is out of reach
+while such an app shares one core with its gateway. The first two seconds also open thousands of connections, and the p99 is mostly theirs.
+
+## Why a failover at 80% becomes an overload
+
+It is not that a draining queue is misjudged. On one core the backlog often does not drain.
+
+- An abandoned attempt costs about 300 µs at its gateway, for a new connection, the forwarding and the cancellation. A waiting client makes one about every second. So a backlog
+  of 700 requests takes the fifth of the core that was spare, and a second without a primary leaves more than that. Serving the newest first would not help, since the same number wait.
+- The reads of the backlog went to the new reader beside the primary, which is cold and has a quarter of its weight. It answered as few as 80 a second, where the primary's container had answered
+  over 1,000. For four seconds the primary now takes what would queue there. In turn on the same machines, Quaystall collapsed in 2 of 7 failovers without that, and in 0 of 6 with it. That is few runs, and on the
+  quickest machine it cost a second.
+
+## Counting demand
+
+Counting only answers hid the part of a crowd that was refused, and put a request where its last attempt went. The primary cannot do better, since most refusals never reach it.
+So gateways report six bytes for each keyed attempt with their counts, and every member keeps the first of each key (`telemetry.Tally`). The keyed retries are also a sample of all retries, from which
+those of reads are estimated. In a test where nine attempts in ten are refused, writes are right to within 1%, and reads to within 1% at the large site and 13% at the small one.
+Marking a refusal's session token was rejected on paper: it misses abandoned attempts, and clients that send no token.
+
+## Where it stands
+
+`make bench-overload`, one run each on an 8-core virtual machine, with **one core** for each node as before. The checker passed in all. Misses are in bold.
+A dash means that waits were not normal for three seconds in a row within the phase, which lasts 10 s, or 15 s for a failover.
+
+| | Capacity | Useful answers at 1.5, 2 and 4 times (90%) | p99 of admitted attempts, s (1) | Normal after each, s (5) | After a move; a stall; a failover, s (5) | Refused in the failover (0) |
+|---|---|---|---|---|---|---|
+| Quaystall, linearizable | 2,174 | 104, 103, **73%** | 0.9, 0.9, **1.2** | 3, 2, 4 | 2; 2; **7** | 0 |
+| session | 2,604 | 112, **89, 67%** | 0.6, 0.6, **1.01** | 1, 3, 5 | **–**; **–**; 5 | **844** |
+| Mapped, linearizable | 3,570 | 110, 91, **28%** | 0.6, **1.1, 1.8** | 4, 2, 5 | 3; 2; **–** | **39,280** |
+| session | 4,217 | **75, 67, 18%** | 0.98, **1.6, 2.4** | 4, 3, **–** | 3; 2; 2 | 0 |
+| Reopening, linearizable | 2,397 | 96, **81, 81%** | 0.4, 0.2, 0.8 | **6**, 5, **–** | **–**; **–**; **–** | **9,938** |
+| session | 1,911 | 98, 99, 108% | 0.3, 0.3, 0.5 | **–**, 3, **–** | 2; 2; **7** | **3,904** |
+| Slow, linearizable | 361 | 95, 92, **84%** | 0.3, 0.5, 0.5 | 3, 2, **7** | **–**; 3; **–** | **641** |
+| session | 350 | 96, 92, **84%** | 0.4, 0.3, 0.7 | 1, 5, 4 | 3; 2; **7** | 0 |
+
+- Every move succeeded at its first attempt, no failover left a request unanswered, and the primary's node took at most 296 MiB.
+- **Recovery and failovers are no better than in the first table.** Five failovers of eight had refusals, against three.
+- The reopening app left **72 and 119** requests unanswered at 80%, before any overload. Its capacity has grown by a third or more since that table.
+- Six readers were started during the 24 overloads.
+- The slow app's figures vary with the machine. In turn on eight machines it gave 77 to 86% at four times before these changes, and 80 to 93% after.
 
 ## The commit pipeline
 
