@@ -153,12 +153,12 @@ while such an app shares one core with its gateway. The first two seconds also o
 
 ## Why a failover at 80% becomes an overload
 
-It is not that a draining queue is misjudged. On one core the backlog often does not drain.
+In the runs that were traced, with Quaystall and the mapped app, no draining queue was misjudged. The backlog did not drain. The other two apps' refusals were not traced.
 
 - An abandoned attempt costs about 300 µs at its gateway, for a new connection, the forwarding and the cancellation. A waiting client makes one about every second. So a backlog
   of 700 requests takes the fifth of the core that was spare, and a second without a primary leaves more than that. Serving the newest first would not help, since the same number wait.
 - The reads of the backlog went to the new reader beside the primary, which is cold and has a quarter of its weight. It answered as few as 80 a second, where the primary's container had answered
-  over 1,000. For four seconds the primary now takes what would queue there. In turn on the same machines, Quaystall collapsed in 2 of 7 failovers without that, and in 0 of 6 with it. That is few runs, and on the
+  over 1,000. For four seconds the primary now takes what would queue there. Quaystall collapsed in 2 of 7 failovers without that, and in 0 of 6 with it. That is few runs, and on the
   quickest machine it cost a second.
 
 ## Counting demand
