@@ -215,6 +215,7 @@ func (s *service) act() error {
 // ask reports whether a planned copy may begin, and otherwise keeps its place in line if it has one.
 func (s *service) ask(to int, wanted placement.Permit) bool {
 	sim, permit := s.sim, s.permit(to, false)
+	permit.From = sim.World.Sites[s.source(to, wanted.Replaces)].Name
 	permit.Gain, permit.Opens = wanted.Gain, wanted.Opens
 	s.leaveLine()
 	verdict := permit.Judge(sim.permits)
@@ -261,9 +262,11 @@ func (s *service) survive() error {
 	return nil
 }
 
-// source is the nearest backup, or else the primary.
-func (s *service) source(to int) int {
-	backups := slices.DeleteFunc(slices.Clone(s.ready), func(site int) bool { return site == s.primary })
+// source is the nearest backup, or else the primary. It is never one that is leaving.
+func (s *service) source(to int, leaving id.Node) int {
+	backups := slices.DeleteFunc(slices.Clone(s.ready), func(site int) bool {
+		return site == s.primary || id.Node(s.sim.World.Sites[site].Name) == leaving
+	})
 	if len(backups) == 0 {
 		return s.primary
 	}
@@ -272,11 +275,11 @@ func (s *service) source(to int) int {
 
 func (s *service) permit(to int, urgent bool) placement.Permit {
 	sites := s.sim.World.Sites
-	return placement.Permit{Service: s.id, Node: id.Node(sites[to].Name), From: sites[s.source(to)].Name, To: sites[to].Name, Urgent: urgent}
+	return placement.Permit{Service: s.id, Node: id.Node(sites[to].Name), From: sites[s.source(to, "")].Name, To: sites[to].Name, Urgent: urgent}
 }
 
 func (s *service) beginCopy(to int, urgent bool) {
-	t := transit{s.source(to), to, s.sim.at + s.copyTime(), s.permit(to, urgent)}
+	t := transit{s.source(to, ""), to, s.sim.at + s.copyTime(), s.permit(to, urgent)}
 	s.transit, s.sim.permits = append(s.transit, t), append(s.sim.permits, t.permit)
 }
 

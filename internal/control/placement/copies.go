@@ -109,7 +109,7 @@ func (p *Planner) copyTo(s *survey, future *prospects, site int, gain float64, s
 		victim = s.holder[spare]
 	}
 	step.Reason = fmt.Sprintf("the spec allows %d copies, and one at %s is worth more: %s", s.MaxCopies, step.Site, step.Reason)
-	step.Kind, step.Node, step.Site = DropCopy, victim.Name, victim.Site
+	step.Kind, step.Node, step.Site, step.Copy.Replaces = DropCopy, victim.Name, victim.Site, victim.Name
 	return step
 }
 

@@ -18,6 +18,8 @@ type Permit struct {
 	Node id.Node `json:"node"`
 	From id.Site `json:"from"`
 	To   id.Site `json:"to"`
+	// Replaces is a node that gives up its copy first, and so cannot be the source.
+	Replaces id.Node `json:"-"`
 	// Urgent marks a copy that restores redundancy, or that an operator waits for.
 	Urgent bool `json:"urgent,omitempty"`
 	// Opens marks a planned copy that is the first in its region. One more of those may leave a site,

@@ -116,8 +116,8 @@ func TestAMoveDoesNotWaitForACopyInTransit(t *testing.T) {
 func TestAtTheLimitRoomIsMadeFirst(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "c1")
 	w.MaxCopies = 3
-	if step := w.expect(strongCrowd, placement.DropCopy, "a2"); step.Copy.Node != "b1" {
-		t.Errorf("the room is for %q", step.Copy.Node)
+	if step := w.expect(strongCrowd, placement.DropCopy, "a2"); step.Copy.Node != "b1" || step.Copy.Replaces != "a2" {
+		t.Errorf("the permit is %+v", step.Copy)
 	}
 	w.node("c1").Holds = placement.Lost
 	w.expect(strongCrowd, placement.DropCopy, "c1")

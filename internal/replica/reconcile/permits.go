@@ -71,7 +71,7 @@ func (p *permits) describe(ctx context.Context, permit placement.Permit) placeme
 	permit.Service, permit.From = p.cfg.Service, p.cfg.Site
 	var sources []id.Site
 	for _, m := range p.cfg.Group.Status().Members {
-		if m.Node != p.cfg.Self && m.Kind == driver.Full && m.HasCopy && m.Up {
+		if m.Node != p.cfg.Self && m.Node != permit.Replaces && m.Kind == driver.Full && m.HasCopy && m.Up {
 			sources = append(sources, m.Site)
 		}
 	}
