@@ -120,11 +120,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **On a 70 s day the mean at `session` is a third worse than at ee1446f,** about 20 requests go unanswered where up to 4 did, and the run takes 8% more CPU
   ([the runs](../docs/performance.md#against-ee1446f)). Not traced. To try first: count the moves and dropped copies of the new planner, and the writes in doubt at each fault.
 - **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, 64 GB, and the baseline 610bb50.
-- **The worst generated day at session level is 1.4 to 2.8 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
-  Next: let a new service's first copies use three permits at their source, if its link and disk can carry them.
-- **One quiet service in 60 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
-- **A copy that answers reads before it is whole has not been tried.** A new service's first 90 s are about 1% of an overseas continent's reads on the reference
-  day, so they may set its p99. A reader would have to fetch missing blocks at its own version while it follows the log.
+- **The worst of 200 generated days at session level is about 1.75 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
+  One day in 50 is over it. They have few writes and more busy sites than copies, and the rule for swings delays the correction of a wrong guess.
+- **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
+- **A copy answers no reads until it is whole.** A new service's first 85 s are 0.9% of an overseas continent's reads on the reference day, so they set its p99 if
+  a few more are slow. [A model](partial-copies.md) says that a partial copy would answer over 90% of them within 10 s. It is not built.
 - A crowd from a region that was silent waits for a whole copy.
 - A node declines members by the machine's free memory, and does not look at a limit on its own control group. Only the limit on open files has a test.
 

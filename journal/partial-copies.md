@@ -41,7 +41,7 @@ The reads are the easy half. A session read needs a recent version, so the parti
 | | Gain | |
 |---|---|---|
 | Telling gateways when a copy is nearly whole | 0 to 4 s, which is how long they avoid a member that has refused a read | Built. Its gain is reckoned, and has not been measured. |
-| A third copy at once, if it is a region's first | A whole copy's time, on days with three regions besides the first | Built ([placement.md](placement.md#what-was-tried)). The reference day has two. |
+| A third copy at once, if it is a region's first | A whole copy's time, on days with three regions besides the first | Built ([placement.md](placement.md#exchanging-copies)). The reference day has two. |
 | An earlier start | At most 3 s, since the first copy begins at 4 s | Not built. |
 | The two copies from different sources | Side by side from Seoul they took 78 and 85 s on one day, and 85 and 104 s on another, against 76 to 78 s alone. So 0 to 9 s for the first. | Not built. The only other source is the primary, at its peak. |
 | Each copy from two sources at once | Up to 39 s, since each pair of sites has its own link | Not built, for the same reason. Early rounds accept blocks of any version, so it is a small change to `transfer`, but a permit names one source. |

@@ -19,21 +19,21 @@ The yardstick is a lower bound on the best plan with hindsight, found by dynamic
 for each new one, keeps to five and pays for its moves, but needs no permits. A first bound let it exchange copies at once. The present one, with one set of
 copies for each stretch of a copy's length, is tighter, and changed the figures by about 1%. Only network time counts, and a planned move takes effect at once.
 
-The planner was developed on seeds 1 to 800. These are seeds 20001 to 20200 (`make placesim-days SIMFLAGS='-seed 20001'`), as median / nine in ten / worst.
-The targets are 1.15× in the median and 1.4× at worst.
+The planner was developed on seeds 1 to 800. Each cell is median / nine in ten / worst, of 200 other days (`make placesim-days SIMFLAGS='-seed 40001'`).
+The targets are 1.15× in the median and 1.4× at worst. The last two columns are before and after [the changes to exchanges](#exchanging-copies).
 
-| Sites | Level | ee1446f | Now | Worst now, seeds 10001 to 10200 |
-|---|---|---|---|---|
-| Measured | linearizable | 1.04 / 1.26 / 2.20 | 1.01 / 1.07 / 1.18 | 1.20 |
-| | session | 1.10 / 1.61 / 6.54 | 1.06 / 1.26 / **1.73** | **2.78** |
-| Invented | linearizable | 1.04 / 1.36 / 3.07 | 1.01 / 1.06 / 1.27 | 1.17 |
-| | session | 1.10 / 1.49 / 4.88 | 1.06 / 1.22 / **1.43** | **1.47** |
-| The main job's, with its load and state | linearizable | 1.06 / 1.35 / 1.92 | 1.02 / 1.06 / 1.12 | 1.13 |
-| | session | 1.08 / 1.20 / 1.43 | 1.06 / 1.11 / **1.41** | 1.31 |
+| Sites | Level | ee1446f, from seed 20001 | c64ca71, the same | c64ca71, from seed 40001 | Now, the same |
+|---|---|---|---|---|---|
+| Measured | linearizable | 1.04 / 1.26 / 2.20 | 1.01 / 1.07 / 1.18 | 1.01 / 1.07 / 1.25 | 1.01 / 1.07 / 1.17 |
+| | session | 1.10 / 1.61 / 6.54 | 1.06 / 1.26 / 1.73 | 1.06 / 1.26 / 2.30 | 1.06 / 1.22 / **1.75** |
+| Invented | linearizable | 1.04 / 1.36 / 3.07 | 1.01 / 1.06 / 1.27 | 1.01 / 1.07 / 1.18 | 1.01 / 1.07 / 1.17 |
+| | session | 1.10 / 1.49 / 4.88 | 1.06 / 1.22 / 1.43 | 1.06 / 1.26 / 2.11 | 1.06 / 1.24 / **1.78** |
+| The main job's, with its load and state | linearizable | 1.06 / 1.35 / 1.92 | 1.02 / 1.06 / 1.12 | 1.02 / 1.06 / 1.16 | 1.02 / 1.06 / 1.12 |
+| | session | 1.08 / 1.20 / 1.43 | 1.06 / 1.11 / 1.41 | 1.06 / 1.12 / 1.27 | 1.06 / 1.12 / 1.24 |
 
-**The worst day at session level misses its target.** Of 380 development days of 90 minutes or less, 20 are over 1.4×. They are short, and mostly have under 10% writes, so that
-the best plan waits only 4 to 20 ms. Either three regions need a copy at once while the one backup has permits for two, or hindsight knows which of eight sites the next
-crowd comes to. Two of the same days are over 1.4× when linearizable, at 1.43× and 1.52×, for the first of those reasons.
+**The worst day at session level misses its target.** Of 600 development days, 12 are over 1.4×, and the worst is at 2.2×. Nearly all have under 10% writes, so that
+the best plan waits only 3 to 10 ms, and more busy sites than the five copies can cover. Hindsight knows which of them is next. The planner guesses, and after a wrong guess
+the rule for swings holds its next copy back for 150 s or more. Without that rule the hardest days gained 0.025, and the worst was still at 1.8×.
 
 On the reference day the simulated means are 0.445× and 0.145× the bare app's (they were 0.467× and 0.151×), with three moves and four copies.
 Both overseas copies begin within 4 s at both levels, and each peak has its second copy more than two minutes beforehand.
@@ -54,7 +54,7 @@ So no earlier swing can hold up a copy for longer than that.
 
 ## What was tried
 
-Each figure is the mean ratio over those 380 days at session level, where the planner is now at 1.139.
+Each figure is the mean ratio over those 380 days at session level, where the planner was then at 1.139.
 
 | | Result |
 |---|---|
@@ -73,19 +73,35 @@ Wrong guesses, which the simulator or a cluster corrected:
 - On real processes, the planner dropped a continent's only working copy just after its neighbour lost power, since it still counted the dead one.
 - A node that declined members by silence cost each deploy a minute, which is how long a new copy is waited for. It now says so when asked.
 
+## Exchanging copies
+
+The table above left out days of over 90 minutes, and so missed the commonest bad day: hours of swings, in which the planner exchanged one copy for another
+at every spell, just in time for the spell to end. It began 156 copies on one such day. Three changes took the days over 1.4× from 28 of 600 to 12, the mean ratio from 1.113 to 1.098,
+and the copies from 7,431 to 5,743.
+
+- **The present counts only as far as it is likely to last.** The planner keeps an average of how long the centre stays in one place. Against a copy's time, that
+  says how much of a copy's value is taken from the long average. This is the idea that gained nothing on the short days above.
+- **An exchange is charged for the time with neither copy.** It was charged as if the new one were already there, so a crowd could lose its only copy in order to get a nearer one.
+  The charge replaces a surcharge on the price, and each site is now weighed with the copy that would go for it.
+- **A region's first copy may be the third to leave a site.** Three permits for every copy was simpler and 0.006 better on the harder days. It was not taken, since it would also change how repairs
+  share a site, and a real machine that sends two copies is already near its limit.
+
+Other weights, horizons from 1 to 10 minutes, and an hour's average in place of 17 minutes' all gave means within 0.02 of each other on the hard days. They moved the worst day
+between 1.7× and 3.3× with no pattern, so none was chosen for its worst day.
+
 ## A simulated fleet
 
 `make placesim SIMFLAGS='-data DIR -services 2000'`. Each cell is linearizable / session, and waits are mean ms.
 
-| Demand | ee1446f | Now | Best fixed | Copies at ee1446f | Copies now |
+| Demand | ee1446f | c64ca71 | Best fixed | Copies at ee1446f | At c64ca71 |
 |---|---|---|---|---|---|
 | Day of 30 minutes | 72.5 / 31.5 | 67.4 / 31.2 | 99.6 / 39.2 | 863 / 993 | 1,145 / 1,297 |
 | Flash crowds | 32.9 / 18.9 | 31.7 / 18.7 | 50.6 / 17.4 | 710 / 752 | 1,068 / 1,056 |
 | Swing of 2 minutes | 43.4 / 21.6 | 40.6 / 18.1 | 86.9 / 24.9 | 544 / 585 | 1,111 / 1,384 |
 | Swing of 30 s | 109.3 / 31.6 | 64.7 / 23.3 | 86.9 / 24.9 | 288 / 483 | 999 / 1,227 |
 
-Under 2-minute swings, 10 of the 600 active services begin more than one copy in 10 minutes, and one of them six. At ee1446f none did. All send under
-100 requests/s: their swing is seen late, or stays within one continent and hardly moves the centre. On the reference network every swing of up to 2 minutes keeps to the limit.
+Under 2-minute swings the waits are now 40.7 / 18.0 ms, and 6 of the 600 active services begin more than one copy in 10 minutes, one of them five. There
+were 10, and at ee1446f none. Those 10 all sent under 100 requests/s: their swing is seen late, or stays within one continent and hardly moves the centre. On the reference network every swing of up to 2 minutes keeps to the limit.
 
 ## The first planner
 
