@@ -617,3 +617,10 @@ cluster lets a killed node's flusher finish before it clears the control group.
   held up by a long read, and a cold one was started. It now waits for slow reads that follow each other behind a queue.
 - **Found by** logging each start: all five in three overloads were of this kind.
 - **Test:** `TestALiveReaderWaitsForReadsThatItsLoadMakesSlow`.
+
+## mover: the only backup lost its vote to a copy that had not arrived
+
+- **What.** When a witness beside the primary was given a copy, it counted as the voting backup at once, and a distant real one gave its vote to a nearer witness.
+  The group was then not redundant until the copy was whole, so the planner took no step, and a crowd beside the distant copy waited 81 s for the primary.
+- **Found by** `BenchmarkFlashCrowd` on separate machines.
+- **Test:** `TestABackupKeepsItsVoteUntilANearerCopyIsWhole`.

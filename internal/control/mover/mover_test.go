@@ -136,6 +136,23 @@ func TestANewGroupGrowsAtTheNearestSites(t *testing.T) {
 	}
 }
 
+func TestABackupKeepsItsVoteUntilANearerCopyIsWhole(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "z1")
+	w.ask(AddCopyAt, "z")
+	w.settle()
+	w.ask(DropCopyAt, "b")
+	w.expect("a1:P b1:W z1:V")
+	w.ask(AddCopyAt, "b")
+	for range 10 {
+		w.step()
+		w.at("c1").CaughtUp = w.at("c1").Member // a witness catches up long before a copy
+		if !w.Redundant() {
+			t.Fatalf("the group is %q, after:\n%s", w.shape(), strings.Join(w.steps, "\n"))
+		}
+	}
+	w.expect("a1:P b1:V c1:W z1:C")
+}
+
 func TestAnExchangeNeverExceedsTheLimitOnCopies(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "d1", "e1")
 	w.MaxCopies = 3

@@ -26,7 +26,9 @@ func (g Group) wantedVoters() []Node {
 	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) }
 	take(1, func(n Node) bool { return n.Name == g.Primary })
 	take(2, func(n Node) bool { return arranging && n.Name == transferee.Name })
-	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.Voter || n.HasCopy) })
+	// A voter that still lacks its copy takes no vote from one that has it.
+	short := g.count(func(n Node) bool { return n.Voter && n.readyCopy() && !g.leaving(n) }) <= g.F
+	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.HasCopy || n.Voter && short) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
 	take(2*g.F+1, func(n Node) bool {
 		return fit(n) && (n.Voter || n.Full || g.count(func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) }) == 0) &&
