@@ -34,7 +34,7 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	canLeave := func(service catalog.Service) bool {
 		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
 	}
-	held, copying, err := s.heldBy(ctx, node, s.Catalog.Services())
+	held, copying, err := s.heldBy(ctx, node, s.Catalog.Select(func(b catalog.Brief) bool { return b.State != catalog.Deleted }))
 	for err == nil && slices.ContainsFunc(held, canLeave) {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
 		progress(copying)

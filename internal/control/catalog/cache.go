@@ -41,9 +41,9 @@ type cache struct {
 	// lines is how many the file has, or zero if its end cannot be trusted.
 	lines int
 
-	mu     sync.Mutex
-	dirty  []string // keys, in the order in which they are to be saved
-	queued map[string]bool
+	mu sync.Mutex
+	// dirty holds the keys to save. They are saved in order, which puts nodes before services and wholeKey last.
+	dirty map[string]bool
 }
 
 // load hands each sound record to put, and reports whether the cache is whole.
@@ -99,10 +99,7 @@ func unseal(line []byte) (key string, value []byte, err error) {
 func (c *cache) touch(key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.queued[key] {
-		c.queued[key] = true
-		c.dirty = append(c.dirty, key)
-	}
+	c.dirty[key] = true
 	notify.Wake(c.wake)
 }
 
@@ -112,40 +109,24 @@ func (c *cache) flush() error {
 	c.flushing.Lock()
 	defer c.flushing.Unlock()
 	c.mu.Lock()
-	keys := c.dirty
-	c.dirty = nil
-	clear(c.queued)
+	touched := c.dirty
+	c.dirty = map[string]bool{}
 	c.mu.Unlock()
-	if len(keys) == 0 {
+	if len(touched) == 0 {
 		return nil
 	}
-	err := c.saveAll(keys)
-	if err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		var again []string
-		for _, key := range keys {
-			if !c.queued[key] {
-				c.queued[key] = true
-				again = append(again, key)
-			}
-		}
-		c.dirty = append(again, c.dirty...)
-	}
-	return err
-}
-
-func (c *cache) saveAll(keys []string) (err error) {
-	for _, key := range keys {
-		c.keys[key] = true
-	}
+	maps.Copy(c.keys, touched)
+	var err error
 	if c.lines == 0 || c.lines > 2*len(c.keys)+minStaleLines {
 		c.lines, err = len(c.keys), c.rewrite()
 	} else {
-		c.lines, err = c.lines+len(keys), c.write(recordsFile, os.O_APPEND, keys)
+		c.lines, err = c.lines+len(touched), c.write(recordsFile, os.O_APPEND, touched)
 	}
 	if err != nil {
 		c.lines = 0
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		maps.Copy(c.dirty, touched)
 	}
 	return err
 }
@@ -155,7 +136,7 @@ func (c *cache) rewrite() error {
 		return err
 	}
 	partial := filepath.Join(c.dir, partialFile)
-	if err := c.write(partialFile, os.O_CREATE|os.O_TRUNC, slices.Sorted(maps.Keys(c.keys))); err != nil {
+	if err := c.write(partialFile, os.O_CREATE|os.O_TRUNC, c.keys); err != nil {
 		_ = os.Truncate(partial, 0) // only to give its space back
 		return err
 	}
@@ -165,9 +146,9 @@ func (c *cache) rewrite() error {
 	return disk.OS{}.SyncDir(c.dir)
 }
 
-func (c *cache) write(name string, flag int, keys []string) error {
+func (c *cache) write(name string, flag int, keys map[string]bool) error {
 	var lines []byte
-	for _, key := range keys {
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		value, err := c.read(key)
 		if err != nil {
 			return err

@@ -73,7 +73,7 @@ type Catalog struct {
 // nor a sound cache.
 func Open(config Config) *Catalog {
 	c := &Catalog{Mirror: newMirror(config.Domain), config: config}
-	c.cache = &cache{dir: config.CacheDir, read: c.encode, wake: make(chan struct{}, 1), queued: make(map[string]bool)}
+	c.cache = &cache{dir: config.CacheDir, read: c.encode, wake: make(chan struct{}, 1), dirty: make(map[string]bool)}
 	whole, err := c.cache.load(func(key string, value []byte) error {
 		_, err := c.decode(key, value)
 		return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -25,6 +26,9 @@ func (c conflict) Error() string { return string(c) }
 func (conflict) Is(target error) bool { return target == ErrConflict }
 
 func conflictf(format string, args ...any) error { return conflict(fmt.Sprintf(format, args...)) }
+
+// errRaced means that another writer got in between, so [Catalog.do] tries again.
+var errRaced = errors.New("raced")
 
 // errUnchanged is how an edit says that the record is already as it should be.
 var errUnchanged = errors.New("unchanged")
@@ -64,10 +68,7 @@ func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spe
 
 // Activate makes a service [Ready]. It fails if the deploy has been abandoned.
 func (c *Catalog) Activate(ctx context.Context, service id.Service) (Service, error) {
-	return c.update(ctx, service.Name, func(s *Service) error {
-		if err := s.expect(service); err != nil {
-			return err
-		}
+	return c.updateLive(ctx, service, func(s *Service) error {
 		s.State = Ready
 		return nil
 	})
@@ -90,8 +91,8 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 		if s.State == Deleted {
 			return errUnchanged
 		}
-		if err := s.expect(service); err != nil {
-			return err
+		if s.ID != service {
+			return errEnded(service)
 		}
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
@@ -104,10 +105,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 // PublishMembers updates a service's hints and voters, and always advances its
 // revision. It refuses a primary that knows less than the record does.
 func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting) error {
-	_, err := c.update(ctx, service.Name, func(s *Service) error {
-		if err := s.expect(service); err != nil {
-			return err
-		}
+	_, err := c.updateLive(ctx, service, func(s *Service) error {
 		if voting.Index < s.Voting.Index {
 			return conflictf("%s has had later members than these", service.Name)
 		}
@@ -120,10 +118,7 @@ func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primar
 // PublishRelease records what a service now runs, and claims its hosts. It never
 // goes back to an earlier release.
 func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
-	_, err := c.update(ctx, service.Name, func(s *Service) error {
-		if err := s.expect(service); err != nil {
-			return err
-		}
+	_, err := c.updateLive(ctx, service, func(s *Service) error {
 		if p.Release < s.Release || s.Shows(p) {
 			return errUnchanged
 		}
@@ -136,10 +131,7 @@ func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publ
 // Reincarnate gives a ready service its next incarnation, to be founded from
 // the copy at founder. Of several calls for one incarnation, one succeeds.
 func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.Node) (Service, error) {
-	return c.update(ctx, old.Name, func(s *Service) error {
-		if err := s.expect(old); err != nil {
-			return err
-		}
+	return c.updateLive(ctx, old, func(s *Service) error {
 		if s.State != Ready {
 			return conflictf("%s is %s", old.Name, s.State)
 		}
@@ -163,11 +155,18 @@ func (s *Service) refound(founder id.Node) {
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 
-func (s *Service) expect(service id.Service) error {
-	if s.ID != service || s.State == Deleted {
-		return conflictf("%s was deleted or replaced meanwhile", service.Name)
-	}
-	return nil
+// updateLive is [Catalog.update] for one incarnation, and fails if that has ended.
+func (c *Catalog) updateLive(ctx context.Context, service id.Service, edit func(*Service) error) (Service, error) {
+	return c.update(ctx, service.Name, func(s *Service) error {
+		if s.ID != service || s.State == Deleted {
+			return errEnded(service)
+		}
+		return edit(s)
+	})
+}
+
+func errEnded(service id.Service) error {
+	return conflictf("%s was deleted or replaced meanwhile", service.Name)
 }
 
 // update applies edit to the record under a name, atomically with its claims on
@@ -178,13 +177,7 @@ func (c *Catalog) update(ctx context.Context, name string, edit func(*Service) e
 
 func (c *Catalog) apply(ctx context.Context, change change) (Service, error) {
 	change.catalog, change.key = c, recordsPrefix+serviceKind+change.name
-	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-		for {
-			if done, err := change.try(ctx, kv); done || err != nil {
-				return err
-			}
-		}
-	})
+	err := c.do(ctx, change.try)
 	if err != nil || change.result.ID.Incarnation == 0 {
 		return change.result, err
 	}
@@ -206,21 +199,20 @@ type change struct {
 	result  Service
 }
 
-// try reports false if another writer got in between.
-func (c *change) try(ctx context.Context, kv clientv3.KV) (done bool, err error) {
+func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	reply, err := kv.Get(ctx, c.key)
 	if err != nil {
-		return false, err
+		return err
 	}
 	before := Service{ID: id.Service{Name: c.name}, State: Deleted}
 	var modified int64
 	for _, stored := range reply.Kvs {
 		if err := json.Unmarshal(stored.Value, &before); err != nil {
-			return false, conflictf("the record of %s cannot be read: %v", c.name, err)
+			return conflictf("the record of %s cannot be read: %v", c.name, err)
 		}
 		if bytes.Equal(stored.Value, c.inDoubt) {
 			c.result = before
-			return true, nil
+			return nil
 		}
 		modified = stored.ModRevision
 	}
@@ -228,25 +220,25 @@ func (c *change) try(ctx context.Context, kv clientv3.KV) (done bool, err error)
 	// on from the later record keeps incarnations from being used twice.
 	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
 		if c.storedOnly {
-			return false, conflictf("the catalog has an older record of %s than this node has", c.name)
+			return conflictf("the catalog has an older record of %s than this node has", c.name)
 		}
 		before = known
 	}
 
 	c.result = before
 	if err := c.edit(&c.result); errors.Is(err, errUnchanged) {
-		return true, nil
+		return nil
 	} else if err != nil {
-		return false, err
+		return err
 	}
 	c.result.Revision++
 	return c.swap(ctx, kv, before, modified)
 }
 
-func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modified int64) (done bool, err error) {
+func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modified int64) error {
 	value, err := json.Marshal(c.result)
 	if err != nil {
-		return false, conflictf("the record of %s cannot be stored: %v", c.name, err)
+		return conflictf("the record of %s cannot be stored: %v", c.name, err)
 	}
 	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(c.key), "=", modified)}
 	writes := []clientv3.Op{clientv3.OpPut(c.key, string(value))}
@@ -269,19 +261,19 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	reply, err := kv.Txn(ctx).If(conditions...).Then(writes...).Else(holders...).Commit()
 	if err != nil {
 		c.inDoubt = value
-		return false, err
+		return err
 	}
 	if reply.Succeeded {
-		return true, nil
+		return nil
 	}
 	for _, response := range reply.Responses {
 		for _, holder := range response.GetResponseRange().Kvs {
 			if string(holder.Value) != c.name {
-				return false, c.taken(string(holder.Key[len(claimsPrefix):]), string(holder.Value))
+				return c.taken(string(holder.Key[len(claimsPrefix):]), string(holder.Value))
 			}
 		}
 	}
-	return false, nil
+	return errRaced
 }
 
 // taken names a host's holder only to the operator and to its own tenant.
@@ -290,4 +282,27 @@ func (c *change) taken(host, holder string) error {
 		return conflictf("the host %q belongs to another tenant", host)
 	}
 	return conflictf("the host %q belongs to the service %q", host, holder)
+}
+
+// compareAndSwap replaces the value under a key with what edit makes of it, and begins again if another
+// writer gets in between. edit is given nil if there is no value, and returns nil to leave it as it is.
+func compareAndSwap(ctx context.Context, kv clientv3.KV, key string, edit func(stored []byte) ([]byte, error)) error {
+	for {
+		reply, err := kv.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		stored := &mvccpb.KeyValue{}
+		if len(reply.Kvs) > 0 {
+			stored = reply.Kvs[0]
+		}
+		value, err := edit(stored.Value)
+		if err != nil || value == nil {
+			return err
+		}
+		swap, err := kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", stored.ModRevision)).Then(clientv3.OpPut(key, string(value))).Commit()
+		if err != nil || swap.Succeeded {
+			return err
+		}
+	}
 }

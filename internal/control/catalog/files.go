@@ -3,25 +3,25 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
-	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
 	fileKind = "file."
 	// locksPrefix is outside recordsPrefix, since no mirror needs the locks.
 	locksPrefix = "/driftwell/locks/"
-	// lockTTL is how long a dead holder keeps others waiting.
-	lockTTL  = 20 * time.Second
-	lockPoll = 500 * time.Millisecond
+	// lockTTLSeconds is how long a dead holder keeps others waiting.
+	lockTTLSeconds = 20
 )
 
 // file is a small thing that every node must have even with etcd gone, such as a
@@ -105,75 +105,28 @@ func (c *Catalog) WriteFile(ctx context.Context, path string, data []byte) error
 	})
 }
 
-// Lock waits for a name, and holds it until unlock is called. It only saves work
-// being done twice: a holder that is cut off loses it without being told.
+// Lock waits for a name, and holds it until unlock is called. It only saves work being done twice:
+// a holder that loses its member of etcd loses the lock without being told.
 func (c *Catalog) Lock(ctx context.Context, name string) (unlock func(), err error) {
-	key, holder := locksPrefix+name, rand.Text()
 	for {
-		var lease clientv3.LeaseID
-		err := c.do(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
-			lease, err = tryLock(ctx, client, key, holder)
+		var holder *concurrency.Session
+		err := c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			lease, err := client.Grant(ctx, lockTTLSeconds)
+			if err == nil {
+				holder, err = concurrency.NewSession(client, concurrency.WithLease(lease.ID), concurrency.WithTTL(lockTTLSeconds))
+			}
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		if lease != clientv3.NoLease {
-			return c.hold(lease), nil
+		unlock := func() { _ = holder.Close() } // if etcd cannot be told, the lease runs out
+		if concurrency.NewMutex(holder, locksPrefix+url.PathEscape(name)).Lock(ctx) == nil {
+			return unlock, nil
 		}
-		if !notify.Sleep(ctx, lockPoll) {
+		unlock()
+		if !notify.Sleep(ctx, reconnectPause) {
 			return nil, ctx.Err()
 		}
-	}
-}
-
-// tryLock returns no lease if another holds the key.
-func tryLock(ctx context.Context, client *clientv3.Client, key, holder string) (clientv3.LeaseID, error) {
-	reply, err := client.Get(ctx, key)
-	if err != nil {
-		return clientv3.NoLease, err
-	}
-	if len(reply.Kvs) > 0 {
-		if stored := reply.Kvs[0]; string(stored.Value) == holder { // an earlier try whose answer was lost
-			return clientv3.LeaseID(stored.Lease), nil
-		}
-		return clientv3.NoLease, nil
-	}
-	lease, err := client.Grant(ctx, int64(lockTTL.Seconds()))
-	if err != nil {
-		return clientv3.NoLease, err
-	}
-	free := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
-	put, err := client.Txn(ctx).If(free).Then(clientv3.OpPut(key, holder, clientv3.WithLease(lease.ID))).Commit()
-	if err != nil || !put.Succeeded {
-		return clientv3.NoLease, err
-	}
-	return lease.ID, nil
-}
-
-// hold keeps a lease alive until release is called. If etcd cannot be told, the lease runs out.
-func (c *Catalog) hold(lease clientv3.LeaseID) (release func()) {
-	tell := func(ctx context.Context, op func(context.Context, *clientv3.Client) error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		if s, err := c.awaitSession(ctx); err == nil {
-			_ = op(ctx, s.client)
-		}
-	}
-	held, stop := context.WithCancel(context.Background())
-	go func() {
-		for notify.Sleep(held, lockTTL/4) {
-			tell(held, func(ctx context.Context, client *clientv3.Client) error {
-				_, err := client.KeepAliveOnce(ctx, lease)
-				return err
-			})
-		}
-	}()
-	return func() {
-		stop()
-		tell(context.Background(), func(ctx context.Context, client *clientv3.Client) error {
-			_, err := client.Revoke(ctx, lease)
-			return err
-		})
 	}
 }

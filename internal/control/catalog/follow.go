@@ -342,7 +342,7 @@ func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.
 		if err == nil || errors.Is(err, ErrConflict) {
 			return err
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !errors.Is(err, errRaced) {
 			c.endSession(s, err)
 		}
 	}

@@ -100,10 +100,7 @@ func (m *Mirror) record(name string) *packed {
 	return m.services[name]
 }
 
-// Services returns all records, tombstones included, by name. It unpacks each.
-func (m *Mirror) Services() []Service { return m.Select(func(Brief) bool { return true }) }
-
-// Select is [Mirror.Services] for the records that are wanted.
+// Select returns the records that are wanted, by name. It unpacks each.
 func (m *Mirror) Select(wanted func(Brief) bool) []Service {
 	m.mu.RLock()
 	records := slices.Collect(maps.Values(m.services))

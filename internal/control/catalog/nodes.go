@@ -25,31 +25,15 @@ func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) 
 // updateNode applies edit to a node's record, or to a zero one if etcd has none
 // that can be read. It writes only if that changes anything.
 func updateNode(ctx context.Context, kv clientv3.KV, name id.Node, edit func(*Node) error) error {
-	key := recordsPrefix + nodeKind + string(name)
-	for {
-		reply, err := kv.Get(ctx, key)
-		if err != nil {
-			return err
-		}
+	return compareAndSwap(ctx, kv, recordsPrefix+nodeKind+string(name), func(stored []byte) ([]byte, error) {
 		var before Node
-		var modified int64
-		for _, stored := range reply.Kvs {
-			modified = stored.ModRevision
-			if json.Unmarshal(stored.Value, &before) != nil {
-				before = Node{}
-			}
+		if json.Unmarshal(stored, &before) != nil {
+			before = Node{}
 		}
 		after := before
 		if err := edit(&after); err != nil || after == before {
-			return err
+			return nil, err
 		}
-		value, err := json.Marshal(after)
-		if err != nil {
-			return err
-		}
-		swap, err := kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modified)).Then(clientv3.OpPut(key, string(value))).Commit()
-		if err != nil || swap.Succeeded {
-			return err
-		}
-	}
+		return json.Marshal(after)
+	})
 }

@@ -29,20 +29,13 @@ var ErrNextInLine = conflictf("it is next in line behind other copies")
 // Grant gives a permit to copy, or renews one for the same service and node,
 // whoever holds it. It fails with [ErrConflict] if the permit does not fit (I11).
 func (c *Catalog) Grant(ctx context.Context, p placement.Permit) error {
-	return c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
-		for {
-			if done, err := tryGrant(ctx, client, p); done || err != nil {
-				return err
-			}
-		}
-	})
+	return c.do(ctx, func(ctx context.Context, client *clientv3.Client) error { return tryGrant(ctx, client, p) })
 }
 
-// tryGrant reports false if the permits changed meanwhile.
-func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) (done bool, err error) {
+func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) error {
 	stored, revision, err := listPermits(ctx, client)
 	if err != nil {
-		return false, err
+		return err
 	}
 	var own storedPermit
 	var others []placement.Permit
@@ -58,33 +51,35 @@ func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) 
 		verdict = p.Judge(others)
 	}
 	if verdict == placement.Refused {
-		return false, conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
+		return conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
 	}
 	if p.Queued = verdict == placement.NextInLine; own.lease != clientv3.NoLease && !own.Queued {
 		_, err = client.KeepAliveOnce(ctx, own.lease)
-		done = err == nil
 	} else {
-		done, err = putPermit(ctx, client, p, revision)
+		err = putPermit(ctx, client, p, revision)
 	}
 	switch {
 	case errors.Is(err, rpctypes.ErrLeaseNotFound):
-		return false, nil
-	case done && p.Queued:
-		return true, ErrNextInLine
+		return errRaced
+	case err == nil && p.Queued:
+		return ErrNextInLine
 	}
-	return done, err
+	return err
 }
 
 // putPermit stores p unless any permit has been stored since revision.
-func putPermit(ctx context.Context, client *clientv3.Client, p placement.Permit, revision int64) (done bool, err error) {
+func putPermit(ctx context.Context, client *clientv3.Client, p placement.Permit, revision int64) error {
 	lease, err := client.Grant(ctx, int64(PermitTTL.Seconds()))
 	if err != nil {
-		return false, err
+		return err
 	}
 	value, _ := json.Marshal(p) // plain data
 	unchanged := clientv3.Compare(clientv3.ModRevision(permitsPrefix), "<", revision+1).WithPrefix()
 	put, err := client.Txn(ctx).If(unchanged).Then(clientv3.OpPut(permitKey(p), string(value), clientv3.WithLease(lease.ID))).Commit()
-	return err == nil && put.Succeeded, err
+	if err == nil && !put.Succeeded {
+		return errRaced
+	}
+	return err
 }
 
 // Release gives a permit back before it runs out.

@@ -69,44 +69,34 @@ func (c *Catalog) LearnTenant(t tenant.Tenant) error {
 // not change the record's slices in place. An error from it is returned as it is.
 func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*tenant.Tenant) error) (tenant.Tenant, error) {
 	var (
-		key     = recordsPrefix + tenantKind + string(name)
 		record  tenant.Tenant
 		sent    []byte // by a try that may not have learnt whether it was stored
 		refusal error
 	)
 	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-		for {
-			reply, err := kv.Get(ctx, key)
-			if err != nil {
-				return err
-			}
+		return compareAndSwap(ctx, kv, recordsPrefix+tenantKind+string(name), func(stored []byte) (_ []byte, err error) {
 			record = tenant.Tenant{Name: name}
-			var modified int64
-			for _, stored := range reply.Kvs {
-				if err := json.Unmarshal(stored.Value, &record); err != nil {
-					return conflictf("the record of %s cannot be read: %v", name, err)
+			if stored != nil {
+				if err := json.Unmarshal(stored, &record); err != nil {
+					return nil, conflictf("the record of %s cannot be read: %v", name, err)
 				}
-				if bytes.Equal(stored.Value, sent) {
-					return nil
+				if bytes.Equal(stored, sent) {
+					return nil, nil
 				}
-				modified = stored.ModRevision
 			}
 			// An etcd that was restored must not bring a revoked token back.
 			if known := c.tenantRecord(name); known.Revision > record.Revision {
 				record = known
 			}
 			if refusal = edit(&record); refusal != nil {
-				return nil
+				return nil, nil
 			}
 			record.Revision++
 			if sent, err = json.Marshal(record); err != nil {
-				return conflictf("the record of %s cannot be stored: %v", name, err)
+				return nil, conflictf("the record of %s cannot be stored: %v", name, err)
 			}
-			swap, err := kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modified)).Then(clientv3.OpPut(key, string(sent))).Commit()
-			if err != nil || swap.Succeeded {
-				return err
-			}
-		}
+			return sent, nil
+		})
 	})
 	if err = cmp.Or(err, refusal); err != nil {
 		return tenant.Tenant{}, err

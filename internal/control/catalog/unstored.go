@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"strings"
 
@@ -86,7 +87,7 @@ func (c *change) restoreTombstone(s *session) error {
 			}
 			modified = stored.ModRevision
 		}
-		if done, err := c.swap(ctx, s.client, before, modified); done || err != nil {
+		if err := c.swap(ctx, s.client, before, modified); !errors.Is(err, errRaced) {
 			return err
 		}
 	}
