@@ -18,10 +18,6 @@ type Caller struct {
 	Tenant   id.Tenant `json:"tenant,omitempty"`
 }
 
-// Owns reports whether the caller may see and change a service. A name stays
-// with its tenant, so the answer holds even if the record is out of date.
-func (c Caller) Owns(service catalog.Service) bool { return c.is(service.Tenant) }
-
 func (c Caller) is(name id.Tenant) bool { return c.Operator || c.Tenant != "" && c.Tenant == name }
 
 func (c Caller) String() string {
@@ -124,7 +120,7 @@ func (s *Server) authorize(caller Caller, audience audience, r *http.Request) er
 	case allTenants:
 		return nil
 	case owners:
-		if service, _ := s.Catalog.Service(r.PathValue("name")); !caller.Owns(service) {
+		if !s.owns(caller, r.PathValue("name")) {
 			return s.unknown(r.PathValue("name"))
 		}
 		return nil
@@ -138,5 +134,6 @@ func (s *Server) authorize(caller Caller, audience audience, r *http.Request) er
 	}
 }
 
-// owns is [Caller.Owns] by a service's name.
+// owns reports whether the caller may see and change a service. A name stays
+// with its tenant, so the answer holds even if the mirror is out of date.
 func (s *Server) owns(caller Caller, name string) bool { return caller.is(s.Catalog.Owner(name)) }

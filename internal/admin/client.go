@@ -179,15 +179,7 @@ func order[T any](ctx context.Context, c *Client, method, path string, request a
 }
 
 func call[T any](ctx context.Context, c *Client, address, method, path string, request any) (result T, err error) {
-	var body io.Reader
-	if request != nil {
-		encoded, err := json.Marshal(request)
-		if err != nil {
-			return result, err
-		}
-		body = bytes.NewReader(encoded)
-	}
-	response, err := c.send(ctx, address, method, path, body)
+	response, err := c.send(ctx, address, method, path, request)
 	if err != nil {
 		return result, err
 	}
@@ -199,8 +191,8 @@ func call[T any](ctx context.Context, c *Client, address, method, path string, r
 }
 
 // follow makes a request that is answered by a stream of updates.
-func follow[T any](ctx context.Context, c *Client, address, path string, body io.Reader, progress func(operator.Progress)) (result T, err error) {
-	response, err := c.send(ctx, address, "POST", path, body)
+func follow[T any](ctx context.Context, c *Client, address, path string, request any, progress func(operator.Progress), payload ...io.Reader) (result T, err error) {
+	response, err := c.send(ctx, address, "POST", path, request, payload...)
 	if err != nil {
 		return result, err
 	}
@@ -220,8 +212,19 @@ func follow[T any](ctx context.Context, c *Client, address, path string, body io
 	}
 }
 
-// send returns a response whose status is 200.
-func (c *Client) send(ctx context.Context, address, method, path string, body io.Reader) (*http.Response, error) {
+// send returns a response whose status is 200. The body is value as JSON, unless that is nil, and then any payload.
+func (c *Client) send(ctx context.Context, address, method, path string, value any, payload ...io.Reader) (*http.Response, error) {
+	var body io.Reader
+	if value != nil {
+		encoded, err := json.Marshal(value)
+		if err != nil {
+			return nil, err
+		}
+		body = bytes.NewReader(encoded)
+	}
+	for _, part := range payload {
+		body = io.MultiReader(body, part)
+	}
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
 	if err != nil {
 		return nil, err

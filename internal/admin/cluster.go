@@ -54,8 +54,8 @@ func (s *Server) handlePeers() {
 
 // askAll calls every live node, this one included, and returns the answers of
 // those that gave one.
-func askAll[T any](ctx context.Context, s *Server, method string, request any) []T {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+func askAll[T any](ctx context.Context, s *Server, timeout time.Duration, method string, request any) []T {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var answers []T
 	for _, r := range peer.CallAll[T](ctx, s.Peers, catalog.Names(s.Catalog.Nodes()), method, request) {
@@ -71,7 +71,7 @@ func askAll[T any](ctx context.Context, s *Server, method string, request any) [
 // announce gives a changed record to every live node, whether or not that node
 // can reach the catalog. The others learn it from the catalog when they return.
 func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []id.Node) {
-	return askAll[id.Node](context.WithoutCancel(ctx), s, methodLearn, record)
+	return askAll[id.Node](context.WithoutCancel(ctx), s, peerTimeout, methodLearn, record)
 }
 
 // inTouch reports whether this node hears most of the cluster, and so whether
@@ -117,12 +117,12 @@ func (s *Server) events(r *http.Request) ([]event.Event, error) {
 	query := eventsQuery{Service: r.FormValue("service"), Limit: limit, Tenant: caller.Tenant}
 	if query.Service != "" {
 		// A deleted service has events worth reading too.
-		if service, ever := s.Catalog.Service(query.Service); !ever || !caller.Owns(service) {
+		if service, ever := s.Catalog.Service(query.Service); !ever || !caller.is(service.Tenant) {
 			return nil, s.unknown(query.Service)
 		}
 	}
 	// A node of an earlier release knows no tenants, so its answer is sifted here too.
-	return orEmpty(s.visible(caller.Tenant, event.Merge(limit, askAll[[]event.Event](r.Context(), s, methodEvents, query)...))), nil
+	return orEmpty(s.visible(caller.Tenant, event.Merge(limit, askAll[[]event.Event](r.Context(), s, peerTimeout, methodEvents, query)...))), nil
 }
 
 // visible keeps the events that a tenant may see, or all if there is no tenant.

@@ -39,10 +39,6 @@ func (s *Server) revocations(*http.Request) ([]pki.Revocation, error) {
 	return orEmpty(s.Credentials.Revocations()), nil
 }
 
-func (s *Server) catalogMembers(r *http.Request) ([]string, error) {
-	return s.Catalog.Members(r.Context())
-}
-
 // Revoke puts a machine out of the cluster for good. It works with the catalog down.
 func (c *Client) Revoke(ctx context.Context, revocation pki.Revocation) (enrol.Reach, error) {
 	return ask[enrol.Reach](ctx, c, "POST", "/v1/revocations", revocation)

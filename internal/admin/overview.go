@@ -161,21 +161,15 @@ func (s *Server) overview(r *http.Request) (Overview, error) {
 	go func(query trafficQuery) { copies <- s.copiesInTransit(r.Context(), query) }(query)
 
 	if len(view.Services) > MaxOverviewServices {
-		view.keepBusiest(askBriefly[map[string]int](r.Context(), s, methodBusiest, query))
+		view.keepBusiest(askAll[map[string]int](r.Context(), s, overviewTimeout, methodBusiest, query))
 	}
 	for _, service := range view.Services {
 		query.Apart = append(query.Apart, service.Name)
 	}
-	view.addTraffic(askBriefly[trafficReport](r.Context(), s, methodTraffic, query))
+	view.addTraffic(askAll[trafficReport](r.Context(), s, overviewTimeout, methodTraffic, query))
 	view.sortServices(func(v ServiceOverview) float64 { return v.Traffic.Reads.PerSecond + v.Traffic.Writes.PerSecond })
 	view.Copies = orEmpty(<-copies)
 	return view, nil
-}
-
-func askBriefly[T any](ctx context.Context, s *Server, method string, query trafficQuery) []T {
-	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
-	defer cancel()
-	return askAll[T](ctx, s, method, query)
 }
 
 func (s *Server) copiesInTransit(ctx context.Context, query trafficQuery) []placement.Permit {

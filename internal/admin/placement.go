@@ -33,10 +33,6 @@ func (s *Server) orderPlacement(r *http.Request) (operator.Placement, error) {
 	return s.Host.Placement(r.Context(), service.ID.Name, order)
 }
 
-func (s *Server) permits(r *http.Request) ([]placement.Permit, error) {
-	return s.Catalog.Permits(r.Context())
-}
-
 // Placement returns what a service's planner sees, and what it would do now.
 func (c *Client) Placement(ctx context.Context, name string) (operator.Placement, error) {
 	return ask[operator.Placement](ctx, c, "GET", servicePath(name)+"/placement", nil)

@@ -209,16 +209,15 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 // spread waits for the primary to publish a release, and gives that record to
 // all nodes. It returns the record, and the nodes that may not have it.
 func (s *Server) spread(ctx context.Context, service catalog.Service, number id.Release) (_ catalog.Service, unaware []id.Node) {
-	errUnpublished := errorf(Unavailable, "the release is not in the catalog yet")
+	waiting, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	var record catalog.Service
 	var aware []id.Node
-	if settle(ctx, errUnpublished, func() error {
-		if record, _ := s.Catalog.Service(service.ID.Name); record.ID == service.ID && record.Release >= number {
-			service = record
-			return nil
-		}
-		return errUnpublished
+	if s.Catalog.Until(waiting, func() bool {
+		record, _ = s.Catalog.Service(service.ID.Name)
+		return record.ID == service.ID && record.Release >= number
 	}) == nil {
-		aware = s.announce(ctx, service)
+		service, aware = record, s.announce(ctx, record)
 	}
 	return service, slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(aware, node) })
 }

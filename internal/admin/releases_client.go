@@ -1,10 +1,8 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"io"
 	"strings"
 
@@ -33,11 +31,7 @@ func noImage() io.Reader { return strings.NewReader("") }
 // roll asks for a release. The request has an ID, so it goes on at another node
 // if one is lost, or is cut off from the primary.
 func (c *Client) roll(ctx context.Context, path string, request any, image func() io.Reader, progress func(operator.Progress)) (Deployed, error) {
-	header, err := json.Marshal(request)
-	if err != nil {
-		return Deployed{}, err
-	}
 	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, func(address string) (Deployed, error) {
-		return follow[Deployed](ctx, c, address, path, io.MultiReader(bytes.NewReader(header), image()), progress)
+		return follow[Deployed](ctx, c, address, path, request, progress, image())
 	})
 }

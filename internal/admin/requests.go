@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -107,12 +106,8 @@ func (c *Client) Delete(ctx context.Context, name string, force bool) error {
 // Change moves a service's primary, or adds or drops a copy, and waits for it. A
 // change names an outcome, so asking again through another node does no harm.
 func (c *Client) Change(ctx context.Context, name string, change mover.Request, progress func(operator.Progress)) (status.Service, error) {
-	request, err := json.Marshal(change)
-	if err != nil {
-		return status.Service{}, err
-	}
 	return atAnyNode(ctx, c, func(address string) (status.Service, error) {
-		return follow[status.Service](ctx, c, address, servicePath(name)+"/changes", bytes.NewReader(request), progress)
+		return follow[status.Service](ctx, c, address, servicePath(name)+"/changes", change, progress)
 	})
 }
 
@@ -174,12 +169,8 @@ func (c *Client) Deploy(ctx context.Context, name string, request Deployment, im
 }
 
 func (c *Client) found(ctx context.Context, name string, founder catalog.Node, request Deployment, payload io.Reader, progress func(operator.Progress)) (Deployed, error) {
-	header, err := json.Marshal(request)
-	if err != nil {
-		return Deployed{}, err
-	}
-	body := &watchedReader{Reader: io.MultiReader(bytes.NewReader(header), payload)}
-	deployed, err := follow[Deployed](ctx, c, c.addressOf(founder), "/v1/deploys", body, progress)
+	body := &watchedReader{Reader: payload}
+	deployed, err := follow[Deployed](ctx, c, c.addressOf(founder), "/v1/deploys", request, progress, body)
 	if err == nil || !isLost(err) && ctx.Err() == nil {
 		return deployed, err
 	}

@@ -94,6 +94,7 @@ type Server struct {
 func NewServer(config Config) *Server {
 	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux()}
 	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewWaitList(maxExcessCalls)
+	s.shares = shares{tokens: map[string]running{}, tenants: map[id.Tenant]*tenantShare{}}
 	s.handlePeers()
 	for pattern, route := range s.routes() {
 		s.mux.Handle(pattern, s.guard(route))
@@ -124,7 +125,7 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/services/{name}/recovery":  {owners, answer(s.recover)},
 		"GET /v1/services/{name}/placement":  {owners, answer(onReady(s, s.placement))},
 		"PUT /v1/services/{name}/placement":  {owners, answer(s.orderPlacement)},
-		"GET /v1/permits":                    {operators, answer(s.permits)},
+		"GET /v1/permits":                    {operators, answer(withContext(s.Catalog.Permits))},
 		"GET /metrics":                       {allTenants, http.HandlerFunc(s.metrics)},
 		"/debug/pprof/":                      {operators, http.HandlerFunc(pprof.Index)},
 		"/debug/pprof/profile":               {operators, http.HandlerFunc(pprof.Profile)},
@@ -139,7 +140,7 @@ func (s *Server) routes() map[string]route {
 		"POST " + enrol.Path:      {public, answer(s.enrol)},
 		"GET /v1/revocations":     {public, answer(s.revocations)},
 		"POST /v1/revocations":    {operators, answer(withBody(s.revoke))},
-		"GET /v1/catalog/members": {operators, answer(s.catalogMembers)},
+		"GET /v1/catalog/members": {operators, answer(withContext(s.Catalog.Members))},
 
 		"GET /v1/tenants":                            {allTenants, answer(s.tenants)},
 		"GET /v1/tenants/{tenant}":                   {ownTenant, answer(s.tenant)},
@@ -228,6 +229,11 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+}
+
+// withContext is for work that needs nothing else of a request.
+func withContext[T any](work func(context.Context) (T, error)) func(*http.Request) (T, error) {
+	return func(r *http.Request) (T, error) { return work(r.Context()) }
 }
 
 // withBody gives work the JSON value that a request's body holds.

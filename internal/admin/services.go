@@ -113,26 +113,17 @@ func (s *Server) download(produce func(ctx context.Context, name string, w io.Wr
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Trailer", outcomeTrailer)
-		body := &watchedWriter{Writer: w}
+		begun := false
+		body := io.MultiWriter(&operator.Meter{Report: func(operator.Progress) { begun = true }}, w)
 		switch err := produce(r.Context(), service.ID.Name, body); {
 		case err == nil:
 			w.Header().Set(outcomeTrailer, outcomeWhole)
-		case body.begun:
+		case begun:
 			w.Header().Set(outcomeTrailer, strconv.QuoteToASCII(err.Error()))
 		default:
 			writeError(w, err)
 		}
 	})
-}
-
-type watchedWriter struct {
-	io.Writer
-	begun bool
-}
-
-func (w *watchedWriter) Write(p []byte) (int, error) {
-	w.begun = true
-	return w.Writer.Write(p)
 }
 
 func (s *Server) change(r *http.Request, progress func(operator.Progress)) (status.Service, error) {

@@ -102,7 +102,7 @@ func (s *Server) chargeCatalog(ctx context.Context, stored any) error {
 	return err
 }
 
-// shares holds what tenants are using now. The zero value is ready.
+// shares holds what tenants are using now.
 type shares struct {
 	mu      sync.Mutex
 	tokens  map[string]running
@@ -123,9 +123,6 @@ func (s *shares) begin(token string, call running) bool {
 	if now.calls > maxTokenCalls || now.bodies > maxTokenBodies {
 		return false
 	}
-	if s.tokens == nil {
-		s.tokens = map[string]running{}
-	}
 	s.tokens[token] = now
 	return true
 }
@@ -141,9 +138,6 @@ func (s *shares) end(token string, call running) {
 func (s *shares) of(name id.Tenant) *tenantShare {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tenants == nil {
-		s.tenants = map[id.Tenant]*tenantShare{}
-	}
 	if s.tenants[name] == nil {
 		s.tenants[name] = &tenantShare{semaphore.NewWeighted(maxTenantUnpacks), rate.NewLimiter(catalogBytesPerSecond, catalogBurstBytes)}
 	}

@@ -135,7 +135,7 @@ func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenan
 	if err != nil {
 		return record, err
 	}
-	askAll[struct{}](ctx, s, methodLearnTenant, record)
+	askAll[struct{}](ctx, s, peerTimeout, methodLearnTenant, record)
 	s.Events.Record("", kind, callerOf(ctx).String()+" "+deed+" of "+name)
 	return withoutHashes(record), nil
 }
