@@ -138,7 +138,7 @@ func newRestoreCommand() *cobra.Command {
 		if progress.close(); err != nil {
 			return err
 		}
-		return printDeployed(cmd, deployed, *asJSON)
+		return printResult(cmd, deployed, printDeployed)
 	}
 	return cmd
 }

@@ -18,16 +18,10 @@ func newMoveCommand() *cobra.Command {
 }
 
 func newCopyCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "copy",
-		Short: "Add or remove a full copy of a service",
-		RunE:  needsSubcommand,
-	}
-	cmd.AddCommand(
+	return withSubcommands(&cobra.Command{Use: "copy", Short: "Add or remove a full copy of a service"},
 		newChangeCommand("add", "site", mover.AddCopyAt, "Add a full copy at a site"),
 		newChangeCommand("remove", "site", mover.DropCopyAt, "Remove the full copy at a site"),
 	)
-	return cmd
 }
 
 // newChangeCommand returns a command that asks a group to do verb at the site
@@ -66,15 +60,19 @@ func newDrainCommand() *cobra.Command {
 		if *undo {
 			return client.Undrain(cmd.Context(), node)
 		}
-		progress := newDisplay(cmd)
-		err := client.Drain(cmd.Context(), node, progress.show)
-		progress.close()
+		err := drain(cmd, client, node)
 		if err == nil {
 			note(cmd, "%s holds nothing, and can be stopped.", node)
 		}
 		return err
 	})
 	return cmd
+}
+
+func drain(cmd *cobra.Command, client *admin.Client, node id.Node) error {
+	progress := newDisplay(cmd)
+	defer progress.close()
+	return client.Drain(cmd.Context(), node, progress.show)
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -117,25 +115,20 @@ func newRecoverCommand() *cobra.Command {
 		status, err := client.Recover(cmd.Context(), name, plan)
 		if err != nil {
 			return fmt.Errorf("recover %s: %w", name, err)
-		} else if *asJSON {
-			return printJSON(cmd, status)
 		}
-		return printStatus(cmd, status)
+		return printResult(cmd, status, printStatus)
 	})
 	return cmd
 }
 
 func newDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a service and all its data", Args: exactArgs("NAME")}
-	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
+	confirmed := addFinalityFlag(cmd, "This erases every copy of %s. `driftwell backup` keeps one.")
 	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
-		if !*yes && isTerminal(cmd.InOrStdin()) {
-			note(cmd, "This erases every copy of %s. `driftwell backup` keeps one.", name)
-			if err := confirm(cmd, name); err != nil {
-				return err
-			}
+		if err := confirmed(name); err != nil {
+			return err
 		}
 		if err := client.Delete(cmd.Context(), name, *force); err != nil {
 			return err

@@ -113,19 +113,11 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 }
 
 func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, error) {
-	ref, err := file.imageRef()
-	if err != nil {
-		return nil, err
-	}
 	store, err := image.OpenStore(filepath.Join(dir, "images"), image.Limits{})
 	if err != nil {
 		return nil, err
 	}
-	var digest string
-	packed, discard, err := setAside(func(w io.Writer) (err error) {
-		digest, err = image.Pack(ctx, ref, w)
-		return err
-	})
+	digest, packed, discard, err := file.packImage(ctx, io.Discard)
 	if err != nil {
 		return nil, err
 	}

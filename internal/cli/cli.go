@@ -105,14 +105,18 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
-// needsSubcommand is the body of a command that only groups others. Without one, a
+// withSubcommands makes cmd one that only groups others. It still has a body, or a
 // misspelt subcommand would print the help and succeed.
-func needsSubcommand(cmd *cobra.Command, _ []string) error {
-	var names []string
-	for _, sub := range cmd.Commands() {
-		names = append(names, sub.Name())
+func withSubcommands(cmd *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
+	cmd.AddCommand(subcommands...)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var names []string
+		for _, sub := range cmd.Commands() {
+			names = append(names, sub.Name())
+		}
+		return usagef("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
 	}
-	return usagef("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
+	return cmd
 }
 
 func newRootCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/archive"
@@ -42,20 +42,22 @@ func readSpec(path string) (specFile, error) {
 
 // imageRef resolves a relative path against the spec's directory, and leaves a
 // registry reference as it is.
-func (f specFile) imageRef() (string, error) {
-	path := f.Image
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(filepath.Dir(f.path), path)
+func (f specFile) imageRef() string {
+	beside, err := filepath.Abs(filepath.Join(filepath.Dir(f.path), f.Image))
+	if err == nil && !filepath.IsAbs(f.Image) && (image.LooksLikePath(f.Image) || disk.Exists(beside)) {
+		return beside
 	}
-	_, err := os.Stat(path)
-	switch {
-	case err == nil:
-		return filepath.Abs(path)
-	case strings.HasPrefix(f.Image, ".") || filepath.IsAbs(f.Image) || strings.HasSuffix(f.Image, ".tar"):
-		return "", fmt.Errorf("the image cannot be read: %w", err)
-	default:
-		return f.Image, nil
-	}
+	return f.Image
+}
+
+// packImage sets the image aside, and shows meter its bytes. The digest is known
+// only once it has all been read, and is needed before any of it is sent.
+func (f specFile) packImage(ctx context.Context, meter io.Writer) (digest string, packed *io.SectionReader, discard func(), err error) {
+	packed, discard, err = setAside(func(w io.Writer) (err error) {
+		digest, err = image.Pack(ctx, f.imageRef(), io.MultiWriter(w, meter))
+		return err
+	})
+	return digest, packed, discard, err
 }
 
 func newValidateCommand() *cobra.Command {
@@ -94,7 +96,8 @@ func newDeployCommand() *cobra.Command {
 	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
 	owner := addTenantFlag(cmd)
-	secrets, rollout, asJSON := addSecretsFlag(cmd), addRolloutFlags(cmd), addJSONFlag(cmd)
+	secrets, rollout := addSecretsFlag(cmd), addRolloutFlags(cmd)
+	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readSpec(args[0])
 		if err != nil {
@@ -118,7 +121,7 @@ func newDeployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printDeployed(cmd, deployed, *asJSON); err != nil {
+		if err := printResult(cmd, deployed, printDeployed); err != nil {
 			return err
 		}
 		if request.Primary != "" && request.Primary != deployed.Primary.Site {
@@ -144,19 +147,12 @@ func (f specFile) advice(deployed admin.Deployed) string {
 }
 
 func deploy(ctx context.Context, client *admin.Client, file specFile, request admin.Deployment, importDir string, progress *display) (admin.Deployed, error) {
-	ref, err := file.imageRef()
-	if err != nil {
-		return admin.Deployed{}, err
-	}
-	// The image's digest is known only once it has all been read, and is needed before any of it is sent.
-	packed, discard, err := setAside(func(w io.Writer) (err error) {
-		request.ImageDigest, err = image.Pack(ctx, ref, io.MultiWriter(w, progress.meter("reading the image", 0)))
-		return err
-	})
+	digest, packed, discard, err := file.packImage(ctx, progress.meter("reading the image", 0))
 	if err != nil {
 		return admin.Deployed{}, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
 	}
 	defer discard()
+	request.ImageDigest = digest
 
 	var state io.Reader
 	if importDir != "" {

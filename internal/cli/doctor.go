@@ -24,7 +24,7 @@ func newDoctorCommand() *cobra.Command {
 	flags.StringVar(&config.CredentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringSliceVar(&config.Listen, "listen", []string{":" + gatewayPort, ":" + peerPort, ":" + adminPort}, "the `addresses` on which the node is to listen")
 	flags.StringSliceVar(&config.Catalog, "catalog", nil, "the catalog's `addresses` (default: those that `driftwell join` saved)")
-	asJSON := addJSONFlag(cmd)
+	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		joined, err := credentials.LoadSettings(config.CredentialsDir)
 		if err != nil {
@@ -40,7 +40,7 @@ func newDoctorCommand() *cobra.Command {
 			return err
 		}
 		findings := doctor.Examine(cmd.Context(), config)
-		if err := printFindings(cmd, findings, *asJSON); err != nil {
+		if err := printResult(cmd, findings, printFindings); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failure }) {
@@ -51,10 +51,7 @@ func newDoctorCommand() *cobra.Command {
 	return cmd
 }
 
-func printFindings(cmd *cobra.Command, findings []doctor.Finding, asJSON bool) error {
-	if asJSON {
-		return printJSON(cmd, findings)
-	}
+func printFindings(cmd *cobra.Command, findings []doctor.Finding) error {
 	var rows [][]string
 	for _, f := range findings {
 		if rows = append(rows, []string{string(f.Verdict), f.Check, f.Detail}); f.Remedy != "" {

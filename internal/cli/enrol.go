@@ -22,6 +22,8 @@ import (
 
 const maxTokenBytes = 4 << 10
 
+const revocationWarning = "This cannot be undone: no machine will ever be %s again."
+
 // issuer is a cluster's configuration together with its authority.
 type issuer struct {
 	path      string
@@ -150,7 +152,7 @@ func newRemoveCommand() *cobra.Command {
 		Short: "Drain a node, and then put it out of the cluster for good",
 		Long:  "Drain a node, and then revoke it. No service loses redundancy on the way. The name cannot be used again.",
 	}
-	confirmed := addFinalityFlag(cmd)
+	confirmed := addFinalityFlag(cmd, revocationWarning)
 	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
 		client := admin.NewClient(o.config)
 		defer client.Close()
@@ -161,13 +163,10 @@ func newRemoveCommand() *cobra.Command {
 		if slices.Contains(members, string(node)) {
 			return fmt.Errorf("%s is also a member of the catalog, which would lose it: first replace it there, with `catalog --enter-through`", node)
 		}
-		if err := confirmed(node); err != nil {
+		if err := confirmed(string(node)); err != nil {
 			return err
 		}
-		progress := newDisplay(cmd)
-		err = client.Drain(cmd.Context(), node, progress.show)
-		progress.close()
-		if err != nil {
+		if err := drain(cmd, client, node); err != nil {
 			return err
 		}
 		return o.revoke(cmd, node)
@@ -182,26 +181,14 @@ func newRevokeCommand() *cobra.Command {
 		Long: "Close a machine's connections to all nodes and to the catalog, and refuse its name from now on.\n" +
 			"To its services that is a crash, which they repair. It works with the catalog down.",
 	}
-	confirmed := addFinalityFlag(cmd)
+	confirmed := addFinalityFlag(cmd, revocationWarning)
 	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
-		if err := confirmed(node); err != nil {
+		if err := confirmed(string(node)); err != nil {
 			return err
 		}
 		return o.revoke(cmd, node)
 	})
 	return cmd
-}
-
-// addFinalityFlag adds --yes, and returns what asks in its absence.
-func addFinalityFlag(cmd *cobra.Command) (confirmed func(id.Node) error) {
-	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
-	return func(node id.Node) error {
-		if *yes || !isTerminal(cmd.InOrStdin()) {
-			return nil
-		}
-		note(cmd, "This cannot be undone: no machine will ever be %s again.", node)
-		return confirm(cmd, string(node))
-	}
 }
 
 func (o issuer) revoke(cmd *cobra.Command, node id.Node) error {

@@ -19,6 +19,14 @@ func addJSONFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("json", false, "print JSON")
 }
 
+// printResult shows a command's result, or with --json prints it as JSON.
+func printResult[T any](cmd *cobra.Command, result T, show func(*cobra.Command, T) error) error {
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		return printJSON(cmd, result)
+	}
+	return show(cmd, result)
+}
+
 func printJSON(cmd *cobra.Command, value any) error {
 	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
@@ -90,17 +98,27 @@ func confirm(cmd *cobra.Command, name string) error {
 	}
 }
 
-// withResult gives cmd a body that gets one value from the cluster, and shows it or with --json prints it as JSON.
+// addFinalityFlag adds --yes, and returns what warns and asks for a name in its absence, if there is a terminal.
+func addFinalityFlag(cmd *cobra.Command, warning string) (confirmed func(name string) error) {
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
+	return func(name string) error {
+		if *yes || !isTerminal(cmd.InOrStdin()) {
+			return nil
+		}
+		note(cmd, warning, name)
+		return confirm(cmd, name)
+	}
+}
+
+// withResult gives cmd a body that gets one value from the cluster, for [printResult].
 func withResult[T any](cmd *cobra.Command, show func(*cobra.Command, T) error, get func(context.Context, *admin.Client, []string) (T, error)) *cobra.Command {
-	asJSON := addJSONFlag(cmd)
+	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		result, err := get(cmd.Context(), client, args)
 		if err != nil {
 			return err
-		} else if *asJSON {
-			return printJSON(cmd, result)
 		}
-		return show(cmd, result)
+		return printResult(cmd, result, show)
 	})
 	return cmd
 }

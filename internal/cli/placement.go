@@ -25,18 +25,12 @@ func newPlanCommand() *cobra.Command {
 }
 
 func newPlacementCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "placement",
-		Short: "Pin, pause or resume automatic placement",
-		RunE:  needsSubcommand,
-	}
-	cmd.AddCommand(
+	return withSubcommands(&cobra.Command{Use: "placement", Short: "Pin, pause or resume automatic placement"},
 		newOrderCommand(placement.Pin, "Keep a service's primary at a site, while its copies follow demand"),
 		newOrderCommand(placement.Pause, "Stop a service's planned moves and copies; repairs go on"),
 		newOrderCommand(placement.Resume, "Undo every pin, pause and hold of a service"),
 		newPermitsCommand(),
 	)
-	return cmd
 }
 
 func newOrderCommand(verb placement.Verb, short string) *cobra.Command {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,26 +41,18 @@ type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollou
 
 // rolling gives cmd the flags and the output of a command that makes a release.
 func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
-	rollout, asJSON := addRolloutFlags(cmd), addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+	rollout := addRolloutFlags(cmd)
+	return withResult(cmd, printDeployed, func(_ context.Context, client *admin.Client, args []string) (admin.Deployed, error) {
 		progress := newDisplay(cmd)
-		deployed, err := roll(cmd, client, args, *rollout, progress.show)
-		progress.close()
-		if err != nil {
-			return err
-		}
-		return printDeployed(cmd, deployed, *asJSON)
+		defer progress.close()
+		return roll(cmd, client, args, *rollout, progress.show)
 	})
-	return cmd
 }
 
-func printDeployed(cmd *cobra.Command, deployed admin.Deployed, asJSON bool) error {
-	switch {
-	case asJSON:
-		return printJSON(cmd, deployed)
-	case deployed.Unchanged:
+func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
+	if deployed.Unchanged {
 		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
-	default:
+	} else {
 		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
 	}
@@ -85,7 +78,6 @@ func newSecretsCommand() *cobra.Command {
 		Use:   "secrets",
 		Short: "Set, list or unset a service's secrets",
 		Long:  "A secret is a variable of the app's environment whose value is never shown again.\nEach change is a release.",
-		RunE:  needsSubcommand,
 	}
 	set := &cobra.Command{
 		Use:   "set NAME [VARIABLE]",
@@ -95,8 +87,7 @@ func newSecretsCommand() *cobra.Command {
 		Args: cobra.RangeArgs(1, 2),
 	}
 	unset := &cobra.Command{Use: "unset NAME VARIABLE...", Short: "Remove secrets", Args: cobra.MinimumNArgs(2)}
-	cmd.AddCommand(rolling(set, setSecrets), newSecretsListCommand(), rolling(unset, unsetSecrets))
-	return cmd
+	return withSubcommands(cmd, rolling(set, setSecrets), newSecretsListCommand(), rolling(unset, unsetSecrets))
 }
 
 func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout admin.Rollout, progress func(operator.Progress)) (_ admin.Deployed, err error) {
@@ -120,19 +111,14 @@ func unsetSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollo
 
 func newSecretsListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list NAME", Aliases: []string{"ls"}, Short: "List the names of the secrets", Args: exactArgs("NAME")}
-	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		releases, err := client.Releases(cmd.Context(), args[0])
-		for _, r := range releases {
-			if r.State == release.Current && *asJSON {
-				err = printJSON(cmd, r.Secrets)
-			} else if r.State == release.Current && len(r.Secrets) > 0 {
-				err = printLine(cmd, "%s", strings.Join(r.Secrets, "\n"))
-			}
+	lines := tableOf(nil, func(name string) []string { return []string{name} })
+	return withResult(cmd, lines, func(ctx context.Context, client *admin.Client, args []string) ([]string, error) {
+		releases, err := client.Releases(ctx, args[0])
+		if i := slices.IndexFunc(releases, func(r admin.Release) bool { return r.State == release.Current }); i >= 0 {
+			return releases[i].Secrets, nil
 		}
-		return err
+		return nil, err
 	})
-	return cmd
 }
 
 // readSecret drops the one newline that `echo` or an editor puts at the end.

@@ -65,7 +65,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Compare all copies of a service at one version; exit 1 if they differ",
 		Args:  exactArgs("NAME"),
 	}
-	asJSON := addJSONFlag(cmd)
+	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		found, err := client.Verify(cmd.Context(), args[0])
 		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.Failed {
@@ -74,12 +74,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			err = printJSON(cmd, found)
-		} else {
-			err = printCopies(cmd, found.Copies)
-		}
-		if err != nil {
+		if err := printResult(cmd, found, printCopies); err != nil {
 			return err
 		}
 		if found.Differ {
@@ -95,6 +90,8 @@ func newVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-var printCopies = tableOf([]string{"NODE", "SITE", "DIGEST"}, func(c operator.CopyDigest) []string {
-	return []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)}
-})
+func printCopies(cmd *cobra.Command, found operator.Verification) error {
+	return tableOf([]string{"NODE", "SITE", "DIGEST"}, func(c operator.CopyDigest) []string {
+		return []string{string(c.Node), string(c.Site), cmp.Or(c.Error, c.Digest)}
+	})(cmd, found.Copies)
+}

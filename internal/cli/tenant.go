@@ -25,9 +25,8 @@ func newTenantCommand() *cobra.Command {
 		Short: "Manage the customers who share the cluster",
 		Example: "  driftwell tenant create acme --memory 4GiB --domains acme.example\n" +
 			"  driftwell token create acme --output acme.yaml",
-		RunE: needsSubcommand,
 	}
-	cmd.AddCommand(newTermsCommand(true), newTermsCommand(false), newTenantListCommand(), &cobra.Command{
+	return withSubcommands(cmd, newTermsCommand(true), newTermsCommand(false), newTenantListCommand(), &cobra.Command{
 		Use:   "delete TENANT",
 		Short: "Remove a tenant that has no services, and revoke its tokens",
 		Args:  exactArgs("TENANT"),
@@ -39,7 +38,6 @@ func newTenantCommand() *cobra.Command {
 			return err
 		}),
 	})
-	return cmd
 }
 
 // newTermsCommand makes `create` or `set`, which take the same flags.
@@ -137,8 +135,8 @@ var printTenants = tableOf(
 	})
 
 func newTokenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens", RunE: needsSubcommand}
-	cmd.AddCommand(newTokenCreateCommand(), newTokenListCommand(), &cobra.Command{
+	cmd := &cobra.Command{Use: "token", Short: "Manage tenants' API tokens"}
+	return withSubcommands(cmd, newTokenCreateCommand(), newTokenListCommand(), &cobra.Command{
 		Use:   "revoke TENANT ID",
 		Short: "Revoke a token at every node, and end the calls that use it",
 		Args:  exactArgs("TENANT", "ID"),
@@ -150,7 +148,6 @@ func newTokenCommand() *cobra.Command {
 			return err
 		}),
 	})
-	return cmd
 }
 
 func newTokenCreateCommand() *cobra.Command {

@@ -30,13 +30,11 @@ func buildInfo() version {
 
 func newVersionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print the version", Args: exactArgs()}
-	asJSON := addJSONFlag(cmd)
+	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		v := buildInfo()
-		if *asJSON {
-			return printJSON(cmd, v)
-		}
-		return printLine(cmd, "driftwell %s, built with %s", v.Version, v.Go)
+		return printResult(cmd, buildInfo(), func(cmd *cobra.Command, v version) error {
+			return printLine(cmd, "driftwell %s, built with %s", v.Version, v.Go)
+		})
 	}
 	return cmd
 }

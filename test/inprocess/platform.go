@@ -42,7 +42,7 @@ type platform struct {
 }
 
 func (*platform) Get(digest string) (*image.Image, error) {
-	return &image.Image{Digest: digest, Root: "/nonexistent"}, nil
+	return &image.Image{Root: "/nonexistent"}, nil
 }
 func (*platform) Put(string, io.Reader) error   { return errors.ErrUnsupported }
 func (*platform) Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }

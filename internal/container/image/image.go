@@ -37,7 +37,6 @@ var (
 // Image is an unpacked image and the settings that it asks to be run with.
 // Neither it nor the files under Root may be changed.
 type Image struct {
-	Digest     string
 	Root       string
 	Entrypoint []string
 	Cmd        []string
@@ -64,7 +63,7 @@ func checkPlatform(config *v1.ConfigFile) error {
 	return nil
 }
 
-func describe(digest, root string, rawConfig []byte) (*Image, error) {
+func describe(root string, rawConfig []byte) (*Image, error) {
 	config, err := v1.ParseConfigFile(bytes.NewReader(rawConfig))
 	if err != nil {
 		return nil, invalid("configuration: %w", err)
@@ -75,7 +74,6 @@ func describe(digest, root string, rawConfig []byte) (*Image, error) {
 		return nil, invalid("user %q: %w", config.Config.User, err)
 	}
 	return &Image{
-		Digest:     digest,
 		Root:       root,
 		Entrypoint: config.Config.Entrypoint,
 		Cmd:        config.Config.Cmd,

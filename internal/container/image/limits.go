@@ -73,20 +73,6 @@ const (
 	strictLookupBytes = 16 << 10
 )
 
-func (l Limits) configBytes() int64 {
-	if l.strict {
-		return strictConfigBytes
-	}
-	return maxConfigBytes
-}
-
-func (l Limits) windowBytes() uint64 {
-	if l.strict {
-		return strictWindowBytes
-	}
-	return maxWindowBytes
-}
-
 // checkRoom returns an error if the disk that holds dir is down to its reserve.
 func (l Limits) checkRoom(dir string) error {
 	var stat unix.Statfs_t

@@ -179,14 +179,18 @@ func checkLayer(r io.Reader, want v1.Hash) error {
 // readPack checks the pack in r against digest, gives each layer to takeLayer
 // with the hash that it must have, and returns the configuration.
 func readPack(r io.Reader, digest string, limits Limits, takeLayer func(io.Reader, v1.Hash) error) ([]byte, error) {
-	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(limits.windowBytes()))
+	configBytes, windowBytes := int64(maxConfigBytes), uint64(maxWindowBytes)
+	if limits.strict {
+		configBytes, windowBytes = strictConfigBytes, strictWindowBytes
+	}
+	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
 	if err != nil {
 		return nil, err
 	}
 	defer plain.Close()
 	stream := &budget{left: limits.MaxBytes, r: plain}
 	var raw bytes.Buffer
-	got, _, err := v1.SHA256(io.TeeReader(&budget{left: limits.configBytes(), r: &section{r: stream}}, &raw))
+	got, _, err := v1.SHA256(io.TeeReader(&budget{left: configBytes, r: &section{r: stream}}, &raw))
 	if err != nil {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}

@@ -34,7 +34,7 @@ func locate(ctx context.Context, ref, scratch string) (v1.Image, error) {
 		return fromLayout(ref)
 	case err == nil:
 		return fromArchive(ref, scratch)
-	case looksLikePath(ref):
+	case LooksLikePath(ref):
 		return nil, err
 	}
 	parsed, err := name.ParseReference(ref)
@@ -45,8 +45,8 @@ func locate(ctx context.Context, ref, scratch string) (v1.Image, error) {
 		remote.WithAuthFromKeychain(authn.DefaultKeychain))
 }
 
-// looksLikePath keeps a mistyped file name from being asked of a registry.
-func looksLikePath(ref string) bool {
+// LooksLikePath keeps a mistyped file name from being asked of a registry.
+func LooksLikePath(ref string) bool {
 	switch filepath.Ext(ref) {
 	case ".tar", ".gz", ".tgz":
 		return true

@@ -191,15 +191,12 @@ func (s *Store) Open(digest string) (*os.File, error) {
 	return os.Open(filepath.Join(filepath.Dir(img.Root), packName))
 }
 
-// Remove deletes an image, if it is there. No container may be using it.
-func (s *Store) Remove(digest string) error { return s.withSlot(digest, s.discard) }
-
-// Prune removes every image for which keep returns false.
+// Prune removes every image for which keep returns false. No container may be using those.
 func (s *Store) Prune(keep func(digest string) bool) error {
 	entries, err := os.ReadDir(s.dir)
 	for _, entry := range entries {
 		if digest := "sha256:" + entry.Name(); entry.Name() != stagingName && !keep(digest) {
-			err = errors.Join(err, s.Remove(digest))
+			err = errors.Join(err, s.withSlot(digest, s.discard))
 		}
 	}
 	return err
@@ -230,7 +227,7 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	if err != nil {
 		return err
 	}
-	if _, err := describe(digest, root, config); err != nil {
+	if _, err := describe(root, config); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(dir, configName), config, 0o600); err != nil {
@@ -295,7 +292,7 @@ func (s *slot) load() error {
 	if err != nil {
 		return err
 	}
-	s.verified, err = describe(s.digest, filepath.Join(s.dir, rootName), raw)
+	s.verified, err = describe(filepath.Join(s.dir, rootName), raw)
 	return err
 }
 
