@@ -169,7 +169,7 @@ func (c *checker) rebuild(members []remains) (digest uint64, err error) {
 			break
 		}
 		follower.Reset()
-		err = driver.Tail(logs.Log(logName), follower.Mark(), func(e group.Entry) (err error) {
+		err = driver.Replay(logs.Log(logName), follower.Mark(), logs.Log(logName).Last(), func(e group.Entry) (err error) {
 			if e.Index > c.commit() || e.Term != c.terms[e.Index] {
 				return errUncommitted
 			}

@@ -317,12 +317,6 @@ func (d *Driver) Status() Status {
 // ErrGap reports a log that does not continue a state.
 var ErrGap = errors.New("the log does not continue the state")
 
-// Tail visits the entries that follow a mark, whether or not they are committed.
-// It is for an operator's recovery, while the log is not changing.
-func Tail(log *wal.Log, mark []byte, visit func(Entry) error) error {
-	return Replay(log, mark, log.Last(), visit)
-}
-
 // Replay visits the entries that follow a mark, up to last. If those are
 // committed, the end of the log may be replaced meanwhile.
 func Replay(log *wal.Log, mark []byte, last id.Index, visit func(Entry) error) error {

@@ -163,7 +163,7 @@ func TestTailContinuesACheckpoint(t *testing.T) {
 	c.write(7, 100)
 	n.driver.Stop(false)
 	n.machine.reopen()
-	must(t, Tail(n.wal.Log(service.String()), mark, n.machine.Apply))
+	must(t, Replay(n.wal.Log(service.String()), mark, n.wal.Log(service.String()).Last(), n.machine.Apply))
 	if got := n.machine.get().entries; got != want {
 		t.Errorf("recovered %d entries, want %d", got, want)
 	}
@@ -191,7 +191,7 @@ func TestTheLogIsKeptUntilTwoCopiesHaveCheckpoints(t *testing.T) {
 	must(t, err)
 	floor := at.Index
 	c.await("truncation", func() bool { return first(a) == floor+1 && first(b) == floor+1 && first(witness) == floor+1 })
-	if err := Tail(a.wal.Log(service.String()), FoundingMark(), nil); !errors.Is(err, ErrGap) {
+	if err := Replay(a.wal.Log(service.String()), FoundingMark(), a.wal.Log(service.String()).Last(), nil); !errors.Is(err, ErrGap) {
 		t.Errorf("Tail from before the log: %v", err)
 	}
 

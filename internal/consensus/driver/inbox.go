@@ -45,9 +45,7 @@ func (b *inbox) put(in input) {
 		}
 		b.bytes += len(in.msg) + inputOverheadBytes
 		// A later change must be seen after this message.
-		if b.changed[in.node] {
-			delete(b.changed, in.node)
-		}
+		delete(b.changed, in.node)
 	}
 	b.queue = append(b.queue, in)
 }

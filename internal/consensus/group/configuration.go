@@ -100,9 +100,9 @@ func (r *Configuration) clone() *Configuration {
 	return &c
 }
 
-// On returns the member on a node, or nil.
+// On returns the member on a node, or nil. A nil configuration has no members.
 func (r *Configuration) On(node id.Node) *Member {
-	for i := range r.Members {
+	for i := 0; r != nil && i < len(r.Members); i++ {
 		if r.Members[i].Node == node {
 			return &r.Members[i]
 		}

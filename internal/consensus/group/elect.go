@@ -174,8 +174,7 @@ func (g *Group) settled() bool { return g.synced == g.written && g.last().Term =
 // the election can start without waiting for a commit of its own.
 func (g *Group) inferCommit() {
 	last := g.last()
-	changing := slices.ContainsFunc(g.pending, func(next *Configuration) bool { return !next.sameVoters(g.configuration) })
-	if g.settled() && !changing && !last.before(g.configuration.At) && g.configuration.hasQuorum(func(m *Member) bool {
+	if g.settled() && g.votersSettled() && !last.before(g.configuration.At) && g.configuration.hasQuorum(func(m *Member) bool {
 		c := g.election.heard[m.ID]
 		return m.ID == g.self || c.settled && g.knowsVoters(c) && c.last.Term == last.Term && c.last.Index >= last.Index
 	}) {

@@ -110,7 +110,7 @@ func Start(options Options, now time.Duration) (*Group, error) {
 	}
 	g.run(now, func() {
 		g.load()
-		if g.removed || g.configuration != nil && g.kind() == Witness {
+		if g.removed || g.kind() == Witness {
 			g.dropCopy()
 		}
 		// An earlier run may have granted a lease just before it ended.
@@ -258,10 +258,8 @@ func (g *Group) live(m *Member) bool { return m.Boot != 0 && !g.absent[m.ID] && 
 
 // kind is that of the member on this node, or zero.
 func (g *Group) kind() Kind {
-	if g.configuration != nil {
-		if m := g.configuration.On(g.options.Self); m != nil {
-			return m.Kind
-		}
+	if m := g.configuration.On(g.options.Self); m != nil {
+		return m.Kind
 	}
 	return 0
 }
@@ -294,11 +292,7 @@ func (g *Group) forgetMember(node id.Node) {
 
 // markAbsent notes that the member on a node is not running, until it speaks.
 func (g *Group) markAbsent(node id.Node) {
-	var m *Member
-	if g.configuration != nil {
-		m = g.configuration.On(node)
-	}
-	if m != nil && m.ID != g.self && !g.absent[m.ID] {
+	if m := g.configuration.On(node); m != nil && m.ID != g.self && !g.absent[m.ID] {
 		g.absent[m.ID] = true
 		g.forgetMember(node)
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -22,10 +23,8 @@ type message struct {
 	body     body
 }
 
-type body interface {
-	codable
-	tag() uint8
-}
+// body is a pointer to one of the types in [bodies].
+type body = codable
 
 // The tags are part of the wire format: add new ones at the end.
 const (
@@ -70,10 +69,19 @@ var bodies = [...]func() body{
 	tagRemovalNotice:       func() body { return new(removalNotice) },
 }
 
+// tags is the reverse of bodies.
+var tags = func() map[reflect.Type]uint8 {
+	byType := map[reflect.Type]uint8{}
+	for tag := tagAppend; int(tag) < len(bodies); tag++ {
+		byType[reflect.TypeOf(bodies[tag]())] = tag
+	}
+	return byType
+}()
+
 func (m *message) code(c wire.Codec) {
 	var tag uint8
 	if c.W != nil {
-		tag = m.body.tag()
+		tag = tags[reflect.TypeOf(m.body)]
 	}
 	wire.Number(c, &tag)
 	if c.R != nil {
@@ -111,7 +119,6 @@ type appendEntries struct {
 	entries []wal.Entry
 }
 
-func (*appendEntries) tag() uint8 { return tagAppend }
 func (b *appendEntries) code(c wire.Codec) {
 	b.prev.code(c)
 	wire.Number(c, &b.commit)
@@ -132,7 +139,6 @@ type ack struct {
 	voter bool // it durably knows that it is one
 }
 
-func (*ack) tag() uint8 { return tagAck }
 func (b *ack) code(c wire.Codec) {
 	wire.Number(c, &b.index)
 	c.Flags(&b.voter)
@@ -144,7 +150,6 @@ type reject struct {
 	hint  Position
 }
 
-func (*reject) tag() uint8 { return tagReject }
 func (b *reject) code(c wire.Codec) {
 	wire.Number(c, &b.index)
 	b.hint.code(c)
@@ -153,7 +158,6 @@ func (b *reject) code(c wire.Codec) {
 // commitNotice tells of a commit that no append has carried. It has no reply.
 type commitNotice struct{ commit Position }
 
-func (*commitNotice) tag() uint8          { return tagCommit }
 func (b *commitNotice) code(c wire.Codec) { b.commit.code(c) }
 
 // ping brings a follower up to date with the leader and asks for its progress.
@@ -165,7 +169,6 @@ type ping struct {
 	offer bool
 }
 
-func (*ping) tag() uint8 { return tagPing }
 func (b *ping) code(c wire.Codec) {
 	b.commit.code(c)
 	codeConfiguration(c, &b.configuration)
@@ -187,7 +190,6 @@ type readiness struct {
 	electable  bool // it can reach a quorum
 }
 
-func (*progress) tag() uint8 { return tagProgress }
 func (b *progress) code(c wire.Codec) {
 	wire.Number(c, &b.commit)
 	wire.Number(c, &b.applied)
@@ -199,12 +201,10 @@ func (b *progress) code(c wire.Codec) {
 // leaseAsk carries the leader's own time, which leaseGrant returns unread.
 type leaseAsk struct{ at time.Duration }
 
-func (*leaseAsk) tag() uint8          { return tagLeaseAsk }
 func (b *leaseAsk) code(c wire.Codec) { wire.Number(c, &b.at) }
 
 type leaseGrant struct{ at time.Duration }
 
-func (*leaseGrant) tag() uint8          { return tagLeaseGrant }
 func (b *leaseGrant) code(c wire.Codec) { wire.Number(c, &b.at) }
 
 // pre-vote says that the sender has no leader, and whom it would vote for.
@@ -221,7 +221,6 @@ type preVote struct {
 	settled bool
 }
 
-func (*preVote) tag() uint8 { return tagPreVote }
 func (b *preVote) code(c wire.Codec) {
 	b.last.code(c)
 	b.minLog.code(c)
@@ -236,7 +235,6 @@ type voteRequest struct {
 	handover bool // the leader of the term before has offered its place
 }
 
-func (*voteRequest) tag() uint8 { return tagVote }
 func (b *voteRequest) code(c wire.Codec) {
 	b.last.code(c)
 	c.Flags(&b.handover)
@@ -249,7 +247,6 @@ type voteReply struct {
 	last    Position
 }
 
-func (*voteReply) tag() uint8 { return tagVoteReply }
 func (b *voteReply) code(c wire.Codec) {
 	c.Flags(&b.granted)
 	b.last.code(c)
@@ -258,13 +255,10 @@ func (b *voteReply) code(c wire.Codec) {
 // configurationNotice carries a committed configuration to a node that lacks it.
 type configurationNotice struct{ configuration *Configuration }
 
-func (*configurationNotice) tag() uint8          { return tagConfigurationNotice }
 func (b *configurationNotice) code(c wire.Codec) { codeConfiguration(c, &b.configuration) }
 
 // removalNotice tells its receiver that it has been removed. The reply is an absence.
 type removalNotice struct{ configurationNotice }
-
-func (*removalNotice) tag() uint8 { return tagRemovalNotice }
 
 // hello asks for a report. From a run that has no ID, it also asks a leader for one.
 type hello struct {
@@ -273,7 +267,6 @@ type hello struct {
 	claim Boot // the run whose clean stop it hopes to prove, if any
 }
 
-func (*hello) tag() uint8 { return tagHello }
 func (b *hello) code(c wire.Codec) {
 	wire.Number(c, &b.boot)
 	wire.Number(c, &b.round)
@@ -294,7 +287,6 @@ type report struct {
 	vouches       bool // for the hello's claim
 }
 
-func (*report) tag() uint8 { return tagReport }
 func (b *report) code(c wire.Codec) {
 	b.answers.code(c)
 	wire.Number(c, &b.boot)
@@ -312,7 +304,6 @@ type stopNotice struct {
 	resigned      id.Term
 }
 
-func (*stopNotice) tag() uint8 { return tagStopNotice }
 func (b *stopNotice) code(c wire.Codec) {
 	wire.Number(c, &b.boot)
 	codeConfiguration(c, &b.configuration)
@@ -322,11 +313,9 @@ func (b *stopNotice) code(c wire.Codec) {
 // stopAck says that the proof is on the sender's disk.
 type stopAck struct{ boot Boot }
 
-func (*stopAck) tag() uint8          { return tagStopAck }
 func (b *stopAck) code(c wire.Codec) { wire.Number(c, &b.boot) }
 
 // absence says that no member runs on the sending node.
 type absence struct{}
 
-func (*absence) tag() uint8      { return tagAbsence }
 func (*absence) code(wire.Codec) {}

@@ -164,7 +164,7 @@ func (g *Group) adopt(r *Configuration) {
 	switch {
 	case m == nil:
 		// To a node that has lost its configuration, one without it may just be old.
-		if old != nil && old.On(g.options.Self) != nil {
+		if old.On(g.options.Self) != nil {
 			g.acceptRemoval()
 		}
 	case m.ID == g.self:

@@ -76,10 +76,7 @@ func (g *Group) sendHello(node id.Node) {
 }
 
 func (g *Group) onHello(h *hello) {
-	var m *Member
-	if g.configuration != nil {
-		m = g.configuration.On(g.sender.node)
-	}
+	m := g.configuration.On(g.sender.node)
 	if g.sender.id == 0 && (m == nil || m.Boot != h.boot) {
 		g.markAbsent(g.sender.node)
 		g.checkQuorum()

@@ -230,7 +230,7 @@ func (k *workload) checkSurvivor(t testkit.T, name string, l *wal.Log) {
 func FuzzOpen(f *testing.F) {
 	d, k := crashdisk.New(0), newWorkload(0)
 	w := open(f, d)
-	for w.Stats().DiskBytes < segmentBytes/2 {
+	for _, all := w.Bytes(); all < segmentBytes/2; _, all = w.Bytes() {
 		check(f, k.step(w))
 	}
 	check(f, w.Close())

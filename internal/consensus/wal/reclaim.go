@@ -65,8 +65,8 @@ func (w *WAL) oldestIsDue(purging bool) (end position, due bool) {
 	if purging && oldest.start < w.purge.before {
 		return end, true
 	}
-	garbage := w.streamBytes() - w.stats.LiveBytes
-	return end, oldest.liveBytes <= int64(end-oldest.start)/8 || garbage > w.stats.LiveBytes/2+w.options.SegmentBytes
+	garbage := w.streamBytes() - w.liveBytes
+	return end, oldest.liveBytes <= int64(end-oldest.start)/8 || garbage > w.liveBytes/2+w.options.SegmentBytes
 }
 
 // evacuate makes sure that nothing before end is needed, even after a crash.

@@ -53,7 +53,7 @@ func (w *WAL) segmentOf(at position) *segment {
 // account records that a record became needed or, if bytes is negative, garbage.
 func (w *WAL) account(at position, bytes int64) {
 	w.segmentOf(at).liveBytes += bytes
-	w.stats.LiveBytes += bytes
+	w.liveBytes += bytes
 }
 
 // writeFrame makes a frame durable. It runs without the lock, one call at a time.
@@ -70,11 +70,11 @@ func (w *WAL) writeFrame(s *segment, frame []byte, at position) error {
 }
 
 func (w *WAL) createFile(s *segment) (err error) {
-	if w.spareReady() {
+	if w.hasSpare.Load() {
 		if err := w.fs.Rename(w.path(spareName), w.path(s.name())); err != nil {
 			return err
 		}
-		w.setSpareReady(false)
+		w.hasSpare.Store(false)
 	}
 	if s.file, err = w.fs.Create(w.path(s.name())); err != nil {
 		return err
@@ -92,18 +92,6 @@ func (w *WAL) reserve(s *segment) error {
 		return err
 	}
 	return nil
-}
-
-func (w *WAL) spareReady() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.hasSpare
-}
-
-func (w *WAL) setSpareReady(ready bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.hasSpare = ready
 }
 
 func (w *WAL) hasRoom() (bool, error) {
@@ -133,7 +121,7 @@ func (w *WAL) holdBallast() error {
 // is merely reserved also commits the filesystem's journal, which is slower and
 // makes the log wait for every other writer on the disk.
 func (w *WAL) prepareSpare() error {
-	if w.spareReady() {
+	if w.hasSpare.Load() {
 		return nil
 	}
 	if ok, err := w.hasRoom(); !ok {
@@ -146,7 +134,7 @@ func (w *WAL) prepareSpare() error {
 	if err := errors.Join(writeZeros(f, w.options.SegmentBytes), f.Close()); err != nil {
 		return errors.Join(err, w.fs.Remove(w.path(spareName)))
 	}
-	w.setSpareReady(true)
+	w.hasSpare.Store(true)
 	return nil
 }
 

@@ -23,6 +23,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/disk"
 )
@@ -53,13 +54,6 @@ type Options struct {
 	Salt uint32
 }
 
-// Stats describe a WAL. Syncs counts from when it was opened.
-type Stats struct {
-	LiveBytes int64 // of records that are still needed
-	DiskBytes int64 // of all records, without the space reserved for new ones
-	Syncs     uint64
-}
-
 // WAL is the set of logs in one directory.
 type WAL struct {
 	fs      disk.FS
@@ -67,6 +61,7 @@ type WAL struct {
 	options Options
 
 	hasBallast bool // guarded by reclaiming
+	hasSpare   atomic.Bool
 
 	// The locks are taken in this order.
 	reclaiming sync.Mutex   // held throughout Reclaim and Close
@@ -82,11 +77,10 @@ type WAL struct {
 	idle       []byte     // a buffer for the next pending frame
 	sealed     bool       // the last durable frame is empty
 	quietAt    position   // durable, as the previous Reclaim saw it
-	hasSpare   bool
 	purge      purge
 	endSegment bool // with the next frame, however short that leaves it
 	err        error
-	stats      Stats
+	liveBytes  int64 // of records that are still needed
 }
 
 // Log returns the log of that name, which is empty if it has never been written.
@@ -197,7 +191,6 @@ func (w *WAL) flush() {
 	if cap(frame) <= maxPendingBytes {
 		w.idle = frame
 	}
-	w.stats.Syncs++
 }
 
 // fail stops the WAL. No frame may be on its way to the disk.
@@ -220,15 +213,6 @@ func (w *WAL) Err() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.err
-}
-
-// Stats returns the current figures.
-func (w *WAL) Stats() Stats {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	stats := w.stats
-	stats.DiskBytes = w.streamBytes()
-	return stats
 }
 
 func (w *WAL) streamBytes() int64 { return int64(w.end() - w.segments[0].start) }

@@ -101,8 +101,8 @@ func TestIdleLogsDoNotHoldSpace(t *testing.T) {
 			check(t, add(w.Log(fmt.Sprint("idle", i)), []byte("old")))
 		}
 		check(t, add(busy, make([]byte, 500)), busy.Compact(max(busy.Last(), 50)-50), w.Sync(), w.Reclaim())
-		if s := w.Stats(); s.DiskBytes > s.LiveBytes*3/2+2*segmentBytes {
-			t.Fatalf("%d live bytes take %d", s.LiveBytes, s.DiskBytes)
+		if live, all := w.Bytes(); all > live*3/2+2*segmentBytes {
+			t.Fatalf("%d live bytes take %d", live, all)
 		}
 	}
 	if d.Used() > 30*segmentBytes {
@@ -230,7 +230,7 @@ func TestChangesGoOnDuringASyncAndShareTheNext(t *testing.T) {
 	for range 100 {
 		check(t, <-results)
 	}
-	if syncs := w.Stats().Syncs; syncs != 2 {
+	if syncs := 1 + len(fs.entered); syncs != 2 {
 		t.Errorf("%d syncs, want 2", syncs)
 	}
 }

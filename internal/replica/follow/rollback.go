@@ -29,7 +29,7 @@ func (f *Follower) RollBack(log *wal.Log, applied id.Index, hasCopy func() bool)
 // drops any unfinished cut. It is for an operator's recovery.
 func (f *Follower) ApplyTail(log *wal.Log) error {
 	defer f.Reset()
-	return driver.Tail(log, f.mark, f.applyFromLog)
+	return driver.Replay(log, f.mark, log.Last(), f.applyFromLog)
 }
 
 func (f *Follower) applyFromLog(e driver.Entry) error {
