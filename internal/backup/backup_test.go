@@ -76,8 +76,8 @@ func FuzzReader(f *testing.F) {
 
 // FuzzForgedFrame gets past the checksums, as a forger would.
 func FuzzForgedFrame(f *testing.F) {
-	f.Add(encoder().EncodeAll([]byte("state"), nil))
-	f.Add(encoder().EncodeAll(make([]byte, 256*frameBytes), nil))
+	f.Add(NewWriter(nil).encoder.EncodeAll([]byte("state"), nil))
+	f.Add(NewWriter(nil).encoder.EncodeAll(make([]byte, 256*frameBytes), nil))
 	f.Fuzz(func(t *testing.T, compressed []byte) {
 		frame := append(binary.LittleEndian.AppendUint32(nil, uint32(len(compressed))), compressed...)
 		var sum chain

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -33,18 +32,6 @@ const (
 // ErrDamaged reports a stream that is not what a [Writer] wrote.
 var ErrDamaged = errors.New("the backup is damaged")
 
-// Neither can fail to be made with these options.
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4*frameBytes))
-		return d
-	})
-)
-
 // chain is the sum of all the frames so far.
 type chain [sha256.Size]byte
 
@@ -58,13 +45,16 @@ func (c *chain) add(frame []byte) {
 // Writer turns a stream into a backup, which is whole only after [Writer.Finish].
 type Writer struct {
 	out          io.Writer
-	begun        bool
+	encoder      *zstd.Encoder
 	sum          chain
 	plain, frame []byte
 }
 
 // NewWriter returns a Writer to out.
-func NewWriter(out io.Writer) *Writer { return &Writer{out: out} }
+func NewWriter(out io.Writer) *Writer {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false)) // the options are valid
+	return &Writer{out: out, encoder: encoder}
+}
 
 func (w *Writer) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
@@ -88,15 +78,14 @@ func (w *Writer) Finish() error {
 }
 
 func (w *Writer) flush() error {
-	if !w.begun {
+	if w.frame == nil { // this is the first
 		if _, err := io.WriteString(w.out, magic); err != nil {
 			return err
 		}
-		w.begun = true
 	}
 	w.frame = append(w.frame[:0], make([]byte, lengthBytes)...)
 	if len(w.plain) > 0 {
-		w.frame = encoder().EncodeAll(w.plain, w.frame)
+		w.frame = w.encoder.EncodeAll(w.plain, w.frame)
 	}
 	binary.LittleEndian.PutUint32(w.frame, uint32(len(w.frame)-lengthBytes))
 	w.sum.add(w.frame)
@@ -108,6 +97,7 @@ func (w *Writer) flush() error {
 // Reader reverses [Writer]. It returns [io.EOF] only for a backup that was whole.
 type Reader struct {
 	in            io.Reader
+	decoder       *zstd.Decoder
 	offset        int64 // of the next frame
 	sum           chain
 	frame, buffer []byte
@@ -124,7 +114,8 @@ func NewReader(in io.Reader) (*Reader, error) {
 	if string(head) != magic {
 		return nil, fmt.Errorf("%w, or is not one that this version of Driftwell can read", ErrDamaged)
 	}
-	return &Reader{in: in, offset: int64(len(magic)), frame: make([]byte, lengthBytes+maxPackedBytes+sha256.Size)}, nil
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4*frameBytes))
+	return &Reader{in: in, decoder: decoder, offset: int64(len(magic)), frame: make([]byte, lengthBytes+maxPackedBytes+sha256.Size)}, err
 }
 
 func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
@@ -162,7 +153,7 @@ func (r *Reader) next() (plain []byte, err error) {
 		}
 		return nil, io.EOF
 	}
-	if r.buffer, err = decoder().DecodeAll(r.frame[lengthBytes:end], r.buffer[:0]); err != nil {
+	if r.buffer, err = r.decoder.DecodeAll(r.frame[lengthBytes:end], r.buffer[:0]); err != nil {
 		return nil, r.damaged("cannot be decompressed")
 	}
 	r.offset += int64(end + sha256.Size)

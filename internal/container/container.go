@@ -206,9 +206,6 @@ func (c *Container) Err() error {
 	return c.err
 }
 
-// Pids lists the container's processes, as the node sees them.
-func (c *Container) Pids() ([]int, error) { return c.cgroup.Pids() }
-
 // Kill ends every process, frozen or not, and returns nil once all are dead. If
 // they are stuck on the state directory's FUSE server, it aborts that mount,
 // which is then of no more use to anyone.

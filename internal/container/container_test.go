@@ -258,7 +258,7 @@ func TestACreatedContainerRunsNothingUntilItIsRun(t *testing.T) {
 	if killed.Run() == nil || counts() {
 		t.Fatal("the command has run")
 	}
-	pids, err := stopped.Pids()
+	pids, err := stopped.cgroup.Pids()
 	check(t, errors.Join(err, syscall.Kill(pids[0], syscall.SIGSTOP), stopped.Run()))
 	eventually(t, "the app counts", counts)
 }
@@ -268,7 +268,7 @@ func TestFreezeStopsEverythingAndKillStillWorks(t *testing.T) {
 	for range 50 {
 		check(t, c.Freeze())
 		frozen := count()
-		pids, err := c.Pids()
+		pids, err := c.cgroup.Pids()
 		if err != nil || len(pids) != 3 || count() != frozen {
 			t.Fatalf("frozen at %d, now at %d, with processes %v, %v", frozen, count(), pids, err)
 		}
@@ -277,7 +277,7 @@ func TestFreezeStopsEverythingAndKillStillWorks(t *testing.T) {
 	}
 	check(t, c.Freeze())
 	check(t, c.Kill())
-	if pids, _ := c.Pids(); len(pids) > 0 || c.Err() == nil {
+	if pids, _ := c.cgroup.Pids(); len(pids) > 0 || c.Err() == nil {
 		t.Errorf("after Kill: processes %v, error %v", pids, c.Err())
 	}
 }
@@ -287,7 +287,7 @@ func TestFreezeCatchesAProcessThatIsReplacingItself(t *testing.T) {
 	for range 300 {
 		check(t, c.Freeze())
 		check(t, c.Thaw())
-		_, err := c.Pids() // long enough for it to get somewhere else
+		_, err := c.cgroup.Pids() // long enough for it to get somewhere else
 		check(t, err)
 	}
 }

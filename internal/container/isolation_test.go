@@ -26,7 +26,7 @@ func TestEachContainersRootIsAnotherNobodyOnTheHost(t *testing.T) {
 	for range 3 {
 		c, err := rt.Start(probe("wait", ""))
 		check(t, err)
-		pids, err := c.Pids()
+		pids, err := c.cgroup.Pids()
 		check(t, err)
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pids[0]))
 		check(t, err)

@@ -1,42 +1,30 @@
 package container
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // tcpListening is the state of a listening socket in the kernel's tables.
-const tcpListening = "0A"
+const tcpListening = 0x0A
 
 // ListeningPorts returns the TCP ports on which the container accepts connections, in order.
 func (c *Container) ListeningPorts() (ports []int, err error) {
 	err = inNetwork(c.network, func() error {
-		for _, table := range []string{"tcp", "tcp6"} {
-			text, err := os.ReadFile("/proc/thread-self/net/" + table)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) { // a kernel may lack IPv6
-				return err
-			}
-			ports = append(ports, parseListening(string(text))...)
+		proc, err := procfs.NewFS("/proc/thread-self")
+		if err != nil {
+			return err
 		}
-		return nil
+		four, err := proc.NetTCP()
+		six, _ := proc.NetTCP6() // a kernel may lack IPv6
+		for _, socket := range append(four, six...) {
+			if socket.St == tcpListening {
+				ports = append(ports, int(socket.LocalPort))
+			}
+		}
+		return err
 	})
 	slices.Sort(ports)
 	return slices.Compact(ports), err
-}
-
-// parseListening reads lines that begin with a number, a local and a remote address, and a state.
-func parseListening(table string) (ports []int) {
-	for line := range strings.Lines(table) {
-		if fields := strings.Fields(line); len(fields) > 3 && fields[3] == tcpListening {
-			_, hex, _ := strings.Cut(fields[1], ":")
-			if port, err := strconv.ParseUint(hex, 16, 16); err == nil {
-				ports = append(ports, int(port))
-			}
-		}
-	}
-	return ports
 }

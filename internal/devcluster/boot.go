@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 const (
@@ -53,12 +54,7 @@ func (s *supervisor) boot(ctx context.Context) error {
 
 // awaitReady waits until m is healthy and in touch with every other node.
 func (s *supervisor) awaitReady(ctx context.Context, m *machine, config credentials.ClientConfig) error {
-	for _, endpoint := range config.Endpoints {
-		if endpoint.Address == m.admin {
-			config.Endpoints = []credentials.Endpoint{endpoint}
-			break
-		}
-	}
+	config.Endpoints = []credentials.Endpoint{{Node: id.Node(m.name), Address: m.admin}}
 	client := admin.NewClient(config)
 	defer client.Close()
 	return m.await(ctx, func() error {

@@ -71,14 +71,10 @@ func (m *machine) credentials() string { return filepath.Join(m.layout.machine(m
 
 // running returns the current run, or nil.
 func (m *machine) running() *run {
-	r := m.run.Load()
-	if r == nil {
-		return nil
+	if r := m.run.Load(); r != nil && !notify.Closed(r.ended) {
+		return r
 	}
-	if notify.Closed(r.ended) {
-		return nil
-	}
-	return r
+	return nil
 }
 
 func (m *machine) status() Machine {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -137,10 +138,7 @@ func (t Topology) namesMachine(name string) bool {
 
 // diskBytes is zero if the size is malformed.
 func (s Site) diskBytes() int64 {
-	if s.Disk == "" {
-		s.Disk = defaultDisk
-	}
-	size, err := spec.ParseSize(s.Disk)
+	size, err := spec.ParseSize(cmp.Or(s.Disk, defaultDisk))
 	if err != nil {
 		return 0
 	}

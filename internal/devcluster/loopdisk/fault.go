@@ -121,10 +121,7 @@ func (d Disk) Thaw() {
 }
 
 // Saved reports whether there is a copy to restore.
-func (d Disk) Saved() bool {
-	_, err := os.Stat(d.saved())
-	return err == nil
-}
+func (d Disk) Saved() bool { return disk.Exists(d.saved()) }
 
 // Restore replaces the disk with the copy from the last [Disk.Save], and mounts it.
 func (d Disk) Restore() error {

@@ -1,9 +1,9 @@
 package relay
 
 import (
-	"container/heap"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +25,7 @@ type clock struct {
 	spins bool
 
 	mu       sync.Mutex
-	sleepers sleepers
+	sleepers []*sleeper // earliest first
 	fired    time.Time
 }
 
@@ -54,7 +54,8 @@ func (c *clock) sleepThen(ctx context.Context, until time.Time, first func()) er
 	}
 	s := &sleeper{until: until, first: first, wake: make(chan struct{})}
 	c.mu.Lock()
-	if heap.Push(&c.sleepers, s); c.sleepers[0] == s {
+	i, _ := slices.BinarySearchFunc(c.sleepers, until, func(other *sleeper, until time.Time) int { return other.until.Compare(until) })
+	if c.sleepers = slices.Insert(c.sleepers, i, s); i == 0 {
 		c.arm()
 	}
 	c.mu.Unlock()
@@ -82,9 +83,11 @@ func (c *clock) next() *sleeper {
 	defer c.mu.Unlock()
 	for len(c.sleepers) > 0 {
 		c.fired = time.Now()
-		until := c.sleepers[0].until
+		first := c.sleepers[0]
+		until := first.until
 		if !until.After(c.fired) {
-			return heap.Pop(&c.sleepers).(*sleeper)
+			c.sleepers = slices.Delete(c.sleepers, 0, 1)
+			return first
 		} else if !c.spins || until.Sub(c.fired) > spinFor {
 			break
 		}
@@ -106,18 +109,4 @@ func (c *clock) arm() {
 	default:
 		c.alarm.Set(later(c.sleepers[0].until, c.fired.Add(leastInterval)))
 	}
-}
-
-// sleepers is a heap, earliest first.
-type sleepers []*sleeper
-
-func (s sleepers) Len() int           { return len(s) }
-func (s sleepers) Less(i, j int) bool { return s[i].until.Before(s[j].until) }
-func (s sleepers) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
-func (s *sleepers) Push(x any)        { *s = append(*s, x.(*sleeper)) }
-
-func (s *sleepers) Pop() any {
-	last := (*s)[len(*s)-1]
-	*s = (*s)[:len(*s)-1]
-	return last
 }
