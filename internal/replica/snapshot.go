@@ -33,7 +33,7 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 		}
 		view, w := l.Store.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
 		defer view.Close()
-		if err := archive.Export(ctx, view, w); err != nil {
+		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
 			return nothing{}, err
 		}
 		return nothing{}, w.Flush()
@@ -63,10 +63,10 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 		if err := release.Remove(view); err != nil {
 			return err
 		}
-		if err := archive.Export(ctx, view, w); err != nil {
+		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
 			return err
 		}
-		if err := archive.ExportSystem(ctx, view, w); err != nil {
+		if err := archive.Export(ctx, view, volume.SystemInode, w); err != nil {
 			return err
 		}
 		return w.Flush()

@@ -98,7 +98,7 @@ func TestRoundTrip(t *testing.T) {
 		t.Errorf("packed %d bytes, against an estimate of %d", got, estimate)
 	}
 	check(Import(t.Context(), view, &packed, Options{Now: 1}))
-	check(Export(t.Context(), view, &exported))
+	check(Export(t.Context(), view, volume.RootInode, &exported))
 	check(UnpackDir(t.Context(), &exported, to))
 
 	// All comes back but a file's set-ID bits.
@@ -184,7 +184,7 @@ func TestImportMakesParentsAndSkipsScratch(t *testing.T) {
 	data := stream(file("./logs/today"), tar.Header{Name: "logs/", Mode: 0o700}, file("logs2/deep/file"))
 	check(Import(t.Context(), view, bytes.NewReader(data), Options{Skip: []string{"logs/"}}))
 	var exported bytes.Buffer
-	check(Export(t.Context(), view, &exported))
+	check(Export(t.Context(), view, volume.RootInode, &exported))
 	var got []string
 	for in := tar.NewReader(&exported); ; {
 		h, err := in.Next()
@@ -209,7 +209,7 @@ func TestFailuresAreReported(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, err := range []error{
-		PackDir(cancelled, dir, io.Discard), UnpackDir(cancelled, &packed, t.TempDir()), Export(cancelled, newView(volume.Options{}), io.Discard),
+		PackDir(cancelled, dir, io.Discard), UnpackDir(cancelled, &packed, t.TempDir()), Export(cancelled, newView(volume.Options{}), volume.RootInode, io.Discard),
 	} {
 		if !errors.Is(err, context.Canceled) {
 			t.Errorf("after cancelling: %v", err)
@@ -232,9 +232,9 @@ func FuzzImport(f *testing.F) {
 			return
 		}
 		var once, twice bytes.Buffer
-		check(Export(t.Context(), first, &once))
+		check(Export(t.Context(), first, volume.RootInode, &once))
 		check(Import(t.Context(), second, bytes.NewReader(once.Bytes()), Options{}))
-		check(Export(t.Context(), second, &twice))
+		check(Export(t.Context(), second, volume.RootInode, &twice))
 		if !bytes.Equal(once.Bytes(), twice.Bytes()) {
 			t.Fatal("the second export differs")
 		}

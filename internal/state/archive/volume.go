@@ -32,7 +32,7 @@ func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) erro
 // maxSystemFiles is far more than Driftwell keeps. No quota covers that tree.
 const maxSystemFiles = 4096
 
-// ImportSystem is [Import] for a stream from [ExportSystem]. The sizes of its files,
+// ImportSystem is [Import] for the tree under SystemInode. The sizes of its files,
 // holes included, may add up to maxBytes.
 func ImportSystem(ctx context.Context, view *volume.View, r io.Reader, maxBytes int64) error {
 	t := &systemTree{volumeTree: volumeTree{view: view, dirs: map[string]volume.Inode{rootPath: volume.SystemInode}}, freeBytes: maxBytes}
@@ -124,18 +124,9 @@ func (t *volumeTree) setAttrs(e entry) error {
 	return err
 }
 
-// Export writes the tree under a view's RootInode as a stream. Nothing may write
-// to the view meanwhile. The same tree always gives the same bytes.
-func Export(ctx context.Context, view *volume.View, w io.Writer) error {
-	return exportTree(ctx, view, volume.RootInode, w)
-}
-
-// ExportSystem is [Export] for the tree under SystemInode.
-func ExportSystem(ctx context.Context, view *volume.View, w io.Writer) error {
-	return exportTree(ctx, view, volume.SystemInode, w)
-}
-
-func exportTree(ctx context.Context, view *volume.View, root volume.Inode, w io.Writer) error {
+// Export writes the tree under a view's RootInode or SystemInode as a stream. Nothing may
+// write to the view meanwhile. The same tree always gives the same bytes.
+func Export(ctx context.Context, view *volume.View, root volume.Inode, w io.Writer) error {
 	p := newPacker(w)
 	err := export(ctx, view, p, rootPath, root)
 	if err == nil {

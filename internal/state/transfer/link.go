@@ -12,7 +12,7 @@ import (
 // reads the answers.
 type link struct {
 	stream io.ReadWriteCloser
-	stop   func() bool
+	close  func()
 
 	out, in, plain []byte
 }
@@ -23,17 +23,17 @@ func openLink(ctx context.Context, dial Dial) (*link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reach the source: %w", err)
 	}
-	l := &link{stream: stream}
-	l.stop = context.AfterFunc(ctx, l.hangUp)
-	return l, nil
+	return &link{stream: stream, close: closeWith(ctx, stream)}, nil
 }
 
-// hangUp ignores the error, because nothing more is wanted of the source.
-func (l *link) hangUp() { _ = l.stream.Close() }
-
-func (l *link) close() {
-	if l.stop() {
-		l.hangUp()
+// closeWith closes a stream when ctx ends or the result is called, whichever comes first.
+// That only unblocks and tidies, so errors are ignored: the receiver alone knows whether it has all.
+func closeWith(ctx context.Context, stream io.Closer) (closeNow func()) {
+	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
+	return func() {
+		if stop() {
+			_ = stream.Close()
+		}
 	}
 }
 

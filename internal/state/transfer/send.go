@@ -17,15 +17,7 @@ const plainAnswers = 7
 // Send serves one of a receiver's streams until the receiver closes it or the
 // context ends. It closes the stream. One copy opens several.
 func Send(ctx context.Context, v *volume.Volume, stream io.ReadWriteCloser) error {
-	// Closing only unblocks and tidies: the receiver alone knows whether it has all.
-	hangUp := func() { _ = stream.Close() }
-	stop := context.AfterFunc(ctx, hangUp)
-	defer func() {
-		if stop() {
-			hangUp()
-		}
-	}()
-
+	defer closeWith(ctx, stream)()
 	s := sender{volume: v, stream: stream}
 	err := s.serve()
 	s.unpin()
