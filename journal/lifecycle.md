@@ -38,8 +38,9 @@ started again until the member wakes. An operator's command keeps a sleeping cop
 The guess was that it would shrink, and that was wrong. A part that cannot reach its parent has to be given what it needs, and each
 `Config` is written twice: where it is declared and where it is filled in. A decision and the code that carries it out are two pieces where they were one.
 
-The aim was a product with fewer lines than before. **That is missed by 230 lines.** These are the lines of Go under `internal/` and `cmd/`
-that each commit added, less those that it removed, without tests. Features and fixes of the same period are left out.
+The aim was a product with fewer lines than before. **The redesign and the simplifications that followed it remove 72 lines, but the product as a whole has grown,**
+from 64,500 lines at ee1446f to about 75,100, with the features and fixes of the same period. The tables give the lines of Go under `internal/` and `cmd/`
+that each commit added, less those that it removed, without tests. Features and fixes are left out.
 
 | The redesign | Lines |
 |---|---|
@@ -59,10 +60,16 @@ that each commit added, less those that it removed, without tests. Features and 
 | One way each to replace a file, lock one, and find the data in a sparse one | −106 |
 | One meter of progress, one form of a development command, and renames | −51 |
 | One description of each forwarded message, one way to wait for a channel, and metrics named where they are read | −137 |
-| **In all** | **−672** |
+| In `catalog`, etcd's own lock, one retry for a change that was raced, and a set of keys to save | −85 |
+| In `admin` and `cli`, one way each to encode a request, print a result, group commands, confirm and pack an image | −95 |
+| In `consensus`, one table of messages, and no figures that only tests read | −57 |
+| Smaller ones in `container`, `devcluster`, `backup`, `archive` and `transfer` | −65 |
+| **In all** | **−974** |
 
 Tools found almost nothing: no dead code, no unused parameters, and duplicates that were mostly lists of imports. All of the above came from reading,
-which yielded one or two lines in a hundred. Only `state/delta` and a third of `consensus/group` were not read for it.
+which yielded one or two lines in a hundred. A second reading, of about 30,000 lines, yielded one in a hundred. Only `state/delta` was not read for it.
+Two of these changes have a price. A holder of etcd's own lock loses it with its member of etcd, so a certificate may then be ordered twice.
+And a message whose type is missing from the table is now refused by its receiver, where it used to fail to compile if it had no tag.
 
 ## Testing it
 
