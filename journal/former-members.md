@@ -110,3 +110,9 @@ writes the record again at once, so that no later removal has to wait. That is o
 - `TestOneSilentNodeKeepsFormerMembersWaiting` in `test/inprocess` had a second primary in both its cases under the rule of all but f. So had
   the lone member's case "with an old catalog" before leaders corrected the catalog.
 - `make soak-former`, and the scripts `inquiry`, `former_lone_member` and `former_members_with_proofs` in `internal/consensus/group/testdata`.
+
+## A loss that the bookmark hid
+
+The test of a restored catalog once timed out. A mirror that reconnects skips reading all records if etcd still has the last one that its watch showed.
+But a mirror also takes records from its own changes and from peers, ahead of the watch. An etcd that was restored from just before such a change
+passed that check, and the loss went unnoticed. The mirror now remembers those records until etcd has shown them, and asks for each when it reconnects.

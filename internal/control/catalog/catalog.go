@@ -146,6 +146,7 @@ func (c *Catalog) remember(s Service) error {
 	news, err := c.putService(s)
 	if news {
 		c.cache.touch(serviceKind + s.ID.Name)
+		c.noteUnwatched(s.ID.Name)
 	}
 	return err
 }

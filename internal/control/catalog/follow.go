@@ -260,8 +260,10 @@ func (c *Catalog) load(s *session) error {
 	if err != nil {
 		return err
 	}
-	if holds, err := c.reached.holdsAt(ctx, s.client); holds || err != nil {
+	if holds, err := c.reached.holdsAt(ctx, s.client); err != nil {
 		return err
+	} else if holds {
+		return c.checkUnwatched(ctx, s)
 	}
 	var read bookmark
 	lacking := c.snapshot()
@@ -315,6 +317,9 @@ func (c *Catalog) take(record *mvccpb.KeyValue) {
 	} else if news {
 		c.cache.touch(key)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unwatched.dropIfShown(record)
 }
 
 func (c *Catalog) endSession(s *session, cause error) {

@@ -37,6 +37,8 @@ type Mirror struct {
 	claimants map[string][]string
 	loaded    bool
 	changed   notify.Signal
+	// unwatched holds the records that came from a change or a peer, until etcd has shown them too.
+	unwatched recordSet
 
 	// The rest saves a look at every record. recent names the last of all changes to services.
 	changes      uint64
@@ -54,6 +56,7 @@ func newMirror(domain string) *Mirror {
 		dropped:      make(map[id.Node]Node),
 		tenants:      make(map[id.Tenant]tenant.Tenant),
 		claimants:    make(map[string][]string),
+		unwatched:    recordSet{},
 		primaries:    make(map[id.Node]int),
 	}
 }

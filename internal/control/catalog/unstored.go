@@ -46,6 +46,31 @@ func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
 	}
 }
 
+func (m *Mirror) noteUnwatched(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unwatched[name] = m.services[name]
+}
+
+// checkUnwatched looks for the records that are later than the bookmark, which an etcd may lack although the bookmark holds.
+func (c *Catalog) checkUnwatched(ctx context.Context, s *session) error {
+	c.mu.RLock()
+	lacking := maps.Clone(c.unwatched)
+	c.mu.RUnlock()
+	for name := range lacking {
+		reply, err := s.client.Get(ctx, recordsPrefix+serviceKind+name)
+		if err != nil {
+			return err
+		}
+		for _, record := range reply.Kvs {
+			c.take(record)
+			lacking.dropIfShown(record)
+		}
+	}
+	c.markUnstored(lacking)
+	return c.writeBackTombstones(s, lacking)
+}
+
 // markUnstored marks records that etcd lacks. The mark goes when a later revision replaces the record.
 func (m *Mirror) markUnstored(lacking recordSet) {
 	m.mu.Lock()

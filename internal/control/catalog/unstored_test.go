@@ -48,3 +48,20 @@ func TestAMirrorNoticesWhatARestoredCatalogHasLost(t *testing.T) {
 		t.Errorf("the record has not been written back: %v", err)
 	}
 }
+
+func TestAMirrorNoticesTheLossOfARecordThatItsWatchNeverShowed(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	writer, _ := follow(t, cluster.Config(node("a")))
+	await(t, "the catalog answers", writer.Connected)
+	record := deploy(t, writer, declare("moved"))
+	c, _ := follow(t, cluster.Config(node("b")))
+	await(t, "the mirror has read all records", c.Connected)
+
+	// To this mirror, etcd comes back as if it were restored from just before the change.
+	cluster.Stop(0)
+	record.Revision++
+	check(t, c.Learn(record))
+	cluster.Start(0)
+	await(t, "the loss is reported", func() bool { return c.Unstored(record.ID.Name) })
+}
