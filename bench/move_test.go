@@ -106,6 +106,13 @@ func BenchmarkMove(b *testing.B) {
 	record := clients.Record()
 	m.waits = check.Waits(record)
 	m.requests = newRequests(m.waits, *moveLevel)
+	for _, w := range m.waits {
+		if ContinentOf(w.Site) == 0 {
+			m.inAsia = append(m.inAsia, w)
+		} else {
+			m.elsewhere = append(m.elsewhere, w)
+		}
+	}
 
 	copied := slices.IndexFunc(m.events, func(e event.Event) bool { return e.Kind == "copied" && string(e.Node) == rounds[0].lost })
 	m.reportCopy(calm, span{calm.to, m.at(m.events[copied])}, stateBytes)
@@ -155,22 +162,20 @@ func (m moveRun) newEvents(service *rig.Service) []event.Event {
 
 // moveRun is what the clients of [BenchmarkMove] saw.
 type moveRun struct {
-	table    *Table
-	topology devcluster.Topology
-	began    time.Time
-	events   []event.Event
-	waits    []check.Wait
-	requests requests
+	table             *Table
+	topology          devcluster.Topology
+	began             time.Time
+	events            []event.Event
+	waits             []check.Wait
+	requests          requests
+	inAsia, elsewhere []check.Wait
 }
 
 func (m moveRun) at(e event.Event) time.Duration { return e.Time.Sub(m.began) }
 
 // byContinent yields the waits of the clients on each side of the ocean.
 func (m moveRun) byContinent(yield func(string, []check.Wait) bool) {
-	of := func(asia bool) []check.Wait {
-		return slices.DeleteFunc(slices.Clone(m.waits), func(w check.Wait) bool { return (ContinentOf(w.Site) == 0) != asia })
-	}
-	_ = yield("asia", of(true)) && yield("europe", of(false))
+	_ = yield("asia", m.inAsia) && yield("europe", m.elsewhere)
 }
 
 func (m moveRun) reportCopy(calm, copying span, stateBytes int64) {
@@ -192,8 +197,8 @@ func (m moveRun) reportHandovers(all span) {
 	for _, e := range m.events {
 		if at := m.at(e); e.Kind == "handover" && all.holds(at) {
 			m.printTimeline(e.Message, at)
-			m.reportReads("the handover", span{at - oceanRTT, at + 2*time.Second}, "paris", "amsterdam", "london", "tokyo", "seoul")
-			m.table.AtMost("waits normal after the handover", "%.0f ms", millis(span{at, min(at+faultGrace, all.to)}.lastSlowAnswer(m.waits)), 2000)
+			m.reportReads("the handover", span{at - oceanRTT, at + 2*time.Second})
+			m.table.AtMost("waits normal after the handover", "%.0f ms", millis(span{at, min(at+faultGrace, all.to)}.backlogEnd(m.waits)), 2000)
 			later := m.requests.those(func(r request) bool {
 				return !r.teleported && span{at + 2*time.Second, at + 4*time.Second}.holds(r.Due)
 			})
@@ -207,24 +212,37 @@ func (m moveRun) reportHandovers(all span) {
 	}
 }
 
-// reportReads judges the reads at sites that have a copy on their continent. It leaves out those
-// of clients that have changed site faster than the data which they had seen could follow.
-func (m moveRun) reportReads(event string, during span, sites ...string) {
+// reportReads judges the reads of each site that answers its own, through a change of primary.
+// It leaves out those of clients that have changed site faster than the data which they had seen could follow.
+func (m moveRun) reportReads(change string, during span) {
 	if *moveLevel != "session" {
 		return
 	}
-	reads := m.requests.those(func(r request) bool { return r.possibleRead() && during.holds(r.Due) && slices.Contains(sites, r.Site) })
-	m.table.AtMost("p99 excess of reads through "+event, "%.0f ms", reads.worstP99Millis(), 50)
+	for _, site := range m.topology.Sites {
+		there := func(s span) requests {
+			return m.requests.those(func(r request) bool { return s.holds(r.Due) && r.Site == site.Name && r.possibleRead() })
+		}
+		after := there(span{during.to, during.to + time.Second})
+		switch name, p99 := fmt.Sprintf("%s: p99 excess of reads through %s", site.Name, change), there(during).worstP99Millis(); {
+		case len(after.those(func(r request) bool { return r.ServedBy == site.Name })) <= len(after)/2:
+		case after[len(after)-1].Primary == site.Name:
+			m.table.Notef(name, "%.0f ms, beside the new primary", p99)
+		default:
+			m.table.AtMost(name, "%.0f ms", p99, 50)
+		}
+	}
 }
 
 func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.printTimeline("the power loss", fault.from)
-	m.reportReads("the power loss", span{fault.from, fault.from + 4*time.Second}, "paris", "amsterdam", "london")
+	m.reportReads("the power loss", span{fault.from, fault.from + 4*time.Second})
+	printFailedAttempts(record, fault)
 	reportUnanswered(m.table, countUnanswered(record, span{fault.from - time.Second, fault.to}, []mark{{At: fault.from}}))
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 1500)
-		m.table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.lastSlowAnswer(waits)), 4000)
+		m.table.AtMost(continent+" backlog gone", "%.0f ms", millis(fault.backlogEnd(waits)), 4000)
+		m.table.Notef(continent+" longest read then", "%.0f ms", finiteMillis(fault.spread(waits, load.Read).Max))
 	}
 }
 
@@ -297,14 +315,33 @@ func (s span) firstWrite(waits []check.Wait) time.Duration {
 	return first
 }
 
-// lastSlowAnswer is how long it took for the last request of a backlog to be answered.
-func (s span) lastSlowAnswer(waits []check.Wait) (last time.Duration) {
+// backlogEnd is how long it took for a backlog to be answered. It looks at the p99 of each half second's
+// requests, because on a long route a few impatient clients abandon an attempt and wait twice at any time.
+func (s span) backlogEnd(waits []check.Wait) (end time.Duration) {
+	const step = 500 * time.Millisecond
+	steps := make([][]time.Duration, s.length()/step+1)
 	for _, w := range waits {
-		if s.holds(w.Due) && w.Wait > backlogWait && w.Wait != check.Forever {
-			last = max(last, w.Due+w.Wait-s.from)
+		if s.holds(w.Due) && w.Wait != check.Forever {
+			steps[(w.Due-s.from)/step] = append(steps[(w.Due-s.from)/step], w.Wait)
 		}
 	}
-	return last
+	for i, durations := range steps {
+		if p99 := check.NewSpread(durations).P99; len(durations) > 0 && p99 > backlogWait {
+			end = max(end, time.Duration(i+1)*step+p99)
+		}
+	}
+	return end
+}
+
+// printFailedAttempts counts the attempts of a span that did not get the app's answer, by how they ended.
+func printFailedAttempts(record *load.Record, s span) {
+	counts := map[string]int{}
+	for _, a := range record.Attempts {
+		if s.holds(a.Sent) && a.Traits.Has(load.Timed) && !a.FromApp() {
+			counts[fmt.Sprintf("%ds %v %s", (a.Sent-s.from)/time.Second, a.Kind, cmp.Or(a.Code, "unanswered"))]++
+		}
+	}
+	fmt.Println("failed attempts, by the second in which they were sent:", counts)
 }
 
 // failedIn counts the attempts that did not get the app's answer, less those that

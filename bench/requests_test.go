@@ -41,8 +41,13 @@ func newRequests(waits []check.Wait, level string) (all requests) {
 	return all
 }
 
-func (all requests) those(keep func(request) bool) requests {
-	return slices.DeleteFunc(slices.Clone(all), func(r request) bool { return !keep(r) })
+func (all requests) those(keep func(request) bool) (kept requests) {
+	for _, r := range all {
+		if keep(r) {
+			kept = append(kept, r)
+		}
+	}
+	return kept
 }
 
 func (all requests) times(of func(request) time.Duration) []time.Duration {
