@@ -53,6 +53,8 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 		effect = func(v *view) { v.lead = lead }
 	case lifecycle.StopLeader:
 		v.lead.stop()
+		// A container that was created any sooner could be the last to hold the primary's mount, and have to free its cache.
+		v.store.Reader.ExpectNewPrimary()
 		effect = func(v *view) { v.lead = nil }
 	case lifecycle.Close:
 		m.closeStore(v.store, action.Clean)

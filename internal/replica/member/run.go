@@ -131,7 +131,7 @@ func (r *run) observe() {
 	r.observing.Lock()
 	defer r.observing.Unlock()
 	group, err := r.driver.Status(), r.driver.Err()
-	if s := r.view.Load().store; s != nil && r.lastLeader != "" && group.Leader != r.lastLeader {
+	if s := r.view.Load().store; s != nil && r.lastLeader != "" && r.lastLeader != r.node.Self && group.Leader != r.lastLeader {
 		s.Reader.ExpectNewPrimary()
 	}
 	r.lastLeader = group.Leader

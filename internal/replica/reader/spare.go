@@ -37,6 +37,7 @@ func (r *Reader) Prepare(ctx context.Context) error {
 // reader (rule 5). If one is busy, its successor's mount and container are made now, as a spare.
 // The reads that need the new primary's writes then wait only for the app to start.
 func (r *Reader) ExpectNewPrimary() {
+	r.ExpectBacklog() // the reads that a lost copy did not answer come all at once
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
