@@ -56,8 +56,8 @@ const (
 	maxYields = 3
 
 	// A loss leaves lossShare of the rate. The ceiling then rises by ceilingGrowth a step, which
-	// across an ocean gives the connection that suffered about 15 s to recover.
-	lossShare, ceilingGrowth = 0.7, 0.01
+	// across an ocean gives the connection that suffered about 10 s to recover.
+	lossShare, ceilingGrowth = 0.8, 0.01
 
 	// What is on its way may be this much more than the link holds. It covers the
 	// source's own delays, and bounds the queue while the rate is too high.
