@@ -179,7 +179,7 @@ also across a change of source. A copy that reuses an older one's blocks still h
 
 **CPU.** Under cgroup v1, all of a node's containers together had the weight of one of its threads. They now have that of four, which is about
 what v2 gives them, and a primary has four times a reader's. The gain was not measured apart from other changes. There are no weights for the disk:
-an app's I/O is done by the node's own process, which also does the copies and scrubs, so those are paced instead.
+an app's I/O is done by the node's own process, which also does the copies and scrubs, so those are paced instead. A lower priority for them [gained nothing](repair.md#priority-on-the-disk).
 
 ## Where it stands
 

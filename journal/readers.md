@@ -75,6 +75,24 @@ The second also has the longer wait described above, and we did not separate the
 app starts. Its cache is cold, which a small database does not show. A replacement starts only when a read needs a later version, or
 a second later, so the readers of quiet services do not all start together. Those of a busy one do, each on its own machine.
 
+### What a restart costs
+
+On separate machines `session` reads still had a p99 excess of 615 ms through a handover. Temporary logs in `BenchmarkMove` showed four causes.
+
+| Cause | Cost | Now |
+|---|---|---|
+| The successor's mount and container were made when a read first needed them. | 85 to 95 ms of a 125 ms start | They are made when the member's leader changes, which is 120 to 500 ms before the new primary's first commit arrives. The app is started as soon as rule 5 applies. That takes 17 to 27 ms at a backup, and about 60 beside the busy primary. |
+| Raft sends a follower nothing after a term's first entry until it has answered. So a distant copy got the first commits a round trip after its clients had their answers. | 160 ms across an ocean, after which those reads crossed it | A new leader presumes that the first entry was taken, and sends on (`sendPresumed` in `consensus/group`). |
+| A new copy's first reader started only with the handover, as gateways were staying away for up to 4 s. It then needed its experiment, met the new primary, and rested. | 1.1 s without a usable reader | A standby starts the release's first reader, and a move waits for that. A copy that is nearly complete tells gateways to come back soon. |
+| The first version of the spare was made while the old primary was still being unmounted. | once 840 ms, probably because its container was the last to hold that mount, and had to free 8 GiB of cache | That node makes it afterwards. |
+
+**Not restarting at all was rejected on paper.** The new primary could be started under the old one's read locks, as readers are. SQLite would then not take
+itself for the first user, would take no write lock, and every reader would live on with its cache. But the app would also skip whatever recovery its first
+process does. `readers: live` is only the tenant's word about reads, and saved writes must not come to depend on it.
+
+[handover.md](handover.md#three-moves-and-three-power-losses) has the figures. What is left is the successor's cold cache, which shows where one reader
+takes thousands of reads a second.
+
 ## Demotion
 
 A demotion lasts 10 s, doubling to an hour. A permanent one would follow most failovers: while the primary's app

@@ -70,6 +70,38 @@ connection for a round trip. So the bytes allowed on their way must cover two ro
 loss come in bursts and gaps, which early versions took for a faster or a slower link: they asked for 229 MB/s, or
 settled at 99. The pacer still overshoots once, for two or three seconds, as it first finds the limit.
 
+### Heeding loss
+
+A flash crowd whose primary lost power during the copy left thousands of requests unanswered. The copy's source had become the primary, so the answers to Paris
+shared its link. Sampling the sockets showed the copy losing 1 to 20% of its bytes, which BBR ignores. The connection for calls uses CUBIC, and its window fell to
+five packets, or 1.5 MB/s where the answers needed 2.9. Heartbeats saw too little delay for the pacer to yield. Worse, the replies to abandoned attempts kept their
+place in that connection's backlog, so once it was longer than the clients' patience it carried almost nothing else.
+
+`-bench FlashCrowd/linearizable -crowd-fault 30s -length 40s -cluster …` at 8 GiB on separate machines, one run each:
+
+| | Unanswered | The copy |
+|---|---|---|
+| At first | 30,413, over 58 s | 93 s |
+| A reply leaves the backlog when its call is cancelled | 6,350, over 7 s, all held back by the generator's limit of 13,333 in flight | 89 s |
+| Also, the copy's rate falls by 30% when other traffic from its source loses a packet | **0** | 124 s |
+| The same with 20%, as kept | CROWD4 |
+
+The copy's own losses are not the signal, or a link that loses packets at random would hold every copy to the least rate. A copy that shares its link with little
+but heartbeats still yields now and then. Most losses at the lower rates came from bursts after a stall, so pacing at the sender might give that time back.
+
+### Priority on the disk
+
+A copy's reads and writes could be given the idle class with `ioprio_set`. A small script synced 8 KiB every 4 ms, as the log does, beside 120 MB/s of either, on a
+virtual disk under `mq-deadline`. These are its p99s in ms:
+
+| | Alone | Beside reads | in the idle class | Beside writes | in the idle class |
+|---|---|---|---|---|---|
+| The disk as it is, two runs | 0.7, 0.8 | 0.7, 0.7 | 0.8, 0.7 | 1.5, 1.6 | 1.7, 1.6 |
+| Limited to 100 MiB/s | 1.0, 1.0 | 1.2, 1.1 | 1.1, 1.0 | 71, 103 | 102 |
+
+The class changes nothing there, since the queue is behind the device, so it was not built. It may help on a local disk that the kernel schedules. A disk that is slower than
+the copy does delay the logs on the receiving node, and nothing paces a copy by that.
+
 ## Room
 
 A node reports one figure: its free space, plus its dropped copies, plus whatever it has of this service already. The

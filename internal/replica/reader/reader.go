@@ -23,7 +23,8 @@
 //  5. It is replaced if the primary took a write lock where it holds a lock, or if
 //     it holds a lock between reads that the primary does not. Until its successor
 //     is ready it answers the reads that its version satisfies. It is stopped at once
-//     if a file that it has open loses a name.
+//     if a file that it has open loses a name. Most changes of primary have this effect,
+//     so [Reader.ExpectNewPrimary] makes the successor's container beforehand.
 //  6. It is demoted to a snapshot reader if it changes its files, even at start-up.
 //     Undoing that is not enough, because the counters by which a store notices
 //     changes could then collide with the primary's.
