@@ -187,7 +187,7 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 		return nil, errNearlyWhole
 	}
 	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable {
-		return nil, v.noReader()
+		return nil, errNoReader
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {
@@ -200,16 +200,6 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 		atLeast = max(atLeast, version)
 	}
 	return v.store.Reader.Serve(ctx, req, atLeast)
-}
-
-// noReader tells a gateway to come back soon if a copy is nearly complete, since it would otherwise stay away for seconds.
-func (v *view) noReader() error {
-	if v.run != nil {
-		if p := v.run.copying.Load(); p != nil && p.Round > 0 && p.DoneBytes >= p.TotalBytes-p.TotalBytes/20 {
-			return &exchange.Refused{Code: exchange.Starting, Reason: "this member's copy is nearly complete"}
-		}
-	}
-	return errNoReader
 }
 
 // askCommitted asks the leader for its [leader.Leader.CommittedVersion].
