@@ -148,10 +148,14 @@ func (c *cluster) deliver(messages []envelope) {
 }
 
 // settle does all that can be done without time passing.
-func (c *cluster) settle() {
+func (c *cluster) settle() { c.settleWith(func(envelope) bool { return true }) }
+
+// settleWith leaves the messages that do not pass in flight.
+func (c *cluster) settleWith(passes func(envelope) bool) {
 	for busy := true; busy; {
-		busy = len(c.inFlight) > 0
-		c.deliver(c.take(func(envelope) bool { return true }))
+		arriving := c.take(passes)
+		busy = len(arriving) > 0
+		c.deliver(arriving)
 		for _, n := range c.nodes {
 			busy = n.sync() || busy
 			busy = n.runTask() || busy

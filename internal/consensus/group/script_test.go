@@ -90,11 +90,11 @@ var commands = map[string]func(*cluster, arguments){
 	"drop":    func(c *cluster, a arguments) { c.take(a.matches) },
 	// wait for=DURATION lets time pass, and nothing else.
 	"wait": func(c *cluster, a arguments) { c.runFor(a.duration(c.t), func() {}) },
-	// stabilize [for=DURATION] [verbose] syncs, applies and delivers until nothing is left to do.
+	// stabilize [FILTER] [for=DURATION] [verbose] syncs, applies and delivers until nothing is left to do.
 	// Unless it is verbose it shows events only.
 	"stabilize": func(c *cluster, a arguments) {
 		c.quiet = !a.HasArg("verbose")
-		c.runFor(a.duration(c.t), c.settle)
+		c.runFor(a.duration(c.t), func() { c.settleWith(a.matches) })
 	},
 
 	// suspect NODES of=(NODES) makes the first take the second for down, though messages still pass. trust undoes that.
