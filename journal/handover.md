@@ -204,6 +204,36 @@ reads that stayed slow, once they all had to cross the ocean. The unanswered req
 
 `make moves` passed with all of these changes: 90 faults, and 100 handovers in a row.
 
+## Three moves and three power losses
+
+`BenchmarkMove -cluster … -move-rounds 3 -length 21s` at 8 GiB and 6,000 requests/s, `session`, with impatient clients. Tokyo had two 8-core machines, Seoul, Paris and Amsterdam one each,
+and New York one of 4 cores. A lost node drops its own packets and is killed, and returns for the next round. Both runs have [the changes to readers](readers.md#what-a-restart-costs),
+but only the second has the last of them. **In the second the hosts withheld 4 to 17% of the processors' time, against under 5% in the first.** The checker passed in both.
+
+| | Target | First run | Second run |
+|---|---|---|---|
+| Writes resume after the power loss, on the slower continent | 1.5 s | 1.00, 1.04, 0.96 s | 1.00, 1.01, 0.98 s |
+| Backlog gone, in Asia | 4 s | see below | 3.6, 3.6, 3.6 s |
+| Writes stop at the move, on the slower continent | 500 ms | 354, 353, 345 ms | 312, 402, 313 ms |
+| Requests failed or in doubt in the move | 0 | 0 | 0 |
+| Waits are normal, from the handover | 2 s | see below | **2.3, 2.6, 2.1 s** |
+| p99 excess of reads at the other copies, through the move | 50 ms | | **67**, 42, 22 ms |
+| The same through the power loss | 50 ms | | 46, 37, **59 ms** |
+| The same beside the new primary, through the move | | 789, 159, 233 ms | 929, 785, 696 ms |
+| Write p99, worse during the copy | 10 ms | −1.9 ms | **37 ms**, while the withheld time doubled |
+| Copy, against the link's time | 1.3× | **1.37×** | **1.43×** |
+| Unanswered: writes without a key, sent to the lost node's own gateway | | 13, 10, 9 | 18, 16, 14 |
+| Unanswered for any other reason | 0 | 0 | 0 |
+
+- **The measure of a backlog changed between the runs.** It was the last answer that took over 550 ms. On a route of 250 ms an impatient client's retry takes that long at any time,
+  so the first run gave 2.9 to 5.4 s for the moves and 7.6 to 10.5 s for the power losses. It is now the end of the last half second whose p99 is that slow, plus that p99. By its timelines,
+  the first run's waits were normal 2.0, 1.0 and 1.2 s after the handovers.
+- **So most of "reads are slow for 10 s after a continent loses its copy" was that measure.** No read took over 3.9 s in the second run, and none was refused. The slowest are probably
+  those that waited a second at the lost gateway, and then timed out twice in the backlog.
+- **What is slow after a move is the new primary's reader.** It takes 4,300 reads a second on a new mount, and they queue for up to 2 s, with a fifth of the CPU idle. That points to
+  misses of its cache, which were not counted. Reusing the old mount [was tried](readers.md#through-a-change-of-primary), and leaves nobody to answer meanwhile.
+- The reads at other copies leave out clients that changed continent faster than a packet could. Amsterdam sends about 160 reads a second, so its p99 rests on three to six of them.
+
 ## A stopping node
 
 A primary that got SIGTERM under heavy load once took 11 s, 8 of them before its handover began, because the node first

@@ -71,8 +71,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
   ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
   The app that reopens its database has some writes refused at a steady 80%.
-- **A crowd from across an ocean, with a power loss meanwhile, left 7,053 of 1.07 million requests unanswered or in doubt,** though it had its primary 4.6 s after the copy
-  ([the run](main-job.md#a-flash-crowd)). The cause was not traced. Both 8-core primaries in Asia reported overloads of a second or two, which the whole days did not show.
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
@@ -88,11 +86,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
-- A copy's pacer heeds delay and not loss, so it overshoots a link with a short queue, and heartbeats and requests on that link then stall for a round trip or two.
+- **A copy across an ocean takes 1.4 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
+  Most of those come from its own bursts. To try: pace the sender's sockets.
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
-- **After a continent loses its only copy, its reads are slow for up to 10 s**, with a p99 of 2 to 4 s, though its writes are normal after 2.4 s ([the run](handover.md#where-it-stands)). The cause has not been traced.
+- **For up to 2 s after a move, reads beside the new primary have a p99 excess of 0.2 to 0.9 s,** so on busy hosts waits were normal only after 2.1 to 2.6 s, against a target of 2
+  ([the runs](handover.md#three-moves-and-three-power-losses)). Its reader restarts on a cold mount. To try: keep the spare's mount from the start of a move, and fill it as a standby's is.
 - **`session` reads have a p99 excess of up to 0.6 s for the second after a handover**, against a target of 50 ms. Every live reader of a SQLite app restarts then.
-- Nothing gives the primary's writes priority on the disk. Copies and scrubs are only paced.
+- Nothing gives the primary's writes priority on the disk, since [`ioprio_set` gained nothing](repair.md#priority-on-the-disk) on virtual disks. A copy that arrives faster than its disk can take delays
+  that node's logs. Write p99 during a copy was no worse in one run, and 37 ms worse in another whose hosts grew busier meanwhile.
 
 ## Cost of a request
 
