@@ -50,7 +50,7 @@ from Asia to a silent Europe, and the primary in Tokyo loses power while the cop
 | Longest stop for a move; attempts failed by moves; broken promises | 267 ms; 0; 0 | 500 ms; 0; 0 |
 | Requests unanswered or in doubt | **7,053** of 1,071,986 | only writes in doubt |
 
-The last row was [traced to the copy's link, and is now zero](repair.md#heeding-loss). That build gave a primary fewer threads than the builds before and after it, and both primaries in Asia reported short overloads of their CPU.
+The last row was [traced to the copy's link, and mended](repair.md#heeding-loss). That build gave a primary fewer threads than the builds before and after it, and both primaries in Asia reported short overloads of their CPU.
 
 ## With a warm standby and admission control
 

@@ -91,7 +91,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
 - **For up to 2 s after a move, reads beside the new primary have a p99 excess of 0.2 to 0.9 s,** so on busy hosts waits were normal only after 2.1 to 2.6 s, against a target of 2
   ([the runs](handover.md#three-moves-and-three-power-losses)). Its reader restarts on a cold mount. To try: keep the spare's mount from the start of a move, and fill it as a standby's is.
-- **`session` reads have a p99 excess of up to 0.6 s for the second after a handover**, against a target of 50 ms. Every live reader of a SQLite app restarts then.
+- **`session` reads at other copies had a p99 excess of up to 67 ms through a change of primary,** against a target of 50, which four changes in six met. Every live reader of a SQLite app
+  still [restarts](readers.md#what-a-restart-costs), and an app that starts more slowly keeps its fresh reads waiting longer.
+- Writes without a key that are sent to a lost node's own gateway, in the second before its health check fails, get no answer. Their clients cannot tell whether they ran.
 - Nothing gives the primary's writes priority on the disk, since [`ioprio_set` gained nothing](repair.md#priority-on-the-disk) on virtual disks. A copy that arrives faster than its disk can take delays
   that node's logs. Write p99 during a copy was no worse in one run, and 37 ms worse in another whose hosts grew busier meanwhile.
 

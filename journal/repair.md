@@ -84,7 +84,10 @@ place in that connection's backlog, so once it was longer than the clients' pati
 | At first | 30,413, over 58 s | 93 s |
 | A reply leaves the backlog when its call is cancelled | 6,350, over 7 s, all held back by the generator's limit of 13,333 in flight | 89 s |
 | Also, the copy's rate falls by 30% when other traffic from its source loses a packet | **0** | 124 s |
-| The same with 20%, as kept | CROWD4 |
+| The same with 20%, as kept | 7 writes at the lost site, in the second of the fault | 107 s |
+
+The last run was an easier one. The planner began the copy before the crowd came, and the power was cut 8 s before it too. The crowd's answers did share the link with the copy for 74 s.
+In the others the primary reached the crowd 8.4, 7.4 and 7.0 s after the copy's end, and in that one after 8 s.
 
 The copy's own losses are not the signal, or a link that loses packets at random would hold every copy to the least rate. A copy that shares its link with little
 but heartbeats still yields now and then. Most losses at the lower rates came from bursts after a stall, so pacing at the sender might give that time back.
