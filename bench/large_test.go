@@ -17,6 +17,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -36,10 +37,7 @@ func BenchmarkLarge(b *testing.B) {
 	topology.LinkMbit = 10_000
 	topology.Sites[0].Disk, topology.Sites[1].Disk = sizeName(2*stateBytes+8*GiB), sizeName(2*stateBytes+8*GiB)
 	topology.Sites[2].Disk = sizeName(min(stateBytes, 3*GiB)) // too small for a copy
-	c := rig.Up(b, topology)
-	if *secondDisk != "" {
-		moveDisk(c, nearNode, *secondDisk)
-	}
+	c := upWithSecondDisk(b, topology)
 	service := Deploy(c, Quaystall(), paddedSeed(b, stateBytes), homeSite)
 	table.Notef("state", "%.1f GB", float64(service.AwaitRedundant().StateBytes)/1e9)
 	defer CollectRarely()()
@@ -72,19 +70,24 @@ func BenchmarkLarge(b *testing.B) {
 	Progressf("the copies are identical")
 }
 
-// moveDisk gives a node an empty disk whose image is in dir.
-func moveDisk(c *rig.Cluster, node, dir string) {
-	image, err := os.CreateTemp(dir, "driftwell-disk")
-	c.Must(err)
-	c.Must(image.Close())
-	c.T.Cleanup(func() { c.Must(os.Remove(image.Name())) })
-	c.Must(c.Stop(c.T.Context(), node))
-	usual := filepath.Join(filepath.Dir(c.ConfigPath()), "machines", node, "disk.img")
+// upWithSecondDisk starts a cluster, and moves the image of the near node's disk to where -second-disk says.
+func upWithSecondDisk(b *testing.B, topology devcluster.Topology) *rig.Cluster {
+	if *secondDisk == "" {
+		return rig.Up(b, topology)
+	}
+	image, err := os.CreateTemp(*secondDisk, "driftwell-disk")
+	must(b, err)
+	must(b, image.Close())
+	b.Cleanup(func() { must(b, os.Remove(image.Name())) }) // after the cluster has unmounted it
+	c := rig.Up(b, topology)
+	c.Must(c.Stop(b.Context(), nearNode))
+	usual := filepath.Join(filepath.Dir(c.ConfigPath()), "machines", nearNode, "disk.img")
 	c.Must(os.Remove(usual))
 	c.Must(os.Symlink(image.Name(), usual))
-	c.Must(c.Wipe(c.T.Context(), node))
-	c.Must(c.Start(c.T.Context(), node))
+	c.Must(c.Wipe(b.Context(), nearNode))
+	c.Must(c.Start(b.Context(), nearNode))
 	c.Run("nodes", "--wait")
+	return c
 }
 
 // paddedSeed returns the usual seed, brought to that size by files that are made up as they are read.
