@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -54,17 +55,17 @@ func (s *Store) mountHead(declared spec.Spec, imported bool) (sandbox.Mount, *vo
 	if err != nil {
 		return nil, nil, err
 	}
-	options.Hot = func() []volume.Extent { return s.hotBlocks(imported) }
+	options.Hot, options.MaxHotBytes = s.hotBlocks(imported)
 	mount, err := s.cfg.Sandbox.Mount(sandbox.Primary, head, options)
 	return mount, head, err
 }
 
-// hotBlocks guesses what a new primary's app will use first.
-func (s *Store) hotBlocks(imported bool) []volume.Extent {
+// hotBlocks guesses what a new primary's app will use first, and says how much of that to cache.
+func (s *Store) hotBlocks(imported bool) (hot func() []volume.Extent, maxBytes int64) {
 	if imported {
-		return s.Volume.Blocks(int(container.MachineBytes() / importWarmShare / volume.BlockSize))
+		return func() []volume.Extent { return s.Volume.Blocks(math.MaxInt) }, container.MachineBytes() / importWarmShare
 	}
-	return s.Volume.Recent(maxWarmBytes / volume.BlockSize)
+	return func() []volume.Extent { return s.Volume.Recent(maxWarmBytes / volume.BlockSize) }, maxWarmBytes
 }
 
 // Head is what a new primary is given.

@@ -71,7 +71,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		nodes:         newNodeTable(opts.Locks),
 		activity:      newSignal(),
 		tampering:     newTamperLog(),
-		warming:       newWarming(opts.Hot),
+		warming:       newWarming(opts.Hot, opts.MaxHotBytes),
 		prefetch:      prefetcher{due: make(chan volume.Inode, 1), treeDue: newSignal()},
 		unmounted:     make(chan struct{}),
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	Crowded func(stateBytes int64) bool
 	// Hot, if set, returns the blocks that the app is likely to use first. It is called once, in the background.
 	Hot func() []volume.Extent
+	// MaxHotBytes, if set, is how much of that is cached. It goes to the files that the app opens first.
+	MaxHotBytes int64
 	// Reads, if set, is told of the blocks that the app reads and the kernel does not have, apart from long scans.
 	Reads  *blockset.Recent
 	Logger *slog.Logger

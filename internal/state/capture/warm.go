@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,13 +32,14 @@ type warming struct {
 	// hot returns what is still to be filled, by file. mu guards that.
 	hot func() map[volume.Inode][]flusher.Span
 
-	mu    sync.Mutex
-	spent time.Duration
-	left  map[uint64][]flusher.Span
+	mu        sync.Mutex
+	spent     time.Duration
+	roomBytes int64
+	left      map[uint64][]flusher.Span
 }
 
-func newWarming(hot func() []volume.Extent) *warming {
-	return &warming{left: map[uint64][]flusher.Span{}, hot: sync.OnceValue(func() map[volume.Inode][]flusher.Span {
+func newWarming(hot func() []volume.Extent, maxBytes int64) *warming {
+	return &warming{roomBytes: cmp.Or(maxBytes, math.MaxInt64), left: map[uint64][]flusher.Span{}, hot: sync.OnceValue(func() map[volume.Inode][]flusher.Span {
 		spans := map[volume.Inode][]flusher.Span{}
 		if hot == nil {
 			return spans
@@ -50,6 +53,18 @@ func newWarming(hot func() []volume.Extent) *warming {
 	})}
 }
 
+// take removes a file's spans, and returns those for which there is room. The caller holds mu.
+func (w *warming) take(inode volume.Inode) []flusher.Span {
+	spans := w.hot()[inode]
+	delete(w.hot(), inode)
+	for i, span := range spans {
+		if w.roomBytes -= span.Length; w.roomBytes < 0 {
+			return spans[:i]
+		}
+	}
+	return spans
+}
+
 // warm must come before each answer to an open, so that no handle exists before a file is filled.
 // A file that the app has made is never among them, because no inode's number is used
 // twice, and Create waits for the list.
@@ -57,11 +72,10 @@ func (fs *fileSystem) warm(inode volume.Inode) {
 	w := fs.warming
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	spans := w.hot()[inode]
-	if spans == nil {
+	spans := w.take(inode)
+	if len(spans) == 0 {
 		return
 	}
-	delete(w.hot(), inode)
 	began := time.Now()
 	if filled := fs.fill(inode, spans, began.Add(maxFillTime-w.spent)); filled < len(spans) {
 		w.left[uint64(inode)] = spans[filled:]

@@ -42,6 +42,26 @@ func TestHotBlocksAreCachedOnceTheAppOpensTheFile(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFilesThatTheAppOpensUseUpTheRoomForHotBlocks(t *testing.T) {
+	head, err := newVolume(t, volume.Options{}).Head()
+	check(t, err)
+	var hot []volume.Extent
+	for _, name := range []string{"archive", "db"} {
+		file, err := head.Create(volume.RootInode, name, volume.NewFile{Mode: syscall.S_IFREG | 0o666}, 1)
+		check(t, err)
+		_, err = head.WriteAt(file.Inode, call{Len: 200 * volume.BlockSize}.data(), 0, 1)
+		check(t, err)
+		hot = append(hot, volume.Extent{Inode: file.Inode, Range: volume.Range{Count: 200}})
+	}
+	m := mountView(t, head, Options{Hot: func() []volume.Extent { return hot }, MaxHotBytes: 64 * volume.BlockSize})
+	app := startApp(t, "puppet", m.Dir())
+	app.must(create(0, "db"), create(1, "archive"))
+	eventually(t, "64 pages in the cache", func() bool { return app.must(call{Op: "cached"}).Text == "64" })
+	if got := app.must(call{Op: "cached", Slot: 1}).Text; got != "0" {
+		t.Errorf("%s pages were cached for which there was no room", got)
+	}
+}
+
 func TestASecondOpenDoesNotFillOverWhatTheAppWrote(t *testing.T) {
 	m := mountWarm(t)
 	app := startApp(t, "puppet", m.Dir())
