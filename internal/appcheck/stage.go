@@ -87,7 +87,7 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 	}
 	img := s.cfg.Image
 	return archive.Populate(ctx, s.head, archive.Contents{
-		Stream: s.cfg.State, ImageRoot: img.Root, State: s.cfg.Spec.State, Scratch: s.cfg.Spec.Scratch,
+		Stream: s.cfg.State, ImageRoot: img.Root, State: s.cfg.Spec.State.String(), Scratch: s.cfg.Spec.Scratch,
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	})
 }

@@ -42,7 +42,7 @@ func try(t *testing.T, a images.App, argument, health string, samples []appcheck
 		t.Fatal(err)
 	}
 	s := spec.Default()
-	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, "/data", health, spec.ReadersLive
+	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, spec.Paths{"/data"}, health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
 	if samples == nil {
 		samples = appcheck.Derive(s)

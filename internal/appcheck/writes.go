@@ -149,7 +149,7 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]con
 	}
 	all := slices.Collect(maps.Keys(outside))
 	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path] == outsideAtStart[path] })
-	switch dir := t.cfg.Spec.State; {
+	switch dir := t.cfg.Spec.State.String(); {
 	case len(changed) > 0:
 		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. A failover keeps only what is under %s.", listPaths(changed), dir))
 	case len(all) > 0 && len(inside) == 0:

@@ -37,7 +37,7 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 
 	file, err := readSpec("specs/shop.yaml")
 	testkit.Check(t, err)
-	if file.Name != "my-shop" || file.Port != 8080 || file.State != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
+	if file.Name != "my-shop" || file.Port != 8080 || file.State.String() != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 	if ref := file.imageRef(); ref != sh.path("My_Shop.tar") {

@@ -178,6 +178,17 @@ func list[T any](into *[]T, parse func(string) (T, error)) func(value) {
 	}
 }
 
+// oneOrList is like list, and takes a single value for a list of one.
+func oneOrList[T any](into *[]T, parse func(string) (T, error)) func(value) {
+	return func(v value) {
+		if v.node.Kind == yaml.SequenceNode {
+			list(into, parse)(v)
+		} else if parsed, ok := parseScalar(v, parse); ok {
+			*into = append(*into, parsed)
+		}
+	}
+}
+
 // set is like list, and refuses repeats.
 func set[T comparable](into *[]T, parse func(string) (T, error)) func(value) {
 	return list(into, func(text string) (T, error) {

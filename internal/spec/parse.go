@@ -38,7 +38,9 @@ const label = `[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?`
 
 var (
 	namePattern = regexp.MustCompile(`^` + label + `$`)
-	hostPattern = regexp.MustCompile(`^` + label + `(\.` + label + `)*$`)
+	// Compose files have underscores in the names by which their containers reach each other.
+	sidecarPattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9_-]{0,61}[a-z0-9])?$`)
+	hostPattern    = regexp.MustCompile(`^` + label + `(\.` + label + `)*$`)
 )
 
 // Parse reads a spec from YAML. Its error is a *[Mistakes] that lists all that
@@ -81,12 +83,12 @@ func parseYAML(data []byte) (*yaml.Node, Mistake) {
 }
 
 func (s *Spec) read(root value) {
-	later := func(value) {}
+	later, directories := func(value) {}, 0
 	given := root.mapping(fields{
 		"name":        scalar(&s.Name, parseName),
 		"image":       scalar(&s.Image, parseImage),
 		"port":        scalar(&s.Port, between(1, 65535)),
-		"state":       scalar(&s.State, parseState),
+		"state":       readPaths(&s.State, &directories),
 		"consistency": scalar(&s.Consistency, parseLevel),
 		"reads":       later,
 		"writes":      later,
@@ -95,9 +97,11 @@ func (s *Spec) read(root value) {
 		"readers":     scalar(&s.Readers, parseReaders),
 		"disposable":  set(&s.Disposable, parseFileName),
 		"staleness":   duration(&s.Staleness),
-		"scratch":     atMost(maxScratch, list(&s.Scratch, s.parseScratch)),
+		"scratch":     later,
 		"command":     list(&s.Command, anyText),
-		"env":         s.readEnv,
+		"env":         readEnv(&s.Env),
+		"sidecars":    later,
+		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
 		"health":      scalar(&s.Health, parseHealth),
 		"outbound":    scalar(&s.Outbound, parseBool),
 		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
@@ -107,7 +111,19 @@ func (s *Spec) read(root value) {
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
-	}, "name", "image", "port", "state")
+	}, "name", "image", "port")
+
+	if sidecars, ok := given["sidecars"]; ok {
+		s.readSidecars(sidecars, &directories)
+	}
+	if _, ok := given["state"]; directories == 0 && !ok {
+		root.failf(`"state" is required, unless a sidecar has it`)
+	} else if directories == 0 && given["state"].node.Kind == yaml.SequenceNode {
+		given["state"].failf("list at least one directory")
+	}
+	if scratch, ok := given["scratch"]; ok {
+		atMost(maxScratch, s.readScratch)(scratch)
+	}
 
 	// Reads inherit the service's level, wherever in the file it stands.
 	var patterns patternSet
@@ -138,17 +154,19 @@ func (s *Spec) readRead(item value, parsePattern func(string) (string, error)) {
 	s.Reads = append(s.Reads, read)
 }
 
-func (s *Spec) readEnv(v value) {
-	v.pairs(func(key, val value) {
-		name := key.node.Value
-		if name == "" || strings.ContainsAny(name, "=\x00") {
-			key.failf("%q cannot be the name of a variable", name)
-		}
-		if s.Env == nil {
-			s.Env = make(map[string]string)
-		}
-		s.Env[name], _ = parseScalar(val, anyText)
-	})
+func readEnv(into *map[string]string) func(value) {
+	return func(v value) {
+		v.pairs(func(key, val value) {
+			name := key.node.Value
+			if name == "" || strings.ContainsAny(name, "=\x00") {
+				key.failf("%q cannot be the name of a variable", name)
+			}
+			if *into == nil {
+				*into = make(map[string]string)
+			}
+			(*into)[name], _ = parseScalar(val, anyText)
+		})
+	}
 }
 
 func (r *Resources) read(v value) {
@@ -221,30 +239,6 @@ func parseImage(text string) (string, error) {
 		return "", errors.New("name a `docker save` archive, an OCI layout or a registry reference")
 	}
 	return text, nil
-}
-
-func parseState(text string) (string, error) {
-	dir := path.Clean(text)
-	if !path.IsAbs(dir) || dir == "/" {
-		return "", fmt.Errorf("%q is not an absolute path below the root, such as /data", text)
-	}
-	if top := strings.Split(dir, "/")[1]; top == "proc" || top == "sys" || top == "dev" {
-		return "", fmt.Errorf("/%s belongs to the kernel", top)
-	}
-	return dir, nil
-}
-
-func (s *Spec) parseScratch(text string) (string, error) {
-	dir := path.Clean(text)
-	if !filepath.IsLocal(dir) || dir == "." {
-		return "", fmt.Errorf("%q is not a directory inside state and relative to it, such as cache", text)
-	}
-	for _, other := range s.Scratch {
-		if strings.HasPrefix(dir+"/", other+"/") || strings.HasPrefix(other, dir+"/") {
-			return "", fmt.Errorf("%q overlaps %q", text, other)
-		}
-	}
-	return dir, nil
 }
 
 func parseFileName(text string) (string, error) {

@@ -51,7 +51,7 @@ func parse(t *testing.T, text string) spec.Spec {
 
 func TestDefaults(t *testing.T) {
 	want := spec.Default()
-	want.Name, want.Image, want.Port, want.State = "shop", "./shop.tar", 8080, "/data"
+	want.Name, want.Image, want.Port, want.State = "shop", "./shop.tar", 8080, spec.Paths{"/data"}
 	for _, extra := range []string{"", "reads: []\nenv: {}\nscratch:\nlimits:\n"} {
 		if got := parse(t, minimal+extra); !reflect.DeepEqual(got, want) {
 			t.Errorf("with %q:\n got %+v\nwant %+v", extra, got, want)
@@ -66,7 +66,7 @@ func TestEveryField(t *testing.T) {
 	got := parse(t, complete)
 	const session, eventual = consistency.Session, consistency.Eventual
 	want := spec.Spec{
-		Name: "shop", Image: "./shop.tar", Port: 8080, State: "/data", Consistency: session,
+		Name: "shop", Image: "./shop.tar", Port: 8080, State: spec.Paths{"/data"}, Consistency: session,
 		Reads:  []spec.Read{{Match: "GET /", Consistency: session}, {Match: "GET /search", Consistency: eventual}},
 		Writes: []string{"GET /oauth/callback"},
 		F:      1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual, Sleep: 90 * time.Second, Staleness: 500 * time.Millisecond,
@@ -108,7 +108,7 @@ func TestAllMistakesAreReportedAtOnce(t *testing.T) {
 		{"sites: [a, b, c]", "needs 5 sites"},
 		{"staleness: 2", "with a unit"},
 		{"scratch:", ""},
-		{"  - ../etc", "inside state"},
+		{"  - ../etc", "inside the app's state"},
 		{"  - a/b", ""},
 		{"  - a", "overlaps"},
 		{"command: /shop serve", "expected a list"},
@@ -159,6 +159,7 @@ func TestWhatIsNoSpecAtAll(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(minimal))
 	f.Add([]byte(complete))
+	f.Add([]byte(withSidecars))
 	f.Add([]byte(minimal + "env: &e {A: *e}\nreads: &r [*r]"))
 	for _, text := range costlySpecs() {
 		f.Add([]byte(text))

@@ -25,7 +25,7 @@ type object = map[string]any
 const nonsense = "?????????"
 
 var (
-	keyRow = regexp.MustCompile("(?m)^\\| `([a-z_.]+)` \\|(?: ([^|]*) \\|)? ([^|]*) \\|$")
+	keyRow = regexp.MustCompile("(?m)^\\| `([a-zA-Z_.]+)` \\|(?: ([^|]*) \\|)? ([^|]*) \\|$")
 	// wording may lag behind the reference, so that editing a sentence fails no test.
 	wording    = regexp.MustCompile(`"description": .*`)
 	linkMarkup = regexp.MustCompile(`\[([^]]+)\]\([^)]+\)`)
@@ -99,7 +99,7 @@ func choiceValues(words string) (values []any) {
 func (p place) mappingSchema(meanings map[string]string) object {
 	known := p.complaint(object{nonsense: 1}, "unknown key .*; the choices are (.*)")
 	if known == nil {
-		return object{"type": "object", "additionalProperties": p.child("NAME").schema(meanings)}
+		return object{"type": "object", "additionalProperties": p.child("name").schema(meanings)}
 	}
 	properties := object{}
 	for name := range strings.SplitSeq(known[0], ", ") {
@@ -111,7 +111,7 @@ func (p place) mappingSchema(meanings map[string]string) object {
 		properties[name] = property
 	}
 	schema := object{"type": "object", "properties": properties, "additionalProperties": false}
-	if required := p.complaint(object{}, `"(.*)" is required`); required != nil {
+	if required := p.complaint(object{}, `"(.*)" is required$`); required != nil {
 		schema["required"] = required
 	}
 	return schema
@@ -125,8 +125,9 @@ func documentedKeys(t *testing.T) map[string]string {
 	}
 	meanings := map[string]string{}
 	for _, row := range keyRow.FindAllStringSubmatch(linkMarkup.ReplaceAllString(string(page), "$1"), -1) {
-		if meanings[row[1]] = row[3]; row[2] != "" {
-			meanings[row[1]] += " Default: " + row[2] + "."
+		key := strings.ToLower(row[1]) // NAME stands for any name
+		if meanings[key] = row[3]; row[2] != "" {
+			meanings[key] += " Default: " + row[2] + "."
 		}
 	}
 	return meanings

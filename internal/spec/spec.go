@@ -25,8 +25,12 @@ type Spec struct {
 	// deploying machine reads it; the cluster knows the image by its digest.
 	Image string `json:"image"`
 	Port  int    `json:"port"`
-	// State is the clean, absolute path in the container that is replicated.
-	State string `json:"state"`
+	// State is what is replicated of the app's container. It is empty only if a sidecar has some.
+	State Paths `json:"state"`
+	// Sidecars are in the order in which they start.
+	Sidecars []Sidecar `json:"sidecars,omitempty"`
+	// StopGrace is how long the containers have to finish at a planned stop. With zero they are killed at once.
+	StopGrace time.Duration `json:"stop_grace_ns,omitempty"`
 	// Consistency is the level of reads that name none of their own.
 	Consistency consistency.Level `json:"consistency"`
 	Reads       []Read            `json:"reads,omitempty"`
@@ -41,7 +45,7 @@ type Spec struct {
 	Disposable []string `json:"disposable,omitempty"`
 	// Staleness is the bound of bounded-staleness reads.
 	Staleness time.Duration `json:"staleness_ns"`
-	// Scratch holds clean paths relative to State, none inside another.
+	// Scratch holds clean paths relative to the volume's root, none inside another. Each is inside a directory of the app's.
 	Scratch []string          `json:"scratch,omitempty"`
 	Command []string          `json:"command,omitempty"`
 	Env     map[string]string `json:"env,omitempty"`
@@ -88,7 +92,7 @@ const (
 	PlacementManual Placement = "manual"
 )
 
-// Resources bounds each container and copy. Zero leaves the bound to the node.
+// Resources bounds each copy, and an app together with its sidecars. Zero leaves the bound to the node.
 type Resources struct {
 	CPUs        float64 `json:"cpus,omitempty"`
 	MemoryBytes int64   `json:"memory_bytes,omitempty"`
@@ -180,9 +184,12 @@ func (s Spec) MayUndercut(next Spec) bool {
 	return s.HasWeakReads() && s.Readers != ReadersNone && !alike
 }
 
-// Equal reports whether two specs declare the same service. Where the image
-// was read from makes no difference: compare digests for that.
+// Equal reports whether two specs declare the same service. Where the images
+// were read from makes no difference: compare digests for that.
 func (s Spec) Equal(other Spec) bool {
-	s.Image = other.Image
+	s.Image, s.Sidecars = other.Image, slices.Clone(s.Sidecars)
+	for i := range min(len(s.Sidecars), len(other.Sidecars)) {
+		s.Sidecars[i].Image = other.Sidecars[i].Image
+	}
 	return reflect.DeepEqual(s, other)
 }

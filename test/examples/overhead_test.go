@@ -142,7 +142,7 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	img := unpack(c, parsed.Image, filepath.Join(dir, "images"))
 
 	state := filepath.Join(dir, "state")
-	if seed := filepath.Join(img.Root, parsed.State); disk.Exists(seed) {
+	if seed := filepath.Join(img.Root, parsed.State[0]); disk.Exists(seed) {
 		c.Must(exec.Command("cp", "-a", seed, state).Run())
 	} else {
 		c.Must(os.Mkdir(state, 0o755))
@@ -152,7 +152,7 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	c.Must(err)
 	c.T.Cleanup(func() { c.Must(runtime.Close()) })
 	running, err := runtime.Start(container.Config{
-		Name: parsed.Name, Image: img, Env: parsed.Env, StateSource: state, StateTarget: parsed.State, RealSync: true,
+		Name: parsed.Name, Image: img, Env: parsed.Env, StateSource: state, StateTarget: parsed.State[0], RealSync: true,
 	})
 	c.Must(err)
 

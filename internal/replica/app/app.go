@@ -75,7 +75,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	limits := l.Spec.Resources
 	c, err := makeContainer(container.Config{
 		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: env,
-		StateSource: stateDir, StateTarget: l.Spec.State, Scratch: l.Spec.Scratch,
+		StateSource: stateDir, StateTarget: l.Spec.State.String(), Scratch: l.Spec.Scratch,
 		Resources: container.Resources{
 			CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
 			Processes: int64(limits.Processes), Files: int64(limits.Files),

@@ -59,7 +59,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 		return err
 	}
 	if err := archive.Populate(ctx, head, archive.Contents{
-		Stream: founding.State, ImageRoot: img.Root, State: m.Spec().State, Scratch: m.Spec().Scratch,
+		Stream: founding.State, ImageRoot: img.Root, State: m.Spec().State.String(), Scratch: m.Spec().Scratch,
 		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
 	}); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)

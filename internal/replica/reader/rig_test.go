@@ -94,7 +94,7 @@ func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *r
 	t.Cleanup(func() { check(t, g.mount.Close()) })
 
 	service := spec.Default()
-	service.Name, service.Port, service.State, service.Readers, service.Env = "test", 8080, "/data", kind, map[string]string{}
+	service.Name, service.Port, service.State, service.Readers, service.Env = "test", 8080, spec.Paths{"/data"}, kind, map[string]string{}
 	for _, setting := range env {
 		name, value, _ := strings.Cut(setting, "=")
 		service.Env[name] = value

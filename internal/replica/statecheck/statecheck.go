@@ -193,7 +193,7 @@ func (w *Watcher) look() {
 		w.baseline, _ = w.written()
 	case !w.finding.Found():
 		if files := w.changedOutside(); len(files) > 0 {
-			w.finding = Finding{State: w.cfg.Spec.State, Files: files}
+			w.finding = Finding{State: w.cfg.Spec.State.String(), Files: files}
 			w.cfg.Report(EventOutside, w.finding.Warning())
 		}
 	}

@@ -96,7 +96,7 @@ func TestWhichPathsAreDisposable(t *testing.T) {
 
 func TestWhichStartsIgnoreTheState(t *testing.T) {
 	eager, lazy := Succession{State: "/data", OpensAtStart: true}, Succession{State: "/data"}
-	same, moved := spec.Spec{State: "/data"}, spec.Spec{State: "/dta", Scratch: []string{"var/log", "var/cache"}}
+	same, moved := spec.Spec{State: spec.Paths{"/data"}}, spec.Spec{State: spec.Paths{"/dta"}, Scratch: []string{"var/log", "var/cache"}}
 	for i, tc := range []struct {
 		before  Succession
 		next    spec.Spec

@@ -24,7 +24,7 @@ func (s Succession) Judge(next spec.Spec, mount capture.Stats) error {
 		return nil
 	}
 	contrast := fmt.Sprintf("the release before it has `state: %s`", s.State)
-	if next.State == s.State {
+	if next.State.String() == s.State {
 		if !s.OpensAtStart {
 			return nil
 		}

@@ -1,0 +1,209 @@
+package spec
+
+import (
+	"encoding/json"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxSidecars bounds the containers that start beside one app.
+	MaxSidecars = 8
+	// maxDirectories is for all of a service's containers together. Each directory is a mount.
+	maxDirectories = 32
+	maxPathBytes   = 1024
+	// maxStopGrace bounds how long a service can delay a node's drain.
+	maxStopGrace = time.Minute
+)
+
+// Sidecar is a container that starts before the app, and shares its network and its volume.
+type Sidecar struct {
+	// Name is the host name by which the other containers reach it.
+	Name string `json:"name"`
+	// Image is like [Spec.Image].
+	Image string `json:"image"`
+	State Paths  `json:"state,omitempty"`
+	// Port accepts connections once the sidecar is ready. With zero, nothing waits for it.
+	Port    int               `json:"port,omitempty"`
+	Env     map[string]string `json:"env,omitempty"`
+	Command []string          `json:"command,omitempty"`
+}
+
+// Paths holds clean, absolute paths in one container, none inside another.
+type Paths []string
+
+// String lists the paths as a spec would.
+func (p Paths) String() string {
+	if len(p) == 1 {
+		return p[0]
+	}
+	return "[" + strings.Join(p, ", ") + "]"
+}
+
+// MarshalJSON writes a single path as a string, which is all that older nodes can read.
+func (p Paths) MarshalJSON() ([]byte, error) {
+	if len(p) == 1 {
+		return json.Marshal(p[0])
+	}
+	return json.Marshal([]string(p))
+}
+
+// UnmarshalJSON reads a string or a list of them.
+func (p *Paths) UnmarshalJSON(text []byte) error {
+	var single string
+	if json.Unmarshal(text, &single) != nil {
+		return json.Unmarshal(text, (*[]string)(p))
+	}
+	if *p = nil; single != "" {
+		*p = Paths{single}
+	}
+	return nil
+}
+
+// Directory is one replicated directory of one container.
+type Directory struct {
+	// Sidecar names the container. It is empty for the app's.
+	Sidecar string
+	// Path is where the container sees the directory.
+	Path string
+	// InVolume is where the volume holds it, relative to the volume's root.
+	InVolume string
+}
+
+// String names the directory for people.
+func (d Directory) String() string {
+	if d.Sidecar == "" {
+		return d.Path
+	}
+	return d.Path + " of the sidecar " + d.Sidecar
+}
+
+// SingleDirectory reports whether the service's only directory is the app's. That is then the root of its volume.
+func (s Spec) SingleDirectory() bool {
+	return len(s.State) == 1 && !slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return len(c.State) > 0 })
+}
+
+// Directories returns what is replicated, the app's first. Unless there is a [Spec.SingleDirectory],
+// the volume holds the app's under app/ and a sidecar's under sidecars/NAME/, each at its own path.
+func (s Spec) Directories() (all []Directory) {
+	if s.SingleDirectory() {
+		return []Directory{{Path: s.State[0], InVolume: "."}}
+	}
+	for _, dir := range s.State {
+		all = append(all, Directory{"", dir, path.Join("app", dir)})
+	}
+	for _, sidecar := range s.Sidecars {
+		for _, dir := range sidecar.State {
+			all = append(all, Directory{sidecar.Name, dir, path.Join("sidecars", sidecar.Name, dir)})
+		}
+	}
+	return all
+}
+
+// readPaths returns a reader of one path or a list of them.
+func readPaths(into *Paths, count *int) func(value) {
+	parse := func(text string) (string, error) {
+		if *count++; *count > maxDirectories {
+			return "", fmt.Errorf("a service may have at most %d state directories", maxDirectories)
+		}
+		dir, err := parseState(text)
+		if err != nil {
+			return "", err
+		}
+		return dir, checkApart(dir, *into)
+	}
+	return oneOrList((*[]string)(into), parse)
+}
+
+func parseState(text string) (string, error) {
+	dir := path.Clean(text)
+	if !path.IsAbs(dir) || dir == "/" || len(dir) > maxPathBytes {
+		return "", fmt.Errorf("%q is not an absolute path below the root, such as /data", text)
+	}
+	if top := strings.Split(dir, "/")[1]; top == "proc" || top == "sys" || top == "dev" {
+		return "", fmt.Errorf("/%s belongs to the kernel", top)
+	}
+	return dir, nil
+}
+
+// checkApart returns an error if dir is one of the others, holds one or is inside one.
+func checkApart(dir string, others []string) error {
+	for _, other := range others {
+		if strings.HasPrefix(dir+"/", other+"/") || strings.HasPrefix(other, dir+"/") {
+			return fmt.Errorf("%q overlaps %q", dir, other)
+		}
+	}
+	return nil
+}
+
+// readSidecars needs the app's name and port to have been read.
+func (s *Spec) readSidecars(v value, directories *int) {
+	users := map[int]string{s.Port: "the app"}
+	v.pairs(func(key, val value) {
+		sidecar := Sidecar{Name: key.node.Value}
+		switch {
+		case len(s.Sidecars) == MaxSidecars:
+			key.failf("a service may have at most %d sidecars", MaxSidecars)
+			return
+		case !sidecarPattern.MatchString(sidecar.Name):
+			key.failf("%q is not a sidecar's name: use up to 63 lower-case letters, digits, and inner hyphens or underscores", sidecar.Name)
+		case sidecar.Name == "localhost":
+			key.failf("%q cannot be a sidecar's name, because it means every container", sidecar.Name)
+		}
+		if val.isNull() {
+			val.failf("%q is required", "image")
+		}
+		given := val.mapping(fields{
+			"image":   scalar(&sidecar.Image, parseImage),
+			"state":   readPaths(&sidecar.State, directories),
+			"port":    scalar(&sidecar.Port, between(1, 65535)),
+			"env":     readEnv(&sidecar.Env),
+			"command": list(&sidecar.Command, anyText),
+		}, "image")
+		if user, taken := users[sidecar.Port]; taken && sidecar.Port != 0 {
+			given["port"].failf("%s uses port %d already, and all of a service's containers share one network", user, sidecar.Port)
+		}
+		users[sidecar.Port] = "the sidecar " + sidecar.Name
+		s.Sidecars = append(s.Sidecars, sidecar)
+	})
+}
+
+// readScratch needs all of the state directories to have been read.
+func (s *Spec) readScratch(v value) {
+	var taken []string
+	directories := s.Directories()
+	if len(s.State) == 0 && len(v.mistakes.List) > 0 {
+		directories = []Directory{{}} // a mistake in state must not seem to be one here as well
+	}
+	list(&s.Scratch, func(text string) (string, error) {
+		for _, dir := range directories {
+			below := path.Clean(text) // a relative path starts at the app's first directory
+			if path.IsAbs(below) {
+				below = strings.TrimPrefix(below, dir.Path+"/")
+			}
+			if dir.Sidecar != "" || path.IsAbs(below) {
+				continue
+			}
+			if !filepath.IsLocal(below) || below == "." {
+				break
+			}
+			whole := path.Join(dir.Path, below)
+			err := checkApart(whole, taken)
+			taken = append(taken, whole)
+			return path.Join(dir.InVolume, below), err
+		}
+		return "", fmt.Errorf("%q is not a directory inside the app's state, such as cache", text)
+	})(v)
+}
+
+func parseStopGrace(text string) (time.Duration, error) {
+	grace, err := parseDuration(text)
+	if err == nil && grace > maxStopGrace {
+		err = fmt.Errorf("it may be at most %v", maxStopGrace)
+	}
+	return grace, err
+}
