@@ -1,30 +1,100 @@
-// Package socket asks of a TCP connection what the net package cannot: whether a
-// read or a write would wait, whether packets are being lost, and for another congestion
-// control or a shorter queue.
+// Package socket reads and writes TCP connections without involving Go's scheduler.
+//
+// The net package treats every read and write as a call that may block. In a process that
+// is often idle, that wakes the runtime's monitor thread, which then runs every 20 µs for as long
+// as there is work. This took a sixth of a gateway's CPU, and the call cannot block, because the
+// socket is non-blocking. A [Conn] makes it directly, and waits in the runtime's poller as
+// usual when the socket is not ready.
+//
+// A Conn also offers what the net package lacks: it says whether a read or a write would wait and
+// whether packets are being lost, and can ask for another congestion control or a shorter queue.
 //
 // The package starts no goroutines.
 package socket
 
 import (
 	"errors"
+	"io"
 	"net"
+	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// Conn is a TCP connection. It hides the ReadFrom and WriteTo of a [net.TCPConn],
-// so that a type that wraps it sees every byte.
+// maxCallBytes keeps each call short, since the garbage collector cannot interrupt one.
+const maxCallBytes = 256 << 10
+
+// Conn is a TCP connection with the deadlines and errors of a [net.TCPConn]. It hides ReadFrom
+// and WriteTo, so that a type that wraps it sees every byte.
 type Conn struct {
 	net.Conn
-	tcp *net.TCPConn
-	raw syscall.RawConn
+	tcp           *net.TCPConn
+	raw           syscall.RawConn
+	reads, writes transfer
+}
+
+// transfer is the state of one direction. It outlasts a call so that none allocates.
+type transfer struct {
+	mu    sync.Mutex
+	buf   []byte
+	done  int
+	errno syscall.Errno
+	// step reports false if it must be called again once the socket is ready.
+	step func(fd uintptr) bool
 }
 
 // New takes over tcp.
 func New(tcp *net.TCPConn) *Conn {
-	raw, _ := tcp.SyscallConn() // fails only for the zero TCPConn
-	return &Conn{tcp, tcp, raw}
+	c := &Conn{Conn: tcp, tcp: tcp}
+	c.raw, _ = tcp.SyscallConn() // fails only for the zero TCPConn
+	c.reads.step, c.writes.step = c.reads.receive, c.writes.send
+	return c
+}
+
+func (t *transfer) receive(fd uintptr) bool {
+	t.done, t.errno = read(fd, t.buf[:min(len(t.buf), maxCallBytes)])
+	return t.errno != unix.EAGAIN
+}
+
+func (t *transfer) send(fd uintptr) bool {
+	for t.errno = 0; t.errno == 0 && t.done < len(t.buf); {
+		var n int
+		n, t.errno = write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)])
+		t.done += n
+	}
+	return t.errno != unix.EAGAIN
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	n, err := c.run(&c.reads, "read", p, c.raw.Read)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) { return c.run(&c.writes, "write", p, c.raw.Write) }
+
+func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bool) error) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buf, t.done = p, 0
+	err := drive(t.step)
+	t.buf = nil
+	if err == nil && t.errno == 0 {
+		return t.done, nil
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		err = failed.Err
+	} else if err == nil {
+		err = os.NewSyscallError(op, t.errno)
+	}
+	return t.done, &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
 
 // CloseWrite makes the other end read the end of the stream.
@@ -80,16 +150,7 @@ func (c *Conn) WriteNow(text []byte) (whole bool) {
 }
 
 // poll returns which of the wanted events, and of the failures, the connection has now.
-func (c *Conn) poll(wanted int16) (int16, error) {
-	polled := []unix.PollFd{{Events: wanted}}
-	errPoll := error(unix.EINTR)
-	err := c.raw.Control(func(fd uintptr) {
-		for polled[0].Fd = int32(fd); errors.Is(errPoll, unix.EINTR); {
-			_, errPoll = unix.Poll(polled, 0)
-		}
-	})
-	if err == nil && errPoll != nil {
-		return unix.POLLERR, nil
-	}
-	return polled[0].Revents, err
+func (c *Conn) poll(wanted int16) (events int16, err error) {
+	err = c.raw.Control(func(fd uintptr) { events = ready(fd, wanted) })
+	return events, err
 }

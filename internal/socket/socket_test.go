@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"golang.org/x/net/nettest"
 )
 
 func pair() (a, b *Conn, err error) {
@@ -23,6 +25,13 @@ func pair() (a, b *Conn, err error) {
 		return nil, nil, errors.Join(err, dialed.Close())
 	}
 	return New(dialed), New(accepted), nil
+}
+
+func TestItBehavesAsAnyConnection(t *testing.T) {
+	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
+		a, b, err := pair()
+		return a, b, func() { _, _ = a.Close(), b.Close() }, err
+	})
 }
 
 func TestItSaysWhatAReadOrAWriteWouldFind(t *testing.T) {

@@ -1,0 +1,6 @@
+//go:build !race
+
+package socket
+
+func noteWrite() {}
+func noteRead()  {}
