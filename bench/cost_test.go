@@ -105,7 +105,7 @@ func (h hops) measure(mix load.Mix, share float64, name string) (c cost) {
 	c.entered, c.mountRequests = counts()
 	c.entered, c.mountRequests = c.entered-entered, c.mountRequests-mountRequests
 	restore()
-	clients.Check(check.Options{Timeout: checkTimeout, MinWrites: 1})
+	clients.Check(check.Options{Timeout: checkTimeout, MinWrites: 1, MinReads: 1})
 	c.requests = newSpread(h.b, clients.Path, h.Spec["consistency"].(string), from, until, func(*check.Wait) {}).steady
 	return c
 }
