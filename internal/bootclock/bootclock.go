@@ -6,6 +6,7 @@ package bootclock
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +14,7 @@ import (
 // Now returns the time since boot.
 func Now() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only on kernels too old for Go
+	// unix.ClockGettime would wake the runtime's monitor thread, as if the call could block.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0) // fails only on kernels too old for Go
 	return time.Duration(now.Nano())
 }
