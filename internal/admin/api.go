@@ -122,6 +122,8 @@ type Summary struct {
 	// Primary is the last that was published, and may be out of date.
 	Primary status.Place `json:"primary"`
 	Hosts   []string     `json:"hosts"`
+	// URL reaches it through the port of its primary's gateway.
+	URL string `json:"url,omitempty"`
 }
 
 // Deployment is a request to deploy.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -64,7 +65,12 @@ func onReady[T any](s *Server, work func(context.Context, string) (T, error)) fu
 
 func (s *Server) summarize(service catalog.Service) Summary {
 	primary, _ := s.Catalog.Node(service.Primary)
+	link := "http://" + service.ID.Name + "." + s.Domain
+	if _, port, err := net.SplitHostPort(primary.Gateway); err == nil && port != "80" {
+		link += ":" + port
+	}
 	return Summary{
+		URL:         link + "/",
 		Name:        service.ID.Name,
 		Tenant:      service.Tenant,
 		Incarnation: service.ID.Incarnation,

@@ -29,8 +29,7 @@ func newDevCommand() *cobra.Command {
 	addGroup(cmd, "The network:", newDevNetworkCommands()...)
 	addGroup(cmd, "Disks:", newDevDiskCommands()...)
 	for _, command := range cmd.Commands() {
-		command.Flags().String("dir", "", "the cluster's `directory`")
-		requireFlags(command, "dir")
+		command.Flags().String("dir", "/var/lib/driftwell-dev", "the cluster's `directory`")
 	}
 	return cmd
 }
@@ -60,7 +59,7 @@ func newDevUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "up",
 		Short:   "Start an empty cluster in the background, and wait until it is ready",
-		Example: "  driftwell dev up --dir /tmp/cluster\n  export " + configEnv + "=/tmp/cluster/config.yaml",
+		Example: "  driftwell dev up\n  export " + configEnv + "=/var/lib/driftwell-dev/config.yaml",
 		Args:    exactArgs(),
 	}
 	asJSON := addJSONFlag(cmd)

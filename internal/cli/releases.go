@@ -56,6 +56,9 @@ func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
 	}
+	if deployed.URL != "" {
+		note(cmd, "Try it at %s", deployed.URL)
+	}
 	return nil
 }
 

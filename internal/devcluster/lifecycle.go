@@ -83,6 +83,10 @@ func newPlan(options Options) (p plan, err error) {
 	if err := p.Topology.check(); err != nil {
 		return p, err
 	}
+	var files unix.Rlimit
+	if needed := p.Topology.RelayFiles(); !p.Direct && unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil && needed > files.Max {
+		return p, fmt.Errorf("the network between so many nodes needs %d open files, and the limit is %d: raise it with `ulimit -n %[1]d`, or use fewer sites", needed, files.Max)
+	}
 	if p.Binary == "" {
 		p.Binary, err = os.Executable()
 	} else {

@@ -187,3 +187,13 @@ func (s Site) nodeNames() []string {
 	}
 	return names
 }
+
+// RelayFiles returns how many open files it takes to relay between all the nodes:
+// two for each of a pair's three connections, each way.
+func (t Topology) RelayFiles() uint64 {
+	var nodes uint64
+	for _, site := range t.Sites {
+		nodes += uint64(max(site.Nodes, 1))
+	}
+	return 6 * nodes * (nodes - 1)
+}
