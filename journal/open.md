@@ -49,7 +49,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   and each service under a flood takes [its bounded part](bounds.md#not-solved) besides. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
   To try: have a copy that is over its share of the memory leave its group, as on a full disk.
 - The catalog's ports do not limit strangers' handshakes, and a name server's TCP slots are first come, first served.
-- Stalled bodies are cut off at 2 GiB. If the spool's disk has less room than that, they can get other large bodies refused for as long as they trickle.
+- Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in
   doubt, once for each connection that is open when its container first does so. It goes on if the app answers the garbled method with 404 or 405.
   A hidden request runs only if the app ignores `Connection: close`. An app that drops one request after a body gets a connection for each write until it restarts.

@@ -51,3 +51,13 @@ func TestAServiceThatFillsTheSpoolLeavesRoomForOthers(t *testing.T) {
 		t.Errorf("a large body got no disk: %v", err)
 	}
 }
+
+func TestATinyBodyFitsAFullSpool(t *testing.T) {
+	spool := testkit.Must(NewSpool(SpoolConfig{Dir: t.TempDir(), MemoryBytes: 1, DiskBytes: 1}))
+	for size, want := range map[int]error{1: nil, TinyBytes: nil, TinyBytes + 1: ErrSpoolFull} {
+		body, err := spool.Read(bytes.NewReader(make([]byte, size)), 1<<30)
+		if !errors.Is(err, want) || err == nil && body.Len() != int64(size) {
+			t.Errorf("of %d bytes it kept %d: %v", size, body.Len(), err)
+		}
+	}
+}

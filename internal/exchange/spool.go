@@ -17,6 +17,10 @@ import (
 // between nodes on the same connection as other requests.
 const smallBytes = 256 << 10
 
+// TinyBytes is the largest body that is never refused, and never takes a file. It costs
+// less than its request does, and those are bounded.
+const TinyBytes = 4 << 10
+
 var (
 	// ErrTooLarge reports a body that is longer than the caller's limit.
 	ErrTooLarge = errors.New("body too large")
@@ -87,6 +91,9 @@ func (s *Spool) Stats() SpoolStats {
 	return SpoolStats{MemoryBytes: s.memory.Used(), DiskBytes: s.disk.Used()}
 }
 
+// FreeBytes returns what is left of the budget for bodies on disk.
+func (s *Spool) FreeBytes() int64 { return s.disk.Free() }
+
 // Read buffers r to its end. It fails with [ErrTooLarge] past limitBytes, with
 // [ErrSpoolFull] if the budget or the disk is spent, or with r's own error.
 func (s *Spool) Read(r io.Reader, limitBytes int64) (*Body, error) {
@@ -109,7 +116,7 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 		if len(data) == cap(data) {
 			size := min(max(firstBytes, 4*len(data)), smallBytes+1)
 			if len(data) > smallBytes || !s.memory.Take(holder, int64(size-len(data))) {
-				return s.spill(io.MultiReader(bytes.NewReader(data), r), limitBytes)
+				return s.spillUnlessTiny(io.MultiReader(bytes.NewReader(data), r), limitBytes)
 			}
 			data = append(make([]byte, 0, size), data...)
 		}
@@ -133,6 +140,19 @@ func (s *Spool) keep(holder fair.Holder, data []byte) *Body {
 		body.content.charged, body.content.owner = s.memory, holder
 	}
 	return body
+}
+
+func (s *Spool) spillUnlessTiny(r io.Reader, limitBytes int64) (*Body, error) {
+	start, err := io.ReadAll(io.LimitReader(r, min(TinyBytes, limitBytes)+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case int64(len(start)) > limitBytes:
+		return nil, ErrTooLarge
+	case len(start) <= TinyBytes:
+		return NewBody(start), nil
+	}
+	return s.spill(io.MultiReader(bytes.NewReader(start), r), limitBytes)
 }
 
 func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {

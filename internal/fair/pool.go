@@ -70,6 +70,9 @@ func subtract[K comparable](held map[K]int64, key K, n int64) {
 	}
 }
 
+// Free returns what nobody holds.
+func (p *Pool) Free() int64 { return p.limit - p.Used() }
+
 // Used returns what all hold together.
 func (p *Pool) Used() int64 {
 	p.mu.Lock()

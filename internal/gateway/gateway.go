@@ -209,14 +209,15 @@ func New(cfg Config) *Gateway {
 	cfg.Deadline = cmp.Or(cfg.Deadline, DefaultDeadline)
 	cfg.MaxRequests = cmp.Or(cfg.MaxRequests, 1<<14)
 	cfg.MaxBufferedBytes = cmp.Or(cfg.MaxBufferedBytes, 1<<30)
+	cfg.MaxNodeRequests = cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Clock == nil {
 		cfg.Clock = bootclock.Now
 	}
 	g := &Gateway{
-		cfg: cfg, room: room{fair.NewPool(cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)), fair.NewPool(cmp.Or(cfg.MaxNodeHeadBytes, 1<<30))},
-		transfers: transfers{maxBytes: 2 * cfg.MaxBufferedBytes}, cpu: saturation{runQueue: cfg.RunQueue},
-		began: time.Now(), tenants: map[string]*tenant{},
+		cfg: cfg, room: room{fair.NewPool(cfg.MaxNodeRequests), fair.NewPool(cmp.Or(cfg.MaxNodeHeadBytes, 1<<30))},
+		transfers: transfers{spool: cfg.Spool, maxBytes: 2 * cfg.MaxBufferedBytes, leastBytes: 4 * cfg.MaxBufferedBytes / cfg.MaxNodeRequests},
+		cpu:       saturation{runQueue: cfg.RunQueue}, began: time.Now(), tenants: map[string]*tenant{},
 	}
 	g.isolation.cfg = &g.cfg
 	return g
@@ -254,6 +255,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID), transfers: &g.transfers}
 	if p := v.serve(); p != nil {
+		g.transfers.shed() // The cause may be that another tenant has taken the spool's room since they began.
 		v.session.write(w.Header())
 		p.write(w, r)
 		linger(w, r)

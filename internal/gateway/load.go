@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
-// uncountedBytes of a body cost less than its connection does, which the port bounds.
-const uncountedBytes = 4 << 10
+// waitingPerFree is how many times the spool's free room the bodies that wait for their clients may take.
+// It is less than a service's share, so strangers cannot use that up, however little other tenants have left.
+const waitingPerFree = 3
 
 // load is what one service's requests hold at this gateway while they are delivered.
 // Bounding it keeps a service that is down or flooded from taking the room of the others.
@@ -60,10 +62,18 @@ func (r room) take(c charge) bool {
 }
 
 // transfers are all services' answers and requests' bodies that wait for their clients.
-// Past maxBytes some are cut off to make room, the stalled ones first.
+// Past maxBytes, or less if the spool is short of room, some are cut off, the stalled ones first.
 type transfers struct {
 	crowd    fair.Crowd
+	spool    *exchange.Spool
 	maxBytes int64
+	// leastBytes is what each counts as at least. That bounds their number, since each may hold a file.
+	leastBytes int64
+}
+
+func (t *transfers) shed() {
+	// Without a floor, a full disk budget would end the transfers that are in memory too.
+	t.crowd.ShedOver(min(t.maxBytes, max(waitingPerFree*t.spool.FreeBytes(), t.maxBytes/32)))
 }
 
 // transfer is one of them.
@@ -76,7 +86,7 @@ type transfer struct {
 
 // grow counts n more bytes as buffered.
 func (t *transfer) grow(n int64) {
-	if t.bytes += n; t.bytes <= uncountedBytes {
+	if t.bytes += n; t.bytes <= exchange.TinyBytes {
 		return
 	}
 	if t.place == nil {
@@ -86,8 +96,8 @@ func (t *transfer) grow(n int64) {
 		}
 		t.place = t.all.crowd.JoinWithin(connection, connection.End)
 	}
-	t.place.Weigh(min(t.bytes, t.all.maxBytes/4)) // so that a few of the largest always fit
-	t.all.crowd.ShedOver(t.all.maxBytes)
+	t.place.Weigh(min(max(t.bytes, t.all.leastBytes), t.all.maxBytes/4)) // so that a few of the largest always fit
+	t.all.shed()
 }
 
 func (t *transfer) finish() {

@@ -3,11 +3,13 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -84,6 +86,43 @@ func TestStalledClientsGetNobodyElseRefused(t *testing.T) {
 			expect(t, testkit.Must(http.ReadResponse(served, nil)), 200, "")
 		})
 	}
+}
+
+func TestStalledUploadsCannotTakeWhatAnotherTenantHasLeftOfTheSpool(t *testing.T) {
+	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{
+		Dir: t.TempDir(), MemoryBytes: 1, DiskBytes: 16 << 20, Owner: func(service string) id.Tenant { return id.Tenant(service) },
+	}))
+	defer testkit.Must(spool.For("mallory").Read(strings.NewReader(strings.Repeat("x", 12<<20)), 1<<30)).Close()
+	w := newWorld(t, func(cfg *Config) { cfg.Spool, cfg.MaxBufferedBytes = spool, 8<<20 })
+	w.svc.Spec.Limits.BodyBytes = 2 << 20
+	w.set("a", primaryAt("a", 1))
+	send := w.listen(t, 1000)
+	post := func(host byte, length, sent int) *bufio.Reader {
+		return send(host, fmt.Sprintf("POST / HTTP/1.1\r\nHost: shop\r\nContent-Length: %d\r\n\r\n%s", length, strings.Repeat("x", sent)))
+	}
+	for range 300 {
+		post(2, 1<<20, 16<<10)
+	}
+	testkit.Await(t, "the stalled uploads have taken most of the rest", func() bool { return spool.Stats().DiskBytes > 14<<20 })
+	testkit.Await(t, "an honest upload is served", func() bool {
+		answer, err := http.ReadResponse(post(1, 1300<<10, 1300<<10), nil)
+		return err == nil && answer.StatusCode == http.StatusOK
+	})
+}
+
+func TestStalledUploadsAreFewEnoughToHaveAFileEach(t *testing.T) {
+	w := newWorld(t, func(cfg *Config) { cfg.MaxNodeRequests = 20 })
+	w.svc.Spec.Limits.BodyBytes = 1 << 20
+	send, ended := w.listen(t, 1000), new(atomic.Int32)
+	for range 30 {
+		stalled := send(2, fmt.Sprintf("POST / HTTP/1.1\r\nHost: shop\r\nContent-Length: 9000\r\n\r\n%5000s", ""))
+		go func() {
+			if _, err := stalled.Peek(1); !errors.Is(err, os.ErrDeadlineExceeded) {
+				ended.Add(1)
+			}
+		}()
+	}
+	testkit.Await(t, "all but ten are cut off", func() bool { return ended.Load() == 20 })
 }
 
 func TestAHeadOfManyFieldsIsRefused(t *testing.T) {
