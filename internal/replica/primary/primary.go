@@ -82,6 +82,8 @@ type Config struct {
 	Head    *volume.View
 	Mount   Mount
 	Encoder Encoder
+	// Spool buffers the answers that are replayed, and charges them to the service.
+	Spool *exchange.Spool
 	// Unquiet says that a write was running when Head's version was cut.
 	Unquiet bool
 	// Launch starts the app on Mount.
@@ -108,6 +110,8 @@ type Primary struct {
 	goroutines sync.WaitGroup
 
 	app *supervisor
+	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.
+	lookUps chan struct{}
 
 	// mu guards the pipeline and its timers. See [Primary.update].
 	mu       sync.Mutex
@@ -139,6 +143,7 @@ func Start(cfg Config) (*Primary, error) {
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
 		}),
 		taskDue: make(chan struct{}, 1),
+		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}

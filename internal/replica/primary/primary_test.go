@@ -222,6 +222,20 @@ func TestOnlyAWriteThatTheAppMayStillBeWorkingOnEndsItsContainer(t *testing.T) {
 	}
 }
 
+func TestAReplayedAnswerIsChargedToTheSpool(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		answer, err := r.primary.write(t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "a"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
+		if held := r.spool.Stats().MemoryBytes; held != answer.Body.Len() {
+			t.Errorf("the spool holds %d bytes of an answer of %d", held, answer.Body.Len())
+		}
+	})
+}
+
 func TestALargeAnswerIsGivenOnce(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expect(r.post("a", "/large"), strings.Repeat("1", largeAnswerBytes))

@@ -39,6 +39,7 @@ type rig struct {
 	volume  *volume.Volume
 	service id.Service
 	primary *Primary
+	spool   *exchange.Spool
 	// callers has each release's idempotency.caller, oldest first.
 	callers [][]string
 	hosts   []string
@@ -61,6 +62,9 @@ func newRig(t *testing.T) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{})}
+	if r.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}); err != nil {
+		t.Fatal(err)
+	}
 	r.failOver()
 	return r
 }
@@ -82,7 +86,7 @@ func (r *rig) failOver() {
 	s.Idempotency.Caller = r.callers[len(r.callers)-1]
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
-		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r,
+		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{view: head, inApp: &r.inApp, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil

@@ -14,6 +14,9 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 )
 
+// maxLookUpBytes bounds the saved answers that are being read from the ledger at once.
+const maxLookUpBytes = 32 << 20
+
 var (
 	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs until older ones expire")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
@@ -31,7 +34,13 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		return nil, err
 	}
 
+	p.lookUps <- struct{}{}
 	record, err := p.lookUp(a.Key)
+	if record.State == ledger.Answered {
+		defer func() { <-p.lookUps }() // The saved answer is in memory until it has been spooled.
+	} else {
+		<-p.lookUps
+	}
 	if err != nil {
 		p.fail(err)
 	}
@@ -113,6 +122,10 @@ func (p *Primary) replay(a *attempt, req *exchange.Request, record ledger.Record
 	answer, err := decodeAnswer(record.Answer)
 	if err != nil {
 		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
+	}
+	saved := answer.Body
+	if answer.Body, err = p.cfg.Spool.ReadAbout(saved.NewReader(), saved.Len(), saved.Len()); err != nil {
+		return nil, p.refuse(exchange.Overloaded, err)
 	}
 	answer.Replayed, answer.Version, answer.Timing.Queue = true, version, p.now()-a.arrived
 	return answer, nil
