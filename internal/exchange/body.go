@@ -49,6 +49,12 @@ func (b *Body) Len() int64 {
 	return b.content.size
 }
 
+// fitsCall reports whether the body may travel between nodes inside a call, which copies it in memory.
+// One that the spool has put on disk may not, however short, or such copies would have no bound.
+func (b *Body) fitsCall() bool {
+	return b == nil || b.content.file == nil && b.content.size <= smallBytes
+}
+
 // NewReader returns a reader from the first byte, valid until Close.
 func (b *Body) NewReader() io.Reader {
 	switch {

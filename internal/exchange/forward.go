@@ -26,7 +26,7 @@ const (
 // [Register]. Its error is a [*Refused], a [*Final] or an [*Unknown].
 func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req *Request) (*Answer, error) {
 	send := call
-	if req.Body.Len() > smallBytes {
+	if !req.Body.fitsCall() {
 		send = upload
 	}
 	reply, err := send(ctx, mesh, to, req)

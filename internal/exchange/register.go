@@ -65,7 +65,12 @@ func (e *endpoint) serveCall(ctx context.Context, _ id.Node, data []byte) ([]byt
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	return e.reply(e.serve(ctx, req)), nil
+	answer, err := e.serve(ctx, req)
+	if err == nil && answer.Body.Len() > TinyBytes && answer.Body.fitsCall() {
+		// The reply may wait for a congested link, so its body keeps its room in the spool until the call ends.
+		context.AfterFunc(ctx, answer.Body.Retain().Close)
+	}
+	return e.reply(answer, err), nil
 }
 
 func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
@@ -105,7 +110,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 // reply encodes the outcome of an attempt, and takes over the answer's body.
 func (e *endpoint) reply(answer *Answer, err error) []byte {
 	var small []byte
-	if err == nil && answer.Body.Len() <= smallBytes {
+	if err == nil && answer.Body.fitsCall() {
 		small, err = answer.Body.Bytes()
 		answer.Body.Close()
 	}
@@ -116,9 +121,9 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 	}
 	w.Byte(kindAnswer)
 	answer.code(wire.Codec{W: &w})
-	if size := answer.Body.Len(); size > smallBytes {
+	if !answer.Body.fitsCall() {
 		w.Uint(e.park(answer.Body))
-		w.Int(size)
+		w.Int(answer.Body.Len())
 	} else {
 		w.Uint(0)
 		w.Bytes(small)

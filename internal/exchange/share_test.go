@@ -2,12 +2,14 @@ package exchange
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 func byInitial(service string) id.Tenant { return id.Tenant(service[:1]) }
@@ -60,4 +62,35 @@ func TestATinyBodyFitsAFullSpool(t *testing.T) {
 			t.Errorf("of %d bytes it kept %d: %v", size, body.Len(), err)
 		}
 	}
+}
+
+// spooledAnswers is a [Server] whose answers are as large as a call carries.
+type spooledAnswers struct{ spool *Spool }
+
+func (s spooledAnswers) Serve(context.Context, *Request) (*Answer, error) {
+	body, err := s.spool.Read(bytes.NewReader(make([]byte, smallBytes)), smallBytes)
+	return &Answer{Status: 200, Body: body}, err
+}
+
+func TestRepliesThatWaitForALinkKeepWithinTheSpoolsMemory(t *testing.T) {
+	const memoryBytes = 4 * smallBytes
+	spool := testkit.Must(NewSpool(SpoolConfig{Dir: t.TempDir(), MemoryBytes: memoryBytes}))
+	e := &endpoint{server: spooledAnswers{spool}, spool: spool, parked: map[uint64]parkedBody{}}
+	var request wire.Writer
+	new(Request).code(wire.Codec{W: &request})
+	request.Bytes(nil)
+	calls, endCalls := context.WithCancel(t.Context())
+	waitingBytes := 0
+	for range 20 {
+		reply := testkit.Must(e.serveCall(calls, "a", request))
+		waitingBytes += len(reply)
+		_, parked, err := decodeReply(reply)
+		testkit.Check(t, err)
+		e.unpark(parked.number).Close()
+	}
+	if waitingBytes > memoryBytes {
+		t.Errorf("the replies take %d bytes", waitingBytes)
+	}
+	endCalls()
+	testkit.Await(t, "their room is given back", func() bool { return spool.Stats() == SpoolStats{} })
 }
