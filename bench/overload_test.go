@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"net/http"
@@ -14,6 +15,11 @@ import (
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
+)
+
+var (
+	overloadExcess    = flag.Bool("overload-excess", true, "BenchmarkOverload offers more than the capacity, and then makes a move and a stall")
+	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
 )
 
 const (
@@ -47,8 +53,15 @@ func BenchmarkOverload(b *testing.B) {
 				defer CollectRarely()()
 				o := newOverload(b, app.spec.With(rig.Spec{"consistency": level}))
 				o.findCapacity("capacity")
-				o.exceedCapacity()
-				o.failOver()
+				if *overloadExcess {
+					o.exceedCapacity()
+				}
+				if *overloadFailovers > 0 {
+					o.findLesserCapacity()
+				}
+				for range *overloadFailovers {
+					o.failOver()
+				}
 			})
 		}
 	}
@@ -67,6 +80,8 @@ type overload struct {
 	clients *rig.Load
 	record  *load.Record
 	waits   []check.Wait
+	// samples ends the sampling for a trace, if there is one.
+	samples func() []rig.Sample
 }
 
 func newOverload(b *testing.B, spec rig.Spec) *overload {
@@ -123,14 +138,14 @@ func (o *overload) exceedCapacity() {
 	afterStall := o.hold(length)
 	o.finish()
 
-	usual := o.waitsIn(span{calm.from + leadIn, calm.to})
-	o.normal = 2*min(usual.P90, time.Second) + 50*time.Millisecond
+	usual := o.learnNormal(calm)
 	o.table.Notef("at 0.8×: waits", "%s", describe(usual))
 	o.table.AtMost("  unanswered", "%.0f", float64(usual.Unanswered), 0)
 	for i, multiple := range multiples {
 		o.table.AtLeast(fmt.Sprintf("at %g×: useful answers, of capacity", multiple), "%.0f%%", 100*o.answerRate(over[i])/o.capacity, 90)
 		o.table.AtMost("  p99 excess of admitted attempts", "%.0f ms", millis(o.admittedExcess(over[i]).P99), 1000)
 		o.table.Notef("  attempts", "%s", o.fates(over[i]))
+		o.table.Notef("  the generator's p99 lateness", "%.0f ms", millis(o.lateness(over[i]).P99))
 		o.judgeRecovery(after[i])
 	}
 	o.table.Notef("the primary's node: most memory", "%d MiB, from %d", rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
@@ -141,6 +156,12 @@ func (o *overload) exceedCapacity() {
 	o.judgeRecovery(afterStall)
 }
 
+func (o *overload) learnNormal(calm span) (usual check.Spread) {
+	usual = o.waitsIn(span{calm.from + leadIn, calm.to})
+	o.normal = 2*min(usual.P90, time.Second) + 50*time.Millisecond
+	return usual
+}
+
 func (o *overload) readerStarts() (starts float64) {
 	for _, site := range o.topology.Sites {
 		starts += o.Cluster.Metrics(site.Name + "-1").Sum("driftwell_reader_starts_total")
@@ -148,9 +169,9 @@ func (o *overload) readerStarts() (starts float64) {
 	return starts
 }
 
-// failOver first finds the capacity of two nodes. The lost node's gateway and reader
+// findLesserCapacity finds the capacity of two nodes. The lost node's gateway and reader
 // are a third of all, so a load that suits three would be an overload afterwards.
-func (o *overload) failOver() {
+func (o *overload) findLesserCapacity() {
 	lost := o.Primary()
 	o.Cluster.Must(o.Cluster.PowerOff(o.b.Context(), lost))
 	o.Await("a new primary", func(s status.Service) bool { return s.Primary.Node != "" && string(s.Primary.Node) != lost })
@@ -159,14 +180,21 @@ func (o *overload) failOver() {
 	o.capacity = min(o.capacity, whole)
 	o.Cluster.Must(o.Cluster.Start(o.b.Context(), lost))
 	o.AwaitRedundant()
+}
 
+func (o *overload) failOver() {
 	o.start(givenUpWait)
-	o.offer(calmLoad, 3*leadIn)
+	calm := o.offer(calmLoad, 3*leadIn)
 	primary, struck := o.Primary(), o.clients.Elapsed()
 	o.Cluster.Must(o.Cluster.PowerOff(o.b.Context(), primary))
 	after := span{struck, o.hold(Length(10*time.Second) + faultGrace).to}
 	o.finish()
+	o.Cluster.Must(o.Cluster.Start(o.b.Context(), primary))
+	o.AwaitRedundant()
 
+	if o.normal == 0 {
+		o.learnNormal(calm)
+	}
 	refused, inDoubt := 0, map[uint32]bool{}
 	for _, a := range o.record.Attempts {
 		switch {
@@ -183,6 +211,9 @@ func (o *overload) failOver() {
 }
 
 func (o *overload) start(patience time.Duration) {
+	if *overloadTrace {
+		o.samples = o.Cluster.SampleEvery(traceInterval)
+	}
 	o.share.Store(math.Float64bits(calmLoad))
 	o.clients = o.Load(Clients(load.Config{Mix: dayMix(), Patience: patience, Demand: func(string, time.Duration) float64 {
 		return math.Float64frombits(o.share.Load()) * o.capacity / float64(len(o.topology.Sites))
@@ -204,6 +235,10 @@ func (o *overload) hold(length time.Duration) span {
 // finish ends the run in progress, and checks every answer.
 func (o *overload) finish() {
 	end := o.clients.Elapsed()
+	if o.samples != nil {
+		defer o.trace(o.samples())
+		o.samples = nil
+	}
 	if err := o.clients.Finish(); err != nil {
 		o.b.Error(err)
 	}
@@ -257,6 +292,17 @@ func (o *overload) fates(phase span) string {
 		}
 	}).Seconds()
 	return fmt.Sprintf("%.0f/s answered, %.0f/s refused, %.0f/s abandoned", answered/seconds, refused/seconds, abandoned/seconds)
+}
+
+// lateness shows whether the clients kept up. If they did not, the load was lower than it was meant to be.
+func (o *overload) lateness(phase span) check.Spread {
+	var late []time.Duration
+	for _, w := range o.waits {
+		if phase.holds(w.Due) {
+			late = append(late, w.Late)
+		}
+	}
+	return check.NewSpread(late)
 }
 
 func (o *overload) waitsIn(phase span) check.Spread {
