@@ -65,6 +65,19 @@ func TestALiveReaderWaitsForReadsThatItsLoadMakesSlow(t *testing.T) {
 	}
 }
 
+func TestALiveReaderWhoseReadsAreAllSlowIsGivenLongerToDrain(t *testing.T) {
+	now := time.Now()
+	in := &instance{live: true, at: &point{version: 1}, stuck: now.Add(-stuckLimit / 2)}
+	r := &Reader{schedule: newSchedule(), current: in, newest: &point{version: 2}}
+	usual := r.startIfDue(now)
+	for range 100 {
+		r.schedule.noteRead(stuckLimit / 4)
+	}
+	if loaded := r.startIfDue(now); loaded.Sub(usual) < stuckLimit {
+		t.Errorf("it is replaced in %v, and with quick reads in %v", loaded.Sub(now), usual.Sub(now))
+	}
+}
+
 func TestOnlyAQueueSoonAfterAFailoverIsABacklog(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		r := &Reader{gate: newGate(time.Minute)}

@@ -34,7 +34,7 @@ const (
 
 	// A read is slow once it has run for slowFactor times the average, and for at least minSlowRead.
 	slowFactor, minSlowRead = 4, 10 * time.Millisecond
-	// stuckLimit is how long slow reads may keep a live reader from advancing
+	// stuckLimit is the least time for which slow reads may keep a live reader from advancing
 	// before it is left to them, and another takes its place.
 	stuckLimit = 500 * time.Millisecond
 )
@@ -124,6 +124,10 @@ func (s *schedule) noteLocks(held []locks.Lock) {
 func (s *schedule) slowRead() time.Duration {
 	return max(slowFactor*time.Duration(s.read), minSlowRead)
 }
+
+// stuckFor is how long a live reader may stand still before it is replaced. If load makes
+// all its reads slow, it is given longer, since a cold container would only add to that load.
+func (s *schedule) stuckFor() time.Duration { return max(stuckLimit, slowFactor*s.slowRead()) }
 
 // noteRead lets no single slow read raise the average much.
 func (s *schedule) noteRead(took time.Duration) { s.read.add(min(took, s.slowRead()), 16) }

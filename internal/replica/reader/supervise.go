@@ -94,8 +94,9 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 	wanted, waiting := r.wanted()
 	due := r.schedule.restUntil
 	if in := r.current; in.advances() {
-		if wanted = !in.stuck.IsZero() && !in.paused && r.newest != nil; wanted && due.Before(in.stuck.Add(stuckLimit)) {
-			due = in.stuck.Add(stuckLimit)
+		limit := in.stuck.Add(r.schedule.stuckFor())
+		if wanted = !in.stuck.IsZero() && !in.paused && r.newest != nil; wanted && due.Before(limit) {
+			due = limit
 		}
 	} else if r.spare != nil { // there is one for each change of leader, so no rest is needed
 		due = now
