@@ -133,6 +133,9 @@ type Config struct {
 
 	// RunQueue, if set, returns how many of the process's goroutines wait for each of its threads.
 	RunQueue func() int
+	// Saturated, if set, is called about every second while a service's requests are refused because
+	// that queue is too long. It must not block.
+	Saturated func(service id.Service, primary id.Node)
 	// Observe, if set, is called as each request for a known service ends. It
 	// must not block.
 	Observe func(Observation)
@@ -281,7 +284,8 @@ func (g *Gateway) tenant(svc id.Service) *tenant {
 	defer g.mu.Unlock()
 	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
 		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room}}
-		t.reads, t.writes = throttle{cpu: &g.cpu, route: t.route}, throttle{cpu: &g.cpu, route: t.route}
+		tell := g.cfg.saturationTeller(svc, t.route)
+		t.reads, t.writes = throttle{cpu: &g.cpu, route: t.route, tellSaturated: tell}, throttle{cpu: &g.cpu, route: t.route, tellSaturated: tell}
 		g.tenants[svc.Name] = t
 	}
 	return t

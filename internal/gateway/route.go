@@ -283,6 +283,12 @@ func isAboutRoute(code exchange.Code) bool {
 	}
 }
 
+func (r *route) primaryNode() id.Node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.primary
+}
+
 // primaryAge returns for how long the gateway has known of the present primary.
 func (r *route) primaryAge() time.Duration {
 	r.mu.Lock()

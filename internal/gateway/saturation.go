@@ -3,6 +3,10 @@ package gateway
 import (
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 const (
@@ -40,4 +44,14 @@ func (s *saturation) saturated() bool {
 		}
 	}
 	return s.longFor == saturatedAfter
+}
+
+// saturationTeller returns a function that calls [Config.Saturated] for a service, once a second at most.
+func (cfg *Config) saturationTeller(service id.Service, r *route) func() {
+	sometimes := &rate.Sometimes{Interval: time.Second}
+	return func() {
+		if cfg.Saturated != nil {
+			sometimes.Do(func() { cfg.Saturated(service, r.primaryNode()) })
+		}
+	}
 }

@@ -39,8 +39,9 @@ const (
 // requests may be in progress. It shrinks with each refusal and each long wait, and grows with each prompt answer,
 // so it settles at what the service takes from this gateway. It is lifted when nothing has been refused for a while.
 type throttle struct {
-	cpu   *saturation
-	route *route
+	cpu           *saturation
+	route         *route
+	tellSaturated func()
 
 	mu         sync.Mutex
 	inProgress int
@@ -77,6 +78,7 @@ func (t *throttle) refuses() (retrySeconds int, refused bool) {
 	if t.inProgress >= manyRequests && t.cpu.saturated() && (t.window > 0 || t.route.primaryAge() > backlogTime) {
 		// Nothing enters, and the window falls as requests end.
 		t.window, t.refusedAt = min(cmp.Or(t.window, math.Inf(1)), float64(t.inProgress)), time.Now()
+		t.tellSaturated()
 	}
 	const weight = 0.01
 	if t.refusing *= 1 - weight; t.fits() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -107,8 +108,15 @@ func TestAWindowThatBeginsAsLongAsTheQueueSoonKeepsItShort(t *testing.T) {
 
 func TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		var runQueue, takes atomic.Int64
-		c := &crowd{world: newWorld(t, func(cfg *Config) { cfg.RunQueue = func() int { return int(runQueue.Load()) } })}
+		var runQueue, takes, told atomic.Int64
+		c := &crowd{world: newWorld(t, func(cfg *Config) {
+			cfg.RunQueue = func() int { return int(runQueue.Load()) }
+			cfg.Saturated = func(_ id.Service, primary id.Node) {
+				if primary == "a" {
+					told.Add(1)
+				}
+			}
+		})}
 		c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 			<-time.After(time.Duration(takes.Load()))
 			return primaryAt("a", 1)(ctx, req)
@@ -130,6 +138,9 @@ func TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes(t *testing.T) {
 			takes.Store(int64(phase.takes))
 			if sent, _, answered := c.offer(phase.rate, phase.length); (answered < sent) != phase.wantsSomeRefused {
 				t.Errorf("%s: %d of %d were answered", phase.name, answered, sent)
+			}
+			if n := told.Swap(0); (n == 1) != phase.wantsSomeRefused {
+				t.Errorf("%s: the primary was told %d times", phase.name, n)
 			}
 		}
 	})

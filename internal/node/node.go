@@ -44,6 +44,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/threads"
 )
 
@@ -238,6 +239,7 @@ func (n *node) openServers() {
 		ReadIndex: func(ctx context.Context, to id.Node, service id.Service) (readindex.Index, error) {
 			return peer.CallJSON[readindex.Index](ctx, n.peers, to, readindex.Method, service)
 		},
+		Saturated:       func(service id.Service, primary id.Node) { go overload.TellPrimary(n.peers, primary, service) },
 		MaxNodeRequests: n.front.maxRequests(), RunQueue: threads.RunQueue,
 		Deadline: n.RequestDeadline, Logger: n.Logger,
 		Observe: func(o gateway.Observation) {

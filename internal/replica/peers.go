@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
@@ -35,6 +36,7 @@ type nothing = struct{}
 func (h *Host) handlePeers() {
 	handle(h, status.Method, h.report)
 	handle(h, telemetry.DemandMethod, h.addDemand)
+	peer.HandleJSON(h.Peers, overload.Method, h.noteOverloadedGateway)
 	handle(h, rollout.MethodStage, h.stageImage)
 	handle(h, standby.Method, h.standBy)
 	handle(h, operator.MethodLogs, h.output)
@@ -106,6 +108,13 @@ func (h *Host) addDemand(_ context.Context, report telemetry.DemandReport) (noth
 		if m := h.member(record.ID); m != nil {
 			m.AddDemand(report.Site, report.Span, h.demand.Requests(report, name))
 		}
+	}
+	return nothing{}, nil
+}
+
+func (h *Host) noteOverloadedGateway(_ context.Context, from id.Node, service id.Service) (nothing, error) {
+	if m := h.member(service); m != nil {
+		m.Gateways.Refusing(from)
 	}
 	return nothing{}, nil
 }

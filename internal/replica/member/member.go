@@ -56,6 +56,8 @@ type Member struct {
 	flood    fair.FloodLimit
 	demand   reconcile.Demand
 	overload overload.Watch
+	// Gateways hears of those that refuse the service's requests for want of their own CPU.
+	Gateways overload.Gateways
 	// outputSeries tells this member's output from that of an earlier one on the node.
 	outputSeries string
 	// ctx ends when the member is told to stop, and done is closed once it has let go of everything.
@@ -120,7 +122,7 @@ func New(node *Node, record catalog.Service) *Member {
 		flood: fair.FloodLimit{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
 		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
 	}
-	m.overload.Usage, m.overload.Report = m.usage, m.Record
+	m.overload.Usage, m.overload.Report, m.Gateways.Report = m.usage, m.Record, m.Record
 	m.Sandbox = &sandbox.Sandbox{
 		Service: m.ID, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,

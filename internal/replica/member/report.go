@@ -44,7 +44,7 @@ func (m *Member) Report() (r status.Report) {
 }
 
 func (m *Member) describeLead(v *view, r *status.Report) {
-	r.Role, r.Lag = status.RolePrimary, map[id.Node]uint64{}
+	r.Role, r.Lag, r.Warnings = status.RolePrimary, map[id.Node]uint64{}, m.Gateways.Warnings()
 	voters, copies, f := 0, 0, m.Spec().F
 	for _, other := range r.Group.Members {
 		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))

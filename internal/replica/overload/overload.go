@@ -1,4 +1,4 @@
-// Package overload tells a tenant that a member is refusing requests for want of capacity,
+// Package overload tells a tenant that a member or a gateway is refusing requests for want of capacity,
 // and what it has run out of. It decides nothing.
 //
 // A [Watch] has a goroutine only from a refusal until refusals have ceased.

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,25 @@ func TestAnOverloadIsReportedOnceWithItsBottleneck(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGatewayIsReportedOnceForEachSpellOfRefusals(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		events := 0
+		g := &Gateways{Report: func(string, string) { events++ }}
+		for spell := 1; spell <= 2; spell++ {
+			for range 10 {
+				g.Refusing("paris-1")
+				<-time.After(interval)
+			}
+			if warnings := g.Warnings(); events != spell || len(warnings) != 1 || !strings.Contains(warnings[0], "paris-1") {
+				t.Errorf("there are %d events, and the warnings are %q", events, warnings)
+			}
+			if <-time.After(calmIntervals * interval); g.Warnings() != nil {
+				t.Error("the warning has not ended")
+			}
+		}
+	})
 }
 
 func TestTheMachineHasProcessors(t *testing.T) {
