@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
@@ -33,7 +34,7 @@ func (b bundle) root() string            { return b.path("root") }
 func (b bundle) scratch(i int) string    { return b.path("scratch/" + strconv.Itoa(i)) }
 
 // create makes the bundle, with the container's root and state mounted in it.
-func (b bundle) create(config Config, u users) error {
+func (b bundle) create(config Config, etcFiles map[string]string, u users) error {
 	if err := os.Mkdir(string(b), 0o700); err != nil {
 		return err
 	}
@@ -47,12 +48,12 @@ func (b bundle) create(config Config, u users) error {
 			return err
 		}
 	}
-	for name, text := range config.etcFiles() {
+	for name, text := range etcFiles {
 		if err := errors.Join(os.WriteFile(b.path(name), []byte(text), 0o644), os.Chmod(b.path(name), 0o644), u.give(b.path(name), 0, 0)); err != nil {
 			return err
 		}
 	}
-	if config.StateSource != "" {
+	if len(config.State) > 0 {
 		if err := u.mountShifted(config.StateSource, b.path("state")); err != nil {
 			return err
 		}
@@ -68,9 +69,9 @@ func (b bundle) create(config Config, u users) error {
 }
 
 // etcFiles returns the files that cover the image's own in /etc.
-func (c Config) etcFiles() map[string]string {
-	files := map[string]string{"hosts": fmt.Sprintf("127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n", c.hostname())}
-	if c.Outbound {
+func (c *Container) etcFiles() map[string]string {
+	files := map[string]string{"hosts": fmt.Sprintf("127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n", strings.Join(c.hostnames(), " "))}
+	if c.config.Outbound {
 		files["resolv.conf"] = outbound.ResolvConf
 	}
 	return files
@@ -104,7 +105,7 @@ func makeDir(path string, mode fs.FileMode) error {
 	return os.Chmod(path, mode)
 }
 
-func (b bundle) mounts(config Config) []specs.Mount {
+func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount {
 	special := func(kind, target string, options ...string) specs.Mount {
 		return specs.Mount{Type: kind, Source: kind, Destination: target, Options: append(options, "nosuid")}
 	}
@@ -120,14 +121,14 @@ func (b bundle) mounts(config Config) []specs.Mount {
 		special("sysfs", "/sys", "noexec", "nodev", "ro"),
 		special("cgroup", "/sys/fs/cgroup", "noexec", "nodev", "ro"), // language runtimes size themselves by it
 	}
-	for name := range config.etcFiles() {
+	for name := range etcFiles {
 		mounts = append(mounts, bind(b.path(name), "/etc/"+name))
 	}
-	if config.StateSource != "" {
-		mounts = append(mounts, bind(b.path("state"), config.StateTarget))
+	for _, dir := range config.State {
+		mounts = append(mounts, bind(filepath.Join(b.path("state"), dir.Source), dir.Target))
 	}
 	for i, dir := range slices.Sorted(slices.Values(config.Scratch)) { // parents first
-		mounts = append(mounts, bind(b.scratch(i), filepath.Join(config.StateTarget, dir)))
+		mounts = append(mounts, bind(b.scratch(i), dir))
 	}
 	return mounts
 }

@@ -38,12 +38,16 @@ type Config struct {
 	Command []string
 	// Env adds to the image's environment and overrides it.
 	Env map[string]string
-	// StateSource, if set, is a directory of the node that appears at StateTarget.
+	// StateSource, if set, is the directory of the node that State is taken from.
 	// If it is a FUSE mount, it must allow other users and mapped IDs.
-	StateSource, StateTarget string
-	// Scratch lists directories, relative to StateTarget, that are covered by
-	// empty ones on a disk of their own. Missing mount points are created.
-	Scratch   []string
+	StateSource string
+	State       []Directory
+	// Scratch lists absolute paths that are covered by empty directories on a disk
+	// of their own. Missing mount points are created.
+	Scratch []string
+	// Sidecars start before the container, in this order.
+	Sidecars []Sidecar
+	// Resources is for the container and its sidecars together.
 	Resources Resources
 	// Outbound lets the app reach what the runtime's policy allows.
 	Outbound bool
@@ -54,18 +58,36 @@ type Config struct {
 	RealSync bool
 }
 
+// Directory is a part of [Config.StateSource] that a container sees.
+type Directory struct {
+	// Source is relative to the state source. It is resolved outside the container,
+	// so the caller must know that no part of it is a symbolic link.
+	Source string
+	// Target is its absolute path in the container.
+	Target string
+}
+
 func (c Config) check() error {
 	switch {
 	case c.Image == nil:
 		return errors.New("no image was given")
 	case len(c.args()) == 0:
 		return errors.New("the image has no entry point or command, and none was given")
-	case c.StateSource != "" && (!filepath.IsAbs(c.StateTarget) || filepath.Clean(c.StateTarget) == "/"):
-		return fmt.Errorf("the state directory %q must be an absolute path below the root", c.StateTarget)
+	}
+	isBelowRoot := func(dir string) bool { return filepath.IsAbs(dir) && filepath.Clean(dir) != "/" }
+	for _, dir := range c.State {
+		if !isBelowRoot(dir.Target) || !filepath.IsLocal(dir.Source) {
+			return fmt.Errorf("the state directory %q must be an absolute path below the root, and come from inside its source", dir.Target)
+		}
 	}
 	for _, dir := range c.Scratch {
-		if !filepath.IsLocal(dir) || filepath.Clean(dir) == "." {
-			return fmt.Errorf("the scratch directory %q must be inside the state directory", dir)
+		if !isBelowRoot(dir) {
+			return fmt.Errorf("the scratch directory %q must be an absolute path below the root", dir)
+		}
+	}
+	for _, sidecar := range c.Sidecars {
+		if err := sidecar.check(); err != nil {
+			return fmt.Errorf("the sidecar %s: %w", sidecar.Name, err)
 		}
 	}
 	return nil
@@ -80,7 +102,7 @@ func (c Config) args() []string {
 
 func (c Config) hostname() string {
 	name := strings.Map(func(r rune) rune {
-		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' {
+		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || r == '_' {
 			return r
 		}
 		return '-'
@@ -113,7 +135,7 @@ func (c Config) process() *libcontainer.Process {
 // isolation describes all of the container but its process.
 func (c *Container) isolation(config Config) (*configs.Config, error) {
 	linux := &specs.Linux{
-		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.name),
+		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.ownGroup),
 		RootfsPropagation: "rprivate",
 		Resources:         &specs.LinuxResources{},
 		Seccomp:           syscallFilter(config.RealSync),
@@ -143,7 +165,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 			Root:     &specs.Root{Path: c.bundle.root()},
 			Hostname: config.hostname(),
 			Process:  &specs.Process{NoNewPrivileges: true, OOMScoreAdj: new(oomScore), Capabilities: granted},
-			Mounts:   c.bundle.mounts(config),
+			Mounts:   c.bundle.mounts(config, c.etcFiles()),
 			Linux:    linux,
 		},
 	})
@@ -155,6 +177,9 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		converted.Namespaces.Add(configs.NEWUSER, "")
 		converted.UIDMappings, converted.GIDMappings = c.users.mappings(), c.users.mappings()
 		maps.Copy(converted.Sysctl, userLimits())
+	}
+	if c.app != nil {
+		c.app.shareNamespaces(converted)
 	}
 	converted.Rlimits, err = config.Resources.processLimits()
 	return converted, err

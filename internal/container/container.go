@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,31 +28,43 @@ const (
 	killTimeout = 30 * time.Second
 )
 
-// Container is a running or finished process tree. It is safe for concurrent use.
+// Container is a running or finished process tree, together with those of its sidecars.
+// It is safe for concurrent use.
 type Container struct {
 	runtime *Runtime
 	name    string
+	config  Config
 	bundle  bundle
 	users   users
-	cgroup  cgroup.Group
-	upper   *os.File        // what the app has written to its root
-	scratch *os.File        // the root of that disk; nil without scratch directories
-	relay   *outbound.Relay // nil without an outbound network
-	network *os.File        // its namespace
-	abort   *os.File        // see openAbort; nil unless the state is on FUSE
-	freezer freezer
-	tidying sync.WaitGroup
-	run     func() error // executes the command
+	// cgroup holds the app and its sidecars. ownGroup names this container's, within the runtime's.
+	cgroup   cgroup.Group
+	ownGroup string
+	inner    *libcontainer.Container
+	process  *libcontainer.Process // nil until it has been created
+	output   *os.File
+	upper    *os.File // what the app has written to its root
+	scratch  *os.File // the root of that disk; nil without scratch directories
+	abort    *os.File // see openAbort; nil unless the state is on FUSE
+	tidying  sync.WaitGroup
+	exited   chan struct{} // closed once its own processes are dead
+	fate     *fate
 
-	done chan struct{}
-	err  error // set before done closes
+	// Only a sidecar has these.
+	app  *Container
+	port int
 
+	// Only an app has these.
+	sidecars  []*Container
+	relay     *outbound.Relay // nil without an outbound network
+	network   *os.File        // its namespace
+	freezer   freezer
 	closeOnce sync.Once
 	closeErr  error
 }
 
 // ExitError says how a container's first process ended.
 type ExitError struct {
+	Sidecar        string         // its name, or empty for the app
 	Code           int            // -1 after a signal
 	Signal         syscall.Signal // zero after an exit
 	OutOfMemory    bool           // the kernel killed some process for want of memory
@@ -59,9 +72,13 @@ type ExitError struct {
 }
 
 func (e *ExitError) Error() string {
-	text := fmt.Sprintf("the app exited with status %d", e.Code)
+	who := "the app"
+	if e.Sidecar != "" {
+		who = "the sidecar " + e.Sidecar
+	}
+	text := fmt.Sprintf("%s exited with status %d", who, e.Code)
 	if e.Signal != 0 {
-		text = "the app was ended by " + unix.SignalName(e.Signal)
+		text = who + " was ended by " + unix.SignalName(e.Signal)
 	}
 	if e.OutOfMemory {
 		text += " after running out of memory"
@@ -72,21 +89,54 @@ func (e *ExitError) Error() string {
 	return text
 }
 
-// create sets the container up, and leaves its first process waiting for [Container.Run].
-func (c *Container) create(config Config) error {
-	var err error
-	if c.abort, err = openAbort(config.StateSource); err != nil {
+// createAll sets up the container and its sidecars. After an error, those that were set up are still to be killed.
+func (c *Container) createAll() (err error) {
+	// No process is waited for until the last is made, so until then the app's ID leads to its namespaces.
+	defer func() {
+		created := slices.DeleteFunc(c.all(), func(each *Container) bool { return each.process == nil })
+		if c.fate.running = len(created); len(created) == 0 {
+			close(c.fate.done)
+		}
+		for _, each := range created {
+			go each.wait()
+		}
+	}()
+	if err := c.create(); err != nil {
 		return err
 	}
-	if err := c.assemble(config); err != nil {
+	if c.network, err = os.Open(c.namespace("net")); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
-	isolation, err := c.isolation(config)
+	for _, sidecar := range c.sidecars {
+		if err := sidecar.create(); err != nil {
+			return fmt.Errorf("the sidecar %s: %w", sidecar.config.Name, err)
+		}
+	}
+	if !c.runtime.limits {
+		return nil
+	}
+	return c.cgroup.Limit(*c.inner.Config().Cgroups.Resources)
+}
+
+// namespace returns the path of one of the container's namespaces.
+func (c *Container) namespace(kind string) string {
+	pid, _ := c.process.Pid() // it fails only for a process that was never started
+	return fmt.Sprintf("/proc/%d/ns/%s", pid, kind)
+}
+
+// create sets one container up, and leaves its first process waiting for [Container.Run].
+func (c *Container) create() (err error) {
+	if c.abort, err = openAbort(c.config.StateSource); err != nil {
+		return err
+	}
+	if err := c.assemble(c.config); err != nil {
+		return err
+	}
+	isolation, err := c.isolation(c.config)
 	if err != nil {
 		return err
 	}
-	inner, err := libcontainer.Create(c.runtime.dir, c.name, isolation)
-	if err != nil {
+	if c.inner, err = libcontainer.Create(c.runtime.dir, c.name, isolation); err != nil {
 		return err
 	}
 	output, input, err := os.Pipe()
@@ -97,25 +147,25 @@ func (c *Container) create(config Config) error {
 	if err := input.Chmod(0o622); err != nil {
 		return errors.Join(err, input.Close(), output.Close())
 	}
-	process := config.process()
+	process := c.config.process()
 	process.Stdout, process.Stderr = input, input
 
 	// Setting up touches the state directory, and so can hang with it.
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
-	err = inner.Start(process)
+	err = c.inner.Start(process)
 	_ = input.Close()
 	if err != nil {
 		_ = output.Close()
 		return err
 	}
-	go c.wait(process, output, config.Output)
-	c.run = func() error { return c.execute(inner, process, config) }
+	c.process, c.output = process, output
 	return nil
 }
 
 // Run executes the command of a container from [Runtime.Create]. It may be called once.
-// If it fails, the container can only be closed.
+// If it fails, the container can only be closed. With sidecars it returns before any
+// command runs, and a failure ends the container; see [Container.Awaited].
 func (c *Container) Run() error {
 	if err := c.runtime.beginStart(); err != nil {
 		return err
@@ -124,14 +174,31 @@ func (c *Container) Run() error {
 	if err := c.Err(); err != nil {
 		return err
 	}
-	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
-	defer watchdog.Stop()
-	return c.run()
+	if c.config.Outbound {
+		err := inNetwork(c.network, func() (err error) {
+			c.relay, err = outbound.Open(c.runtime.Outbound, cmp.Or(c.config.Output, io.Discard))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("open the outbound network: %w", err)
+		}
+	}
+	if len(c.sidecars) == 0 {
+		return c.execute()
+	}
+	c.fate.await(errors.New("the sidecars are starting"))
+	c.tidying.Go(func() {
+		if err := c.executeInOrder(); err != nil {
+			c.fate.blame(err)
+			_ = c.killProcesses() // Close tries again and reports
+		}
+	})
+	return nil
 }
 
 // assemble puts the container's files together.
 func (c *Container) assemble(config Config) (err error) {
-	if err := c.bundle.create(config, c.users); err != nil {
+	if err := c.bundle.create(config, c.etcFiles(), c.users); err != nil {
 		return err
 	}
 	if c.upper, err = os.Open(c.bundle.path("upper")); err != nil || len(config.Scratch) == 0 {
@@ -144,25 +211,11 @@ func (c *Container) assemble(config Config) (err error) {
 }
 
 // execute lets a container that has been set up run its command.
-func (c *Container) execute(inner *libcontainer.Container, process *libcontainer.Process, config Config) error {
-	pid, err := process.Pid()
-	if err != nil {
-		return err
-	}
-	if c.network, err = os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)); err != nil {
-		return err
-	}
-	if config.Outbound {
-		err := inNetwork(c.network, func() (err error) {
-			c.relay, err = outbound.Open(c.runtime.Outbound, cmp.Or(config.Output, io.Discard))
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("open the outbound network: %w", err)
-		}
-	}
-	_ = process.Signal(unix.SIGCONT) // in case it was stopped while it waited; Exec reports a dead one
-	if err := inner.Exec(); err != nil {
+func (c *Container) execute() error {
+	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
+	defer watchdog.Stop()
+	_ = c.process.Signal(unix.SIGCONT) // in case it was stopped while it waited; Exec reports a dead one
+	if err := c.inner.Exec(); err != nil {
 		return err
 	}
 	// Every later container would otherwise have to copy these mounts and drop them
@@ -173,44 +226,55 @@ func (c *Container) execute(inner *libcontainer.Container, process *libcontainer
 
 // wait relies on the kernel, which reports the death of a pid namespace's first
 // process only when all the others are gone.
-func (c *Container) wait(process *libcontainer.Process, output *os.File, sink io.Writer) {
-	defer close(c.done)
+func (c *Container) wait() {
 	var copying sync.WaitGroup
-	defer copying.Wait()
 	copying.Go(func() {
-		c.copyOutput(cmp.Or(sink, io.Discard), output)
-		_ = output.Close()
+		c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
+		_ = c.output.Close()
 	})
-	state, err := process.Wait()
+	c.fate.blame(c.waitForExit())
+	copying.Wait()
+	if close(c.exited); c.fate.ended() {
+		_ = c.killProcesses() // Close tries again and reports
+	}
+}
+
+func (c *Container) waitForExit() error {
+	state, err := c.process.Wait()
 	if state == nil {
-		c.err = fmt.Errorf("wait for the app: %w", err)
-		return
+		return fmt.Errorf("wait for the app: %w", err)
 	}
 	reached := c.limitsReached()
 	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: reached.killed > 0, OutOfProcesses: reached.refused > 0}
 	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
 		exit.Signal = status.Signal()
 	}
-	c.err = exit
+	if c.app != nil {
+		exit.Sidecar = c.config.Name
+	}
+	return exit
 }
 
 // Done is closed once every process is dead and all output has been written.
-func (c *Container) Done() <-chan struct{} { return c.done }
+func (c *Container) Done() <-chan struct{} { return c.fate.done }
 
 // Err is nil until [Container.Done] closes, and then says why it did: an
 // [*ExitError], even for status 0, because a service is not meant to end.
+// It is that of the first container to end, which takes the others with it.
 func (c *Container) Err() error {
-	if !notify.Closed(c.done) {
+	if !notify.Closed(c.fate.done) {
 		return nil
 	}
-	return c.err
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	return c.fate.cause
 }
 
 // Kill ends every process, frozen or not, and returns nil once all are dead. If
 // they are stuck on the state directory's FUSE server, it aborts that mount,
 // which is then of no more use to anyone.
 func (c *Container) Kill() error {
-	if c.Err() != nil {
+	if notify.Closed(c.fate.done) {
 		return nil
 	}
 	if err := c.killProcesses(); err != nil {
@@ -237,7 +301,7 @@ func (c *Container) killProcesses() error {
 
 func (c *Container) doneWithin(timeout time.Duration) bool {
 	select {
-	case <-c.done:
+	case <-c.fate.done:
 		return true
 	case <-time.After(timeout):
 		return false
@@ -251,8 +315,15 @@ func (c *Container) Close() error {
 	return c.closeErr
 }
 
-func (c *Container) release() error {
+func (c *Container) release() (err error) {
 	defer c.runtime.forget(c)
+	for _, each := range c.all() {
+		err = errors.Join(err, each.releaseOwn())
+	}
+	return errors.Join(err, c.cgroup.Destroy(abortAfter))
+}
+
+func (c *Container) releaseOwn() error {
 	c.tidying.Wait()
 	err := errors.Join(c.bundle.remove(), os.RemoveAll(filepath.Join(c.runtime.dir, c.name)))
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
@@ -267,7 +338,7 @@ func (c *Container) release() error {
 			_ = c.scratch.Close() // the last hold on its disk
 		}
 	})
-	return errors.Join(err, c.cgroup.Destroy(abortAfter))
+	return err
 }
 
 func (c *Container) abortMount() {

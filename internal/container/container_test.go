@@ -57,6 +57,8 @@ var eventually = testkit.Polling{Every: time.Millisecond, For: 30 * time.Second}
 
 var quiet = slog.New(slog.DiscardHandler)
 
+var wholeAtData = []Directory{{Source: ".", Target: "/data"}}
+
 func probe(args ...string) Config {
 	return Config{Name: "shop@1", Image: &image.Image{Root: os.Getenv(rootEnv), Entrypoint: []string{"/probe"}, Cmd: args}}
 }
@@ -130,7 +132,7 @@ func TestOnlyStateOutlivesAContainer(t *testing.T) {
 	state := t.TempDir()
 	for verb, want := range [][2]string{{"write", ""}, {"read", "false written true false"}} {
 		config := probe(want[0], "/root-file", want[0], "/data/kept", want[0], "/data/logs/old/lost")
-		config.StateSource, config.StateTarget, config.Scratch = state, "/data", []string{"logs/old", "logs"}
+		config.StateSource, config.State, config.Scratch = state, wholeAtData, []string{"/data/logs/old", "/data/logs"}
 		t.Run(strconv.Itoa(verb), func(t *testing.T) { wantOutput(t, config, want[1]) })
 	}
 }
@@ -232,7 +234,7 @@ func TestContainersShareAPort(t *testing.T) {
 // startCounter runs several processes, of which one keeps growing a file.
 func startCounter(t *testing.T) (c *Container, count func() int64) {
 	config := probe("spawn", "2", "count", "/data/count")
-	config.StateSource, config.StateTarget = t.TempDir(), "/data"
+	config.StateSource, config.State = t.TempDir(), wholeAtData
 	c = start(t, config)
 	count = func() int64 {
 		info, err := os.Stat(filepath.Join(config.StateSource, "count"))
@@ -247,7 +249,7 @@ func startCounter(t *testing.T) (c *Container, count func() int64) {
 
 func TestACreatedContainerRunsNothingUntilItIsRun(t *testing.T) {
 	config := probe("count", "/data/count")
-	config.StateSource, config.StateTarget = t.TempDir(), "/data"
+	config.StateSource, config.State = t.TempDir(), wholeAtData
 	rt := newRuntime(t, t.TempDir())
 	counts := func() bool { _, err := os.Stat(filepath.Join(config.StateSource, "count")); return err == nil }
 	killed, err := rt.Create(config)
@@ -319,7 +321,7 @@ func TestKillWorksWhenTheStateMountIsStuck(t *testing.T) {
 	t.Parallel()
 	asked := make(chan struct{})
 	config := probe("write", "/data/file")
-	config.StateSource, config.StateTarget = t.TempDir(), "/data"
+	config.StateSource, config.State = t.TempDir(), wholeAtData
 	_, err := fs.Mount(config.StateSource, &stuckRoot{asked: sync.OnceFunc(func() { close(asked) }), release: t.Context().Done()},
 		&fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, IDMappedMount: true, Logger: log.New(io.Discard, "", 0)}})
 	check(t, err)

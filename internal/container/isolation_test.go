@@ -44,7 +44,7 @@ func TestTheStateHoldsTheAppsOwnIDs(t *testing.T) {
 		state := t.TempDir()
 		check(t, os.Chown(state, account, account))
 		config := probe("write", "/data/file", "write", "/data/logs/file", "owner", "/data/file", "owner", "/data/logs/file", "owner", "/probe")
-		config.StateSource, config.StateTarget, config.Scratch = state, "/data", []string{"logs"}
+		config.StateSource, config.State, config.Scratch = state, wholeAtData, []string{"/data/logs"}
 		config.Image.User.UID, config.Image.User.GID = account, account
 		want := fmt.Sprintf("%d:%[1]d", account)
 		wantOutput(t, config, want+" "+want+" 0:0")
@@ -58,7 +58,7 @@ func TestAMachineWithoutUserNamespacesStillRunsApps(t *testing.T) {
 	rt := newRuntime(t, t.TempDir())
 	rt.namespaced = false
 	config := probe("write", "/data/file", "write", "/tmp/file")
-	config.StateSource, config.StateTarget = t.TempDir(), "/data"
+	config.StateSource, config.State = t.TempDir(), wholeAtData
 	c, err := rt.Start(config)
 	check(t, err)
 	<-c.Done()
@@ -70,7 +70,7 @@ func TestAMachineWithoutUserNamespacesStillRunsApps(t *testing.T) {
 func TestLimitsOnDiskTellTheApp(t *testing.T) {
 	for _, path := range []string{"/file", "/tmp/file", "/data/logs/file"} {
 		config := probe("fill", path)
-		config.StateSource, config.StateTarget, config.Scratch = t.TempDir(), "/data", []string{"logs"}
+		config.StateSource, config.State, config.Scratch = t.TempDir(), wholeAtData, []string{"/data/logs"}
 		config.Resources = Resources{MemoryBytes: 256 << 20, ScratchBytes: 64 << 20}
 		wantOutput(t, config, unix.ENOSPC.Error())
 	}

@@ -48,12 +48,12 @@ type limitsReached struct{ killed, refused uint64 }
 
 // limitsReached counts nothing for a limit that is not enforced.
 func (c *Container) limitsReached() (r limitsReached) {
-	events := "memory.oom_control"
+	own, events := c.runtime.cgroup.Child(c.ownGroup), "memory.oom_control"
 	if cgroups.IsCgroup2UnifiedMode() {
 		events = "memory.events"
 	}
-	r.killed, _ = fscommon.GetValueByKey(c.cgroup.Dir("memory"), events, "oom_kill")
-	r.refused, _ = fscommon.GetValueByKey(c.cgroup.Dir("pids"), "pids.events", "max")
+	r.killed, _ = fscommon.GetValueByKey(own.Dir("memory"), events, "oom_kill")
+	r.refused, _ = fscommon.GetValueByKey(own.Dir("pids"), "pids.events", "max")
 	return r
 }
 

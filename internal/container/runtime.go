@@ -7,6 +7,9 @@
 // When built with the tag seccomp, dangerous system calls are denied,
 // and the calls that wait for a disk return at once: durability is the log's job.
 //
+// A container may have sidecars: further containers in its network, which start before
+// it. They are frozen, limited and killed with it, and the end of one is the end of all.
+//
 // Containers die with their node if the node is pid 1 of a pid namespace, which
 // [Isolate] arranges. In any case [NewRuntime] removes those of an earlier run.
 //
@@ -14,8 +17,8 @@
 // a thread that waits for its own server cannot be killed. So nothing here
 // makes a request of that mount; only the container does.
 //
-// Each container owns two goroutines, which end before [Container.Done] closes:
-// one copies its output and one waits for its exit.
+// Each container owns two goroutines, which end with it: one copies its output and
+// one waits for its exit. With sidecars, a third starts them in order.
 package container
 
 import (
@@ -168,13 +171,13 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	if err := config.check(); err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
 	}
-	c, err := rt.admit()
+	c, err := rt.admit(config)
 	if err != nil {
 		return nil, err
 	}
 	defer rt.starting.Done()
-	if err := c.create(config); err != nil {
-		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.release()))
+	if err := c.createAll(); err != nil {
+		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.Close()))
 	}
 	return c, nil
 }
@@ -190,7 +193,7 @@ func (rt *Runtime) beginStart() error {
 	return nil
 }
 
-func (rt *Runtime) admit() (*Container, error) {
+func (rt *Runtime) admit(config Config) (*Container, error) {
 	if err := rt.beginStart(); err != nil {
 		return nil, err
 	}
@@ -199,13 +202,17 @@ func (rt *Runtime) admit() (*Container, error) {
 	rt.started++
 	name := strconv.FormatUint(rt.started, 10)
 	c := &Container{
-		runtime: rt,
-		name:    name,
-		bundle:  rt.bundle(name),
-		users:   rt.freeUsers(),
-		cgroup:  rt.cgroup.Child(name),
-		done:    make(chan struct{}),
+		runtime:  rt,
+		name:     name,
+		bundle:   rt.bundle(name),
+		users:    rt.freeUsers(),
+		cgroup:   rt.cgroup.Child(name),
+		config:   config,
+		ownGroup: name,
+		exited:   make(chan struct{}),
+		fate:     &fate{done: make(chan struct{})},
 	}
+	c.addSidecars(config.Sidecars)
 	rt.containers[c] = struct{}{}
 	return c, nil
 }

@@ -31,23 +31,38 @@ type Stamp struct {
 // Written returns the files that the app has made or changed in its throw-away
 // root, by path. Its state is not among them, nor are empty files, nor the files
 // and directories that skip names. A very large tree is listed only in part.
+// A sidecar's files are listed as NAME:PATH.
 func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, error) {
-	raw, err := c.upper.SyscallConn()
+	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, pathBytesLeft: maxListedPathBytes, bytesLeft: maxSummedBytes}
+	for _, each := range c.all() {
+		if each.app != nil {
+			l.prefix = each.config.Name + ":"
+		}
+		if err := l.add(each.upper); err != nil {
+			return nil, fmt.Errorf("list the container's files: %w", err)
+		}
+	}
+	return l.files, nil
+}
+
+// add lists one container's files.
+func (l *listing) add(upper *os.File) error {
+	raw, err := upper.SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// The app may swap any name for a link meanwhile, so every path is resolved within the root.
-	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, pathBytesLeft: maxListedPathBytes, bytesLeft: maxSummedBytes}
 	held := raw.Control(func(fd uintptr) { l.root, err = os.OpenRoot(fmt.Sprintf("/proc/self/fd/%d", fd)) })
 	if err = errors.Join(held, err); err != nil {
-		return nil, fmt.Errorf("list the container's files: %w", err)
+		return err
 	}
 	l.visit("/")
-	return l.files, l.root.Close()
+	return l.root.Close()
 }
 
 type listing struct {
 	root          *os.Root
+	prefix        string
 	skip          func(path string) bool
 	files         map[string]Stamp
 	entriesLeft   int
@@ -68,7 +83,7 @@ func (l *listing) visit(name string) {
 		sum := crc32.NewIEEE()
 		n, _ := io.CopyN(sum, file, min(info.Size(), maxSummedFileHead, l.bytesLeft))
 		l.bytesLeft -= n
-		l.files[name] = Stamp{info.Size(), info.ModTime().UnixNano(), sum.Sum32()}
+		l.files[l.prefix+name] = Stamp{info.Size(), info.ModTime().UnixNano(), sum.Sum32()}
 	case info.IsDir() && l.entriesLeft > 0 && strings.Count(name, "/") < maxListedDepth:
 		entries, _ := file.ReadDir(l.entriesLeft)
 		l.entriesLeft -= len(entries)

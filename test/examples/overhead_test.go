@@ -152,7 +152,7 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	c.Must(err)
 	c.T.Cleanup(func() { c.Must(runtime.Close()) })
 	running, err := runtime.Start(container.Config{
-		Name: parsed.Name, Image: img, Env: parsed.Env, StateSource: state, StateTarget: parsed.State[0], RealSync: true,
+		Name: parsed.Name, Image: img, Env: parsed.Env, StateSource: state, State: []container.Directory{{Source: ".", Target: parsed.State[0]}}, RealSync: true,
 	})
 	c.Must(err)
 

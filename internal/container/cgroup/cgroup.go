@@ -142,6 +142,16 @@ func (g Group) Add(pid int) error {
 	return m.Apply(pid)
 }
 
+// Limit applies limits on CPU, memory and processes to all that is beneath g together.
+func (g Group) Limit(limits cgroups.Resources) error {
+	limits.Devices, limits.SkipDevices = nil, true
+	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &limits}, g)
+	if err != nil {
+		return err
+	}
+	return m.Set(&limits)
+}
+
 // Weigh gives g as much of a busy machine as that many threads outside it get.
 // A new group, however many processes it holds, gets as much as one.
 func (g Group) Weigh(threads int) error {

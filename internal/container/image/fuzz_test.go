@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +35,11 @@ var fuzzLimits = Limits{MaxBytes: 1 << 20, MaxFiles: 100, strict: true}
 // fuzzCost holds for any image within fuzzLimits. Most of the memory is for parsing a configuration.
 var fuzzCost = testkit.Cost{CPU: 5 * time.Second, AllocatedBytes: 256 << 20}
 
+func unpackInto(root string) layerTaker {
+	tree := &unpacker{root: root, left: fuzzLimits}
+	return func(_ string, layer io.Reader, want v1.Hash) error { return tree.addLayer(layer, want) }
+}
+
 func FuzzPack(f *testing.F) {
 	digest, pack := packOf(f, imageOf(f, v1.Config{}, tarOf(f, file("app", "hello"))))
 	f.Add(pack)
@@ -41,7 +47,7 @@ func FuzzPack(f *testing.F) {
 	f.Fuzz(func(t *testing.T, pack []byte) {
 		root := t.TempDir()
 		fuzzCost.Bound(t, func() {
-			if _, err := readPack(bytes.NewReader(pack), digest, fuzzLimits, (&unpacker{root: root, left: fuzzLimits}).addLayer); err == nil {
+			if _, err := readPack(bytes.NewReader(pack), digest, fuzzLimits, unpackInto(root)); err == nil {
 				wantFiles(t, root, map[string]string{"app": "hello"})
 			}
 		})
@@ -78,12 +84,13 @@ func FuzzLayer(f *testing.F) {
 func FuzzImage(f *testing.F) {
 	const layers = `"rootfs": {"diff_ids": ["sha256:0000000000000000000000000000000000000000000000000000000000000000"]}`
 	f.Add([]byte("{"+layers+"}"), tarOf(f, dir("a"), symlink("l", "a"), file("l/b", "hello"), file("a/"+opaqueWhiteout, "")))
+	f.Add([]byte(`{"driftwell.images": {"": "sha256:0", "db": "sha256:1"}}`), []byte("{}"))
 	f.Add([]byte(`{"history": [`+strings.Repeat("{},", 300_000)+"{}]}"), []byte{})
 	f.Fuzz(func(t *testing.T, config, layer []byte) {
-		pack, tree := sections(t, config, layer), &unpacker{root: t.TempDir(), left: fuzzLimits}
+		pack, takeLayer := sections(t, config, layer), unpackInto(t.TempDir())
 		fuzzCost.Bound(t, func() {
 			// A layer is unpacked before its hash is known, and refusing it is fine.
-			_, _ = readPack(bytes.NewReader(pack), fmt.Sprintf("sha256:%x", sha256.Sum256(config)), fuzzLimits, tree.addLayer)
+			_, _ = readPack(bytes.NewReader(pack), fmt.Sprintf("sha256:%x", sha256.Sum256(config)), fuzzLimits, takeLayer)
 		})
 	})
 }

@@ -5,6 +5,9 @@
 // SHA-256 of its configuration. That lists the hash of every layer, so the name
 // pins all of the content and is the same whatever format the image came in.
 //
+// The images of an app's sidecars travel in its pack, under one digest that pins them
+// all. So whatever sends, keeps, charges for or backs up an image covers them too.
+//
 // A [Store] keeps packs and their unpacked roots. It promises that:
 //   - nothing is kept under a digest that it does not match;
 //   - no image, however hostile, writes outside its own root or past [Limits];
@@ -43,6 +46,8 @@ type Image struct {
 	Env        []string
 	WorkingDir string
 	User       User
+	// Sidecars holds the images that were packed with this one, by their containers' names.
+	Sidecars map[string]*Image
 }
 
 // User is the account that an image runs as, resolved against its own files.

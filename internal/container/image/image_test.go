@@ -79,7 +79,7 @@ func imageOf(t testing.TB, config v1.Config, layers ...[]byte) v1.Image {
 
 func packOf(t testing.TB, img v1.Image) (digest string, pack []byte) {
 	var out bytes.Buffer
-	digest, err := writePack(t.Context(), img, &out)
+	digest, err := writePack(t.Context(), map[string]v1.Image{appName: img}, &out)
 	check(t, err)
 	return digest, out.Bytes()
 }

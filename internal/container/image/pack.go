@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/zstd"
@@ -15,6 +17,7 @@ import (
 // A pack is one zstd stream of sections: the configuration, then each layer as
 // a plain tar. A section is a run of chunks, each after its length as four
 // bytes, and ends with an empty one; so no size need be known in advance.
+// With sidecars, it begins with an [index], and then has those sections for each image in turn.
 const (
 	chunkBytes     = 256 << 10
 	maxConfigBytes = 8 << 20
@@ -26,14 +29,43 @@ const (
 // an OCI archive (either may be gzipped), the path of an OCI layout, or a
 // registry reference, for which Docker's saved credentials are used.
 func Pack(ctx context.Context, ref string, w io.Writer) (digest string, err error) {
-	err = withImage(ctx, ref, func(img v1.Image) (err error) {
-		digest, err = writePack(ctx, img, w)
+	return PackWithSidecars(ctx, ref, nil, w)
+}
+
+// PackWithSidecars is like [Pack], and adds the images that sidecars refers to, by their names.
+func PackWithSidecars(ctx context.Context, ref string, sidecars map[string]string, w io.Writer) (digest string, err error) {
+	refs := map[string]string{appName: ref}
+	maps.Copy(refs, sidecars)
+	images := map[string]v1.Image{}
+	err = withImages(ctx, refs, images, func() (err error) {
+		digest, err = writePack(ctx, images, w)
 		return err
 	})
 	return digest, err
 }
 
-func writePack(ctx context.Context, img v1.Image, w io.Writer) (_ string, err error) {
+// writePack takes images by their containers' names.
+func writePack(ctx context.Context, images map[string]v1.Image, w io.Writer) (digest string, err error) {
+	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	if len(images) == 1 {
+		return writeImage(ctx, images[appName], out)
+	}
+	if digest, err = writeIndex(ctx, images, out); err != nil {
+		return "", err
+	}
+	for _, name := range slices.Sorted(maps.Keys(images)) {
+		if _, err := writeImage(ctx, images[name], out); err != nil {
+			return "", ofContainer(name, err)
+		}
+	}
+	return digest, nil
+}
+
+func writeImage(ctx context.Context, img v1.Image, out io.Writer) (string, error) {
 	raw, err := img.RawConfigFile()
 	if err != nil {
 		return "", err
@@ -49,11 +81,6 @@ func writePack(ctx context.Context, img v1.Image, w io.Writer) (_ string, err er
 	if len(layers) != len(config.RootFS.DiffIDs) {
 		return "", invalid("it has %d layers and its configuration lists %d", len(layers), len(config.RootFS.DiffIDs))
 	}
-	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	if err != nil {
-		return "", err
-	}
-	defer func() { err = errors.Join(err, out.Close()) }()
 	digest, err := writeSection(ctx, out, bytes.NewReader(raw))
 	if err != nil {
 		return "", err
@@ -168,7 +195,7 @@ func (s sparing) Read(p []byte) (int, error) {
 }
 
 // checkLayer reads a layer only to compare its hash.
-func checkLayer(r io.Reader, want v1.Hash) error {
+func checkLayer(_ string, r io.Reader, want v1.Hash) error {
 	got, _, err := v1.SHA256(r)
 	if err == nil && got != want {
 		return invalid("its hash is %s, not %s", got, want)
@@ -176,9 +203,11 @@ func checkLayer(r io.Reader, want v1.Hash) error {
 	return err
 }
 
-// readPack checks the pack in r against digest, gives each layer to takeLayer
-// with the hash that it must have, and returns the configuration.
-func readPack(r io.Reader, digest string, limits Limits, takeLayer func(io.Reader, v1.Hash) error) ([]byte, error) {
+// layerTaker is given each layer of an image, with the name of its container and the hash that it must have.
+type layerTaker func(container string, layer io.Reader, want v1.Hash) error
+
+// readPack checks the pack in r against digest, and returns each container's configuration.
+func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (map[string][]byte, error) {
 	configBytes, windowBytes := int64(maxConfigBytes), uint64(maxWindowBytes)
 	if limits.strict {
 		configBytes, windowBytes = strictConfigBytes, strictWindowBytes
@@ -188,30 +217,73 @@ func readPack(r io.Reader, digest string, limits Limits, takeLayer func(io.Reade
 		return nil, err
 	}
 	defer plain.Close()
-	stream := &budget{left: limits.MaxBytes, r: plain}
+	pack := packReader{stream: &budget{left: limits.MaxBytes, r: plain}, configs: budget{left: configBytes}, takeLayer: takeLayer}
+	configs, err := pack.readImages(digest)
+	if err != nil {
+		return nil, err
+	}
+	// Reading to the end also makes the decoder check the stream's own checksum.
+	if _, err := io.Copy(io.Discard, &budget{r: plain}); err != nil {
+		return nil, fmt.Errorf("after the last layer: %w", err)
+	}
+	return configs, nil
+}
+
+type packReader struct {
+	stream io.Reader
+	// configs is for all of the pack's configurations together.
+	configs   budget
+	takeLayer layerTaker
+}
+
+func (p *packReader) readImages(digest string) (map[string][]byte, error) {
+	first, err := p.readConfig(digest)
+	if err != nil {
+		return nil, err
+	}
+	digests, err := parseIndex(first)
+	if err != nil {
+		return nil, err
+	} else if digests == nil {
+		return map[string][]byte{appName: first}, p.readLayers(appName, first)
+	}
+	configs := map[string][]byte{}
+	for _, name := range slices.Sorted(maps.Keys(digests)) {
+		if configs[name], err = p.readConfig(digests[name]); err == nil {
+			err = p.readLayers(name, configs[name])
+		}
+		if err != nil {
+			return nil, ofContainer(name, err)
+		}
+	}
+	return configs, nil
+}
+
+func (p *packReader) readConfig(digest string) ([]byte, error) {
 	var raw bytes.Buffer
-	got, _, err := v1.SHA256(io.TeeReader(&budget{left: configBytes, r: &section{r: stream}}, &raw))
+	p.configs.r = &section{r: p.stream}
+	got, _, err := v1.SHA256(io.TeeReader(&p.configs, &raw))
 	if err != nil {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}
 	if got.String() != digest {
 		return nil, invalid("its digest is %s", got)
 	}
-	config, err := v1.ParseConfigFile(bytes.NewReader(raw.Bytes()))
+	return raw.Bytes(), nil
+}
+
+func (p *packReader) readLayers(container string, rawConfig []byte) error {
+	config, err := v1.ParseConfigFile(bytes.NewReader(rawConfig))
 	if err != nil {
-		return nil, invalid("configuration: %w", err)
+		return invalid("configuration: %w", err)
 	}
 	if err := checkPlatform(config); err != nil {
-		return nil, err
+		return err
 	}
 	for i, want := range config.RootFS.DiffIDs {
-		if err := takeLayer(&section{r: stream}, want); err != nil {
-			return nil, fmt.Errorf("layer %d: %w", i+1, err)
+		if err := p.takeLayer(container, &section{r: p.stream}, want); err != nil {
+			return fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}
-	// Reading to the end also makes the decoder check the stream's own checksum.
-	if _, err := io.Copy(io.Discard, &budget{r: plain}); err != nil {
-		return nil, fmt.Errorf("after the last layer: %w", err)
-	}
-	return raw.Bytes(), nil
+	return nil
 }

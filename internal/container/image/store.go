@@ -20,10 +20,11 @@ import (
 
 // Each image has a directory named by its digest's hex, with these in it.
 const (
-	packName   = "pack"
-	configName = "config.json"
-	rootName   = "root"
-	sumName    = "checksum" // of all the others
+	packName     = "pack"
+	configName   = "config.json"
+	rootName     = "root"
+	sidecarsName = "sidecars" // a directory for each, with a configuration and a root
+	sumName      = "checksum" // of all the others
 
 	stagingName = "staging" // beside the images: those being made or removed
 )
@@ -213,8 +214,14 @@ func (s *Store) withStaging(work func(path string) error) error {
 
 // build makes a whole, durable image directory at dir.
 func build(dir, digest string, r io.Reader, limits Limits) error {
-	root := filepath.Join(dir, rootName)
-	if err := errors.Join(os.MkdirAll(root, 0o755), os.Chmod(root, 0o755)); err != nil {
+	makeRoot := func(container string) (string, error) {
+		root := filepath.Join(containerDir(dir, container), rootName)
+		if disk.Exists(root) {
+			return root, nil
+		}
+		return root, errors.Join(os.MkdirAll(root, 0o755), os.Chmod(root, 0o755))
+	}
+	if _, err := makeRoot(appName); err != nil {
 		return err
 	}
 	pack, err := os.Create(filepath.Join(dir, packName))
@@ -222,15 +229,24 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 		return err
 	}
 	defer func() { _ = pack.Close() }() // syncfs below reports write errors
-	tree := &unpacker{root: root, left: limits}
-	config, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits}, pack), digest, limits, tree.addLayer)
+	tree := &unpacker{left: limits}     // the limits are for all of the images together
+	configs, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits}, pack), digest, limits,
+		func(container string, layer io.Reader, want v1.Hash) (err error) {
+			if tree.root, err = makeRoot(container); err != nil {
+				return err
+			}
+			return tree.addLayer(layer, want)
+		})
 	if err != nil {
 		return err
 	}
-	if _, err := describe(root, config); err != nil {
-		return err
+	for container, config := range configs {
+		_, err := makeRoot(container) // an image may have no layers
+		if err := errors.Join(err, os.WriteFile(filepath.Join(containerDir(dir, container), configName), config, 0o600)); err != nil {
+			return err
+		}
 	}
-	if err := os.WriteFile(filepath.Join(dir, configName), config, 0o600); err != nil {
+	if _, err := load(dir); err != nil {
 		return err
 	}
 	sum, err := checksum(dir)
@@ -287,12 +303,8 @@ func (s *slot) intact() bool {
 	return err == nil && bytes.Equal(got, want)
 }
 
-func (s *slot) load() error {
-	raw, err := os.ReadFile(filepath.Join(s.dir, configName))
-	if err != nil {
-		return err
-	}
-	s.verified, err = describe(filepath.Join(s.dir, rootName), raw)
+func (s *slot) load() (err error) {
+	s.verified, err = load(s.dir)
 	return err
 }
 

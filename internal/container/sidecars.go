@@ -1,0 +1,168 @@
+package container
+
+// An app and its sidecars share a user namespace, a network namespace, and a control group
+// above their own. So one freeze, one kill and one set of limits cover them all (I1).
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/opencontainers/runc/libcontainer/configs"
+	"golang.org/x/sys/unix"
+)
+
+// sidecarPoll is how often the port of a starting sidecar is tried. A failover waits for it.
+const sidecarPoll = 5 * time.Millisecond
+
+// Sidecar is a container that starts before the app's. It has the app's state source,
+// resources and networks, whatever its own Config says.
+type Sidecar struct {
+	Config
+	// Port, unless it is zero, must accept a connection before the next container starts.
+	Port int
+}
+
+// fate is what an app's container shares with its sidecars: they end together.
+type fate struct {
+	done chan struct{}
+
+	mu      sync.Mutex
+	running int
+	// cause is why the first of them ended.
+	cause error
+	// stopping is set once they are being stopped one by one.
+	stopping bool
+	// awaited says which sidecar is not ready yet, if any.
+	awaited error
+}
+
+// all returns the app's container and its sidecars, in the order in which they are stopped.
+func (c *Container) all() []*Container {
+	all := append(slices.Clone(c.sidecars), c)
+	slices.Reverse(all)
+	return all
+}
+
+// addSidecars gives a new container its sidecars, which are still to be created.
+func (c *Container) addSidecars(sidecars []Sidecar) {
+	for i, config := range sidecars {
+		name := c.name + "-" + strconv.Itoa(i)
+		config.StateSource, config.Resources = c.config.StateSource, c.config.Resources
+		config.Outbound, config.RealSync = c.config.Outbound, c.config.RealSync
+		c.sidecars = append(c.sidecars, &Container{
+			runtime: c.runtime, name: name, config: config.Config, bundle: c.runtime.bundle(name), users: c.users,
+			cgroup: c.cgroup, ownGroup: filepath.Join(c.name, strconv.Itoa(i)), fate: c.fate, exited: make(chan struct{}),
+			app: c, port: config.Port,
+		})
+		c.ownGroup = filepath.Join(c.name, "app")
+	}
+}
+
+// shareNamespaces puts a sidecar in the app's network, and in the user namespace that owns it. Both are set up already.
+func (c *Container) shareNamespaces(sidecar *configs.Config) {
+	sidecar.Namespaces.Add(configs.NEWNET, c.namespace("net"))
+	if c.users != 0 {
+		sidecar.Namespaces.Add(configs.NEWUSER, c.namespace("user"))
+	}
+	sidecar.Networks, sidecar.Sysctl = nil, nil
+}
+
+// hostnames returns the names by which a container, its app and that app's sidecars are reached.
+func (c *Container) hostnames() (names []string) {
+	if c.app != nil {
+		return c.app.hostnames()
+	}
+	for _, each := range c.all() {
+		names = append(names, each.config.hostname())
+	}
+	return names
+}
+
+// executeInOrder runs each sidecar and waits for its port, and then runs the app.
+func (c *Container) executeInOrder() error {
+	for _, sidecar := range c.sidecars {
+		c.fate.await(fmt.Errorf("the sidecar %s does not accept connections on port %d", sidecar.config.Name, sidecar.port))
+		if err := sidecar.execute(); err != nil {
+			return fmt.Errorf("start the sidecar %s: %w", sidecar.config.Name, err)
+		}
+		for sidecar.port != 0 && !c.accepts(sidecar.port) {
+			if c.doneWithin(sidecarPoll) {
+				return nil
+			}
+		}
+	}
+	c.fate.await(nil)
+	return c.execute()
+}
+
+func (c *Container) accepts(port int) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	conn, err := c.Dial(ctx, port)
+	return err == nil && conn.Close() == nil
+}
+
+// Awaited returns an error that names the sidecar for which the app's start is waiting, or nil.
+func (c *Container) Awaited() error {
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	return c.fate.awaited
+}
+
+func (f *fate) await(sidecar error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.awaited = sidecar
+}
+
+// blame records why the containers end, unless that is known already.
+func (f *fate) blame(cause error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cause = cmp.Or(f.cause, cause)
+}
+
+// ended records that one container is dead, and reports whether the others must be killed.
+func (f *fate) ended() (kill bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.running--; f.running == 0 {
+		close(f.done)
+	}
+	return f.running > 0 && !f.stopping
+}
+
+// Stop sends SIGTERM to the app and then to each sidecar, last first. Each has grace to exit, and is
+// then killed. It returns nil once all are dead. If ctx ends first, those that are left are killed at once.
+func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
+	c.fate.mu.Lock()
+	c.fate.stopping = true
+	c.fate.mu.Unlock()
+	for _, each := range c.all() {
+		if ctx.Err() != nil {
+			break
+		}
+		_ = each.process.Signal(unix.SIGTERM) // a signal fails only for a process that is dead
+		if !each.exitsWithin(ctx, grace) && ctx.Err() == nil {
+			_ = each.process.Signal(unix.SIGKILL)
+			each.exitsWithin(ctx, abortAfter)
+		}
+	}
+	return c.Kill()
+}
+
+func (c *Container) exitsWithin(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-c.exited:
+		return true
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	return false
+}
