@@ -112,7 +112,7 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
-	code, err := s.admitSuccessor(r.Context(), service, Deployment{Spec: target.Source, ImageDigest: target.ImageDigest})
+	code, err := s.admitSuccessor(r.Context(), service, Deployment{Spec: target.Source, ImageDigest: target.ImageDigest, Rollout: request.Rollout})
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -152,7 +152,7 @@ func (s *Server) checkSuccessor(service catalog.Service, request Deployment, dec
 	if request.Import {
 		return errorf(Conflict, "%s is already deployed, and neither --import nor a restore replaces a service's state; delete it first", declared.Name)
 	}
-	if err := service.Spec.CheckSuccessor(declared); err != nil {
+	if err := service.Spec.CheckSuccessor(declared, request.Force); err != nil {
 		return errorf(Conflict, "%v", err)
 	}
 	if request.Primary != "" {

@@ -10,16 +10,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -85,11 +84,7 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 	if s.head, err = s.volume.Head(); err != nil {
 		return err
 	}
-	img := s.cfg.Image
-	return archive.Populate(ctx, s.head, archive.Contents{
-		Stream: s.cfg.State, ImageRoot: img.Root, State: s.cfg.Spec.State.String(), Scratch: s.cfg.Spec.Scratch,
-		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
-	})
+	return layout.Populate(ctx, s.head, layout.Contents{Spec: s.cfg.Spec, Image: s.cfg.Image, Stream: s.cfg.State})
 }
 
 func (s *stage) startPrimary(ctx context.Context) (err error) {

@@ -132,7 +132,7 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 		where += ", or in " + listPaths(slices.Collect(maps.Keys(files)))
 	}
 	t.find(StateInside, Failed, fmt.Sprintf("%s, and they still differed %v later. The data may be %s. A failover keeps only what is under %s.",
-		seen, latePatience, where, t.cfg.Spec.State))
+		seen, latePatience, where, t.cfg.Spec.Replicated()))
 	t.find(WritesFirst, Untested, "This needs an app whose data reaches `state`.")
 	return nil
 }
@@ -149,7 +149,7 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]con
 	}
 	all := slices.Collect(maps.Keys(outside))
 	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path] == outsideAtStart[path] })
-	switch dir := t.cfg.Spec.State.String(); {
+	switch dir := t.cfg.Spec.Replicated(); {
 	case len(changed) > 0:
 		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. A failover keeps only what is under %s.", listPaths(changed), dir))
 	case len(all) > 0 && len(inside) == 0:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -196,16 +197,50 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 			return file, err
 		}
 	}
-	var fields map[string]any
-	if err := yaml.Unmarshal([]byte(file.text), &fields); err == nil && fields != nil && r.name != "" && r.name != fields["name"] {
-		fields["name"] = r.name
-		delete(fields, "hosts")
-		renamed, err := yaml.Marshal(fields)
-		if err != nil {
-			return file, err
+	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && r.name != "" && r.name != file.Name {
+		if file.text, err = renameSpec(file.text, r.name); err == nil {
+			file.Spec, err = spec.Parse(file.path, []byte(file.text))
 		}
-		file.text = string(renamed)
 	}
-	file.Spec, err = spec.Parse(file.path, []byte(file.text))
-	return file, err
+	if err != nil {
+		return file, err
+	}
+	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
+		for _, dir := range original.Directories() {
+			if !slices.ContainsFunc(file.Directories(), func(kept spec.Directory) bool { return kept.InVolume == dir.InVolume }) {
+				return file, usagef("the backup has its data in %s, and %s would not find it there; restore it with those directories, "+
+					"and then deploy the new spec", original.Replicated(), file.path)
+			}
+		}
+	}
+	return file, nil
+}
+
+// renameSpec gives a valid spec another name, and drops its hosts. It keeps the order of all else, since that of sidecars matters.
+func renameSpec(text, name string) (string, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal([]byte(text), &document); err != nil {
+		return "", err
+	}
+	renamed := &yaml.Node{Kind: yaml.MappingNode}
+	for pair := range slices.Chunk(expandAliases(document.Content[0]).Content, 2) {
+		if pair[0].Value == "name" {
+			pair[1].SetString(name)
+		}
+		if pair[0].Value != "hosts" {
+			renamed.Content = append(renamed.Content, pair...)
+		}
+	}
+	out, err := yaml.Marshal(renamed)
+	return string(out), err
+}
+
+// expandAliases returns a node of a valid spec with no aliases in it, since their anchors may be dropped.
+func expandAliases(node *yaml.Node) *yaml.Node {
+	plain := *cmp.Or(node.Alias, node)
+	plain.Anchor, plain.Content = "", slices.Clone(plain.Content)
+	for i, child := range plain.Content {
+		plain.Content[i] = expandAliases(child)
+	}
+	return &plain
 }

@@ -102,7 +102,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	config := appcheck.Config{Spec: file.Spec, Samples: samples, Dir: filepath.Join(dir, "trial")}
 	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
-		return nil, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
+		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
 		tar, stop := archive.Packed(ctx, f.importDir)

@@ -42,22 +42,34 @@ func readSpec(path string) (specFile, error) {
 
 // imageRef resolves a relative path against the spec's directory, and leaves a
 // registry reference as it is.
-func (f specFile) imageRef() string {
-	beside, err := filepath.Abs(filepath.Join(filepath.Dir(f.path), f.Image))
-	if err == nil && !filepath.IsAbs(f.Image) && (image.LooksLikePath(f.Image) || disk.Exists(beside)) {
+func (f specFile) imageRef(ref string) string {
+	beside, err := filepath.Abs(filepath.Join(filepath.Dir(f.path), ref))
+	if err == nil && !filepath.IsAbs(ref) && (image.LooksLikePath(ref) || disk.Exists(beside)) {
 		return beside
 	}
-	return f.Image
+	return ref
 }
 
-// packImage sets the image aside, and shows meter its bytes. The digest is known
+// packImage sets the images of all containers aside, and shows meter their bytes. The digest is known
 // only once it has all been read, and is needed before any of it is sent.
 func (f specFile) packImage(ctx context.Context, meter io.Writer) (digest string, packed *io.SectionReader, discard func(), err error) {
+	sidecars := map[string]string{}
+	for _, sidecar := range f.Sidecars {
+		sidecars[sidecar.Name] = f.imageRef(sidecar.Image)
+	}
 	packed, discard, err = setAside(func(w io.Writer) (err error) {
-		digest, err = image.Pack(ctx, f.imageRef(), io.MultiWriter(w, meter))
+		digest, err = image.PackWithSidecars(ctx, f.imageRef(f.Image), sidecars, io.MultiWriter(w, meter))
 		return err
 	})
 	return digest, packed, discard, err
+}
+
+// unusableImage reports why the images could not be packed or unpacked.
+func (f specFile) unusableImage(err error) error {
+	if len(f.Sidecars) > 0 {
+		return fmt.Errorf("the images of %s cannot be used: %w", f.path, err)
+	}
+	return fmt.Errorf("the image %s cannot be used: %w", f.Image, err)
 }
 
 func newValidateCommand() *cobra.Command {
@@ -141,7 +153,7 @@ func (f specFile) advice(deployed admin.Deployed) string {
 	case f.HasWeakReads() && f.Readers == spec.ReadersNone:
 		return fmt.Sprintf("With `readers: none` the primary answers every read, whatever its level; `driftwell check %s` says which readers the app can have.", f.path)
 	case deployed.Release == 1 && !deployed.Unchanged:
-		return fmt.Sprintf("Only what the app keeps under %s is replicated; `driftwell check %s` tests that this is all of its data.", f.State, f.path)
+		return fmt.Sprintf("Only what the app keeps under %s is replicated; `driftwell check %s` tests that this is all of its data.", f.Replicated(), f.path)
 	}
 	return ""
 }
@@ -149,7 +161,7 @@ func (f specFile) advice(deployed admin.Deployed) string {
 func deploy(ctx context.Context, client *admin.Client, file specFile, request admin.Deployment, importDir string, progress *display) (admin.Deployed, error) {
 	digest, packed, discard, err := file.packImage(ctx, progress.meter("reading the image", 0))
 	if err != nil {
-		return admin.Deployed{}, fmt.Errorf("the image %s cannot be used: %w", file.Image, err)
+		return admin.Deployed{}, file.unusableImage(err)
 	}
 	defer discard()
 	request.ImageDigest = digest

@@ -59,6 +59,9 @@ func printStatus(cmd *cobra.Command, status status.Service) error {
 		{"Written:", spec.FormatSize(int64(status.BytesWritten))},
 		{"Shipped:", spec.FormatSize(int64(status.BytesShipped))},
 	}
+	if len(status.Sidecars) > 0 {
+		summary = append(summary, []string{"Sidecars:", strings.Join(status.Sidecars, ", ")})
+	}
 	if share := describeReaders(status.Members); share != "" {
 		summary = append(summary, []string{"Readers:", share})
 	}

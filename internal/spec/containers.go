@@ -79,7 +79,7 @@ func (d Directory) String() string {
 	if d.Sidecar == "" {
 		return d.Path
 	}
-	return d.Path + " of the sidecar " + d.Sidecar
+	return d.Sidecar + ":" + d.Path
 }
 
 // SingleDirectory reports whether the service's only directory is the app's. That is then the root of its volume.
@@ -87,21 +87,66 @@ func (s Spec) SingleDirectory() bool {
 	return len(s.State) == 1 && !slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return len(c.State) > 0 })
 }
 
-// Directories returns what is replicated, the app's first. Unless there is a [Spec.SingleDirectory],
-// the volume holds the app's under app/ and a sidecar's under sidecars/NAME/, each at its own path.
+// Directories returns what is replicated, the app's first.
 func (s Spec) Directories() (all []Directory) {
 	if s.SingleDirectory() {
 		return []Directory{{Path: s.State[0], InVolume: "."}}
 	}
 	for _, dir := range s.State {
-		all = append(all, Directory{"", dir, path.Join("app", dir)})
+		all = append(all, Directory{"", dir, NestedPath("", dir)})
 	}
 	for _, sidecar := range s.Sidecars {
 		for _, dir := range sidecar.State {
-			all = append(all, Directory{sidecar.Name, dir, path.Join("sidecars", sidecar.Name, dir)})
+			all = append(all, Directory{sidecar.Name, dir, NestedPath(sidecar.Name, dir)})
 		}
 	}
 	return all
+}
+
+// NestedPath returns where a volume that has several directories holds one of a sidecar's, or for an empty name the app's.
+func NestedPath(sidecar, dir string) string {
+	if sidecar == "" {
+		return path.Join("app", dir)
+	}
+	return path.Join("sidecars", sidecar, dir)
+}
+
+// Replicated lists all of the directories, for people.
+func (s Spec) Replicated() string { return describeDirectories(s.Directories()) }
+
+func describeDirectories(directories []Directory) string {
+	var names Paths
+	for _, dir := range directories {
+		names = append(names, dir.String())
+	}
+	return names.String()
+}
+
+// ScratchIn returns the scratch directories inside dir, relative to it.
+func (s Spec) ScratchIn(dir Directory) (inside []string) {
+	for _, scratch := range s.Scratch {
+		if below, ok := strings.CutPrefix(scratch, dir.InVolume+"/"); ok || dir.InVolume == "." {
+			inside = append(inside, below)
+		}
+	}
+	return inside
+}
+
+// checkDirectoriesOf returns an error if next would hide data of s from its containers. A single directory
+// may change its path, and keeps its data. A volume with several has no place for the others once one is its root.
+func (s Spec) checkDirectoriesOf(next Spec, forced bool) error {
+	dropped := slices.DeleteFunc(s.Directories(), func(dir Directory) bool {
+		return slices.ContainsFunc(next.Directories(), func(kept Directory) bool { return kept.Sidecar == dir.Sidecar && kept.Path == dir.Path })
+	})
+	switch {
+	case next.SingleDirectory() && !s.SingleDirectory():
+		return fmt.Errorf("%s keeps data in %s, and cannot go back to a single directory in place; keep them in the spec, "+
+			"or export the service, delete it, and deploy it with --import", s.Name, s.Replicated())
+	case len(dropped) > 0 && !next.SingleDirectory() && !forced:
+		return fmt.Errorf("%s keeps data in %s, which no container of the new spec would see; keep that in the spec, or use --force, "+
+			"which leaves the data in the volume for `driftwell export` or a later release", s.Name, describeDirectories(dropped))
+	}
+	return nil
 }
 
 // readPaths returns a reader of one path or a list of them.

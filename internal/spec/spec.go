@@ -164,12 +164,12 @@ func (s Spec) AllowsSite(site id.Site) bool {
 	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
 }
 
-// CheckSuccessor returns why a running service cannot go from s to next.
-func (s Spec) CheckSuccessor(next Spec) error {
+// CheckSuccessor returns why a running service cannot go from s to next. If it is forced, it may give up directories.
+func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 	if next.F != s.F {
 		return fmt.Errorf("%s runs with another spec, whose `f: %d` cannot be changed in place; back it up, delete it, and restore it with --spec", s.Name, s.F)
 	}
-	return nil
+	return s.checkDirectoriesOf(next, forced)
 }
 
 // HasWeakReads reports whether the level of any read would let a reader answer it alone.

@@ -65,8 +65,8 @@ func torn(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrTorn, fmt.Sprintf(format, args...))
 }
 
-// Serve runs the named app until it fails. There is no clean way to stop one,
-// so every start is a recovery.
+// Serve runs the named app until it fails. There is no clean way to stop one
+// but [Split], so every start is a recovery.
 func Serve(name, dir, addr string) error {
 	handler, err := start(name, dir)
 	if err != nil {
@@ -85,6 +85,10 @@ func start(name, dir string) (http.Handler, error) {
 	switch name {
 	case Neighbour:
 		return startNeighbour(dir)
+	case Split:
+		return startSplit(dir)
+	case SplitRecords:
+		return startRecords(dir)
 	case forkBomb:
 		multiply()
 	case CrashesAtStart:

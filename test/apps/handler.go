@@ -188,6 +188,9 @@ func (h *handler) inject(fault string) (known bool) {
 		os.Exit(1)
 	case "panic": // net/http recovers, closes the one connection, and serves on
 		panic(http.ErrAbortHandler)
+	case "crash-sidecar":
+		crashSidecar()
+		hang()
 	case "hang":
 		hang()
 	case "call-out":

@@ -226,10 +226,12 @@ func (p *process) Close() error {
 	return nil
 }
 
-func (p *process) Done() <-chan struct{} { return p.alive.Done() }
-func (p *process) Err() error            { return context.Cause(p.alive) }
-func (*process) Responsive() bool        { return true }
-func (*process) Freeze() error           { return nil }
-func (*process) Thaw() error             { return nil }
+func (p *process) Done() <-chan struct{}                     { return p.alive.Done() }
+func (p *process) Err() error                                { return context.Cause(p.alive) }
+func (p *process) Stop(context.Context, time.Duration) error { return p.Close() }
+
+func (*process) Responsive() bool { return true }
+func (*process) Freeze() error    { return nil }
+func (*process) Thaw() error      { return nil }
 
 func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }

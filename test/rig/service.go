@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/test/load"
 )
 
-// Spec is a service's driftwell.yaml. Its image is an [images.App] or a path.
+// Spec is a service's driftwell.yaml. Its image is an [images.App] or a path, and its sidecars are a map[string]Spec.
 type Spec map[string]any
 
 // Quaystall returns a spec for the example app, at the default level and with snapshot readers.
@@ -56,6 +56,13 @@ func (c *Cluster) archive(spec Spec) string {
 func (c *Cluster) WriteSpec(spec Spec) string {
 	c.T.Helper()
 	spec = spec.With(Spec{"image": c.archive(spec)})
+	if declared, ok := spec["sidecars"].(map[string]Spec); ok {
+		built := map[string]Spec{}
+		for name, sidecar := range declared {
+			built[name] = sidecar.With(Spec{"image": c.archive(sidecar)})
+		}
+		spec["sidecars"] = built
+	}
 	text, err := yaml.Marshal(map[string]any(spec))
 	c.Must(err)
 	path := filepath.Join(c.T.TempDir(), "driftwell.yaml")

@@ -25,6 +25,17 @@ const (
 
 var containerName = regexp.MustCompile(`^[a-z0-9_-]{0,63}$`)
 
+// Of returns the image of a sidecar, or for an empty name the app's own.
+func (i *Image) Of(sidecar string) (*Image, error) {
+	if sidecar == appName {
+		return i, nil
+	}
+	if img := i.Sidecars[sidecar]; img != nil {
+		return img, nil
+	}
+	return nil, invalid("it was packed without one for the sidecar %s", sidecar)
+}
+
 // index lists the images of an app and its sidecars. Its hash is the digest of them all.
 type index struct {
 	// Digests has each image's own digest, by its container's name.

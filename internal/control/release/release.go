@@ -239,7 +239,7 @@ func (r Request) after(current Release) (Release, error) {
 	if len(next.Secrets) > MaxSecrets {
 		return next, Refusef("a service may have %d secrets", MaxSecrets)
 	}
-	if err := current.Spec.CheckSuccessor(next.Spec); err != nil {
+	if err := current.Spec.CheckSuccessor(next.Spec, r.Forced); err != nil {
 		return next, Refusal(err.Error())
 	}
 	return next, nil

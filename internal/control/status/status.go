@@ -51,6 +51,8 @@ type Service struct {
 	// Release is the one that is serving.
 	Release id.Release     `json:"release"`
 	Members []MemberStatus `json:"members"`
+	// Sidecars names the containers that run beside the app. Problem says so if one of them has failed.
+	Sidecars []string `json:"sidecars,omitempty"`
 	// Redundant is set while the service could lose f members.
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
@@ -110,6 +112,9 @@ func (c *Reports) Status() Service {
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles,
+	}
+	for _, sidecar := range c.Record.Spec.Sidecars {
+		status.Sidecars = append(status.Sidecars, sidecar.Name)
 	}
 	for _, r := range c.Reports {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)

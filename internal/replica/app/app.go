@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"time"
@@ -38,11 +37,11 @@ type Launcher struct {
 	// Release is the one that the image, the spec and the secrets belong to.
 	Release id.Release
 	Spec    spec.Spec
-	// Secrets are added to the spec's environment, and masked in the output.
+	// Secrets are added to every container's environment, and masked in the output.
 	Secrets map[string]string
 	// Spool buffers the app's answers.
 	Spool *exchange.Spool
-	// Output gets the app's stdout and stderr, a line in each write.
+	// Output gets the app's stdout and stderr, a line in each write. A sidecar's lines begin with its name in brackets.
 	Output io.Writer
 	// Primary gives the app the outbound network, if its spec asks for that.
 	Primary bool
@@ -53,12 +52,12 @@ type Launcher struct {
 	HeldFor func() time.Duration
 }
 
-// App is a container of a service. It is safe for concurrent use.
+// App is a container of a service, with its sidecars. It is safe for concurrent use.
 type App struct {
 	*container.Container
 	client  *client
 	spec    spec.Spec
-	output  *lineWriter
+	outputs []*lineWriter
 	untried bool
 }
 
@@ -69,26 +68,16 @@ func (l Launcher) Start(stateDir string) (*App, error) { return l.launch(l.Runti
 func (l Launcher) Create(stateDir string) (*App, error) { return l.launch(l.Runtime.Create, stateDir) }
 
 func (l Launcher) launch(makeContainer func(container.Config) (*container.Container, error), stateDir string) (*App, error) {
-	env, output := map[string]string{}, newLineWriter(l.Output, l.Secrets)
-	maps.Copy(env, l.Spec.Env)
-	maps.Copy(env, l.Secrets)
-	limits := l.Spec.Resources
-	c, err := makeContainer(container.Config{
-		Name: l.Spec.Name, Image: l.Image, Command: l.Spec.Command, Env: env,
-		StateSource: stateDir, StateTarget: l.Spec.State.String(), Scratch: l.Spec.Scratch,
-		Resources: container.Resources{
-			CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
-			Processes: int64(limits.Processes), Files: int64(limits.Files),
-			Preferred: l.Primary, // a read can go to another copy, and a write cannot
-		},
-		Outbound: l.Primary && l.Spec.Outbound,
-		Output:   output,
-	})
+	config, outputs, err := l.containers(stateDir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := makeContainer(config)
 	if err != nil {
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, output: output, untried: l.Untried, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
+	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,
@@ -130,6 +119,9 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 }
 
 func (a *App) probe(ctx context.Context) error {
+	if err := a.Awaited(); err != nil {
+		return err
+	}
 	if a.spec.Health == "" {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -171,6 +163,8 @@ func (a *App) ask(method, uri string) (status int, err error) {
 // Close kills the container, and returns when it is dead.
 func (a *App) Close() error {
 	defer a.client.close()
-	defer a.output.flush()
+	for _, output := range a.outputs {
+		defer output.flush()
+	}
 	return a.Container.Close()
 }

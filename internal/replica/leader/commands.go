@@ -58,6 +58,21 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 	return resume, err
 }
 
+// finish has the app of a drained primary stop in order. The caller must call the resume
+// that it returns, which also starts the app again, in place of the one from the drain.
+func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
+	l.finishing.Store(true)
+	restart, err := p.Finish()
+	return func() {
+		l.finishing.Store(false)
+		restart()
+		resume()
+	}, err
+}
+
+// Finishing reports whether the app is stopping in order. What it writes then is no sign that the service is in use.
+func (l *Leader) Finishing() bool { return l.finishing.Load() }
+
 // HandOver makes another full copy the primary. If it succeeds, the term is about to end.
 func (l *Leader) HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, to, swap, why, drainTimeout) })
@@ -100,6 +115,12 @@ func (l *Leader) handOver(ctx context.Context, to id.Node, swap driver.Swap, why
 		if err != nil {
 			return err
 		}
+		if p.HasStopGrace() {
+			ctx = l.ctx // the caller's deadline does not allow for the grace
+			if resume, err = l.finish(p, resume); err != nil {
+				return err
+			}
+		}
 	}
 	l.cfg.OnOffer(to)
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
@@ -140,9 +161,15 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 		return ErrUndrained
 	}
 	resume, err := drain(ctx, p, timeout)
-	defer resume()
+	defer func() { resume() }()
 	if err == nil {
 		err = awaitLastCut(p)
+	}
+	// Sleep is called off if the member has woken, and the app must then be left running.
+	if err == nil && p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
+		if resume, err = l.finish(p, resume); err == nil {
+			err = awaitLastCut(p)
+		}
 	}
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@ type Leader struct {
 	ctx        context.Context
 	goroutines sync.WaitGroup
 	primary    atomic.Pointer[primary.Primary]
+	finishing  atomic.Bool
 	watcher    atomic.Pointer[statecheck.Watcher]
 	// appFailed wakes the supervisor.
 	appFailed chan struct{}

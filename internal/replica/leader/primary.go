@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -45,7 +46,17 @@ func (l *Leader) startPrimary(trial bool) (p *primary.Primary, err error) {
 		return nil, l.endTrial(err)
 	}
 	l.cfg.Store.Volume.SetQuota(code.Spec.Resources.DiskBytes)
-	p, err = l.cfg.Store.Lead(launcher.Spec, l.cfg.Imported, func(head store.Head) (*primary.Primary, error) { return l.launch(launcher, head) })
+	want := store.Mounting{Spec: code.Spec, Imported: l.cfg.Imported}
+	if old := l.cfg.Store.Releases().Current.Spec; layout.Grows(old, code.Spec) {
+		// Like all that a trial start writes, the new directories commit only with the release (I12).
+		want.Prepare = func(head *volume.View) error {
+			if err := layout.Grow(l.ctx, head, old, code.Spec, launcher.Image); err != nil {
+				return &primary.UnprovenError{Err: err}
+			}
+			return nil
+		}
+	}
+	p, err = l.cfg.Store.Lead(want, func(head store.Head) (*primary.Primary, error) { return l.launch(launcher, head) })
 	if err != nil {
 		l.cfg.Store.RollBack()
 		return nil, l.endTrial(err)

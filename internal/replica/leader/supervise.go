@@ -102,5 +102,5 @@ func (l *Leader) Succession(pending release.Release) statecheck.Succession {
 	if pending.Forced || !l.hasData() {
 		return statecheck.Succession{}
 	}
-	return statecheck.Succession{State: l.cfg.Store.Releases().Current.Spec.State.String(), OpensAtStart: l.cfg.Memory.opensStateAtStart.Load()}
+	return statecheck.Succession{State: l.cfg.Store.Releases().Current.Spec.Replicated(), OpensAtStart: l.cfg.Memory.opensStateAtStart.Load()}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/state/archive"
@@ -58,10 +59,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 	if err != nil {
 		return err
 	}
-	if err := archive.Populate(ctx, head, archive.Contents{
-		Stream: founding.State, ImageRoot: img.Root, State: m.Spec().State.String(), Scratch: m.Spec().Scratch,
-		UID: uint32(img.User.UID), GID: uint32(img.User.GID), Now: time.Now().UnixNano(),
-	}); err != nil {
+	if err := layout.Populate(ctx, head, layout.Contents{Spec: *m.Spec(), Image: img, Stream: founding.State, Restored: founding.Restored}); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
 	if founding.Restored {

@@ -200,12 +200,16 @@ func (r *run) Apply(committed driver.Entry) error {
 	if err != nil || committed.Data == nil {
 		return err
 	}
+	finishing := false
 	if v.lead != nil {
+		finishing = v.lead.Finishing()
 		v.lead.Applied(kind)
 	}
 	switch kind {
 	case entry.Part:
-		r.Use(1)
+		if !finishing {
+			r.Use(1)
+		}
 	case entry.Plan, entry.Placement, entry.Tombstone:
 		r.changed.Broadcast()
 	}

@@ -218,8 +218,10 @@ func (c *counter) count(req *exchange.Request) (string, error) {
 	return name, err
 }
 
-func (c *counter) WaitHealthy(context.Context) error { return nil }
-func (c *counter) Responsive() bool                  { return true }
-func (c *counter) Done() <-chan struct{}             { return c.dead }
-func (c *counter) Err() error                        { return errors.New("dead") }
-func (c *counter) Close() error                      { close(c.dead); return nil }
+func (c *counter) WaitHealthy(context.Context) error         { return nil }
+func (c *counter) Stop(context.Context, time.Duration) error { return c.Close() }
+
+func (c *counter) Responsive() bool      { return true }
+func (c *counter) Done() <-chan struct{} { return c.dead }
+func (c *counter) Err() error            { return errors.New("dead") }
+func (c *counter) Close() error          { close(c.dead); return nil }

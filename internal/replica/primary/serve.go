@@ -69,6 +69,9 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 
 // readFailed tells a read that the app failed from one that only met its restart.
 func (p *Primary) readFailed(current *run, err error) error {
+	if p.app.wasStopped(current) != nil {
+		return p.refuse(exchange.Starting, err)
+	}
 	if errors.Is(err, app.ErrTimeout) && !current.Responsive() {
 		current.kill(fmt.Errorf("the app hangs: %w", err))
 	}

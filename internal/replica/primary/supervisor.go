@@ -28,12 +28,17 @@ const (
 	exitNotice = 100 * time.Millisecond
 )
 
+// errStoppedInOrder ends a run that has not failed.
+var errStoppedInOrder = errors.New("the app was asked to stop")
+
 // run is one life of the app.
 type run struct {
 	App
 	restart chan error
 	// dead is closed once no process of this run is left.
 	dead chan struct{}
+	// restarted is set, under the supervisor's lock, if the run is stopped in order. See [supervisor.stop].
+	restarted chan struct{}
 	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
 	writing atomic.Int32
 	wrote   notify.Signal
@@ -99,6 +104,9 @@ func (s *supervisor) run(ctx context.Context) {
 	for delay := time.Duration(0); ; delay = backoff.Next(firstBackoff, maxBackoff) {
 		began := time.Now()
 		err := s.runOnce(ctx)
+		for errors.Is(err, errStoppedInOrder) && ctx.Err() == nil {
+			began, err = time.Now(), s.runOnce(ctx)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -137,6 +145,10 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	defer func() {
 		s.cleanUp(current)
 		err = withLimits(err, started.Err())
+		if restarted := s.wasStopped(current); restarted != nil {
+			notify.Await(ctx, restarted)
+			err = errStoppedInOrder
+		}
 	}()
 
 	if err := started.WaitHealthy(ctx); err != nil {

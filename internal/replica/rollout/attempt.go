@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -111,6 +112,9 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	}
 	view := v.View()
 	defer view.Close()
+	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, pending.Spec, launcher.Image); err != nil {
+		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", err)}
+	}
 	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{Crowded: r.cfg.Space.Crowded})
 	if err != nil {
 		return err
@@ -157,7 +161,7 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 
 // warmUp prepares the mount on which a busy service's next release will start.
 func (r *Rollout) warmUp(pending release.Release) {
-	if !r.cfg.Busy() {
+	if !r.cfg.Busy() || layout.Grows(r.history().Current().Spec, pending.Spec) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, standby.Patience)

@@ -34,7 +34,7 @@ func (w waitingApp) close() error {
 func (k *Keeper) createContainer(m *mount, launcher app.Launcher) {
 	needed := false
 	_ = k.use(m, func() error { needed = !m.waiting.suits(launcher); return nil }) // a mount that is gone needs none
-	if !needed || launcher.Untried || len(launcher.Spec.Scratch) > 0 {
+	if !needed || launcher.Untried || len(launcher.Spec.Scratch) > 0 || !launcher.Spec.SingleDirectory() {
 		return
 	}
 	refusals := m.Refusals()

@@ -246,6 +246,13 @@ func (k *Keeper) Promote(options capture.Options) (*Promoted, *volume.View) {
 	return &Promoted{Mount: promoted, waiting: m.waiting}, head
 }
 
+// StandDown unmounts the standby, if there is one.
+func (k *Keeper) StandDown() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.drop()
+}
+
 // CachedBytes returns how much the standby has in the page cache. It never waits.
 func (k *Keeper) CachedBytes() int64 { return k.cachedBytes.Load() }
 

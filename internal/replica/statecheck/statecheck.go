@@ -186,14 +186,14 @@ func (w *Watcher) look() {
 	switch {
 	case reachedState && w.settled:
 		if w.finding.Found() {
-			w.cfg.Report(EventInside, fmt.Sprintf("writes now change files under `state: %s`, so planned moves and sleep go on", w.cfg.Spec.State))
+			w.cfg.Report(EventInside, fmt.Sprintf("writes now change files under `state: %s`, so planned moves and sleep go on", w.cfg.Spec.Replicated()))
 		}
 		w.trusted, w.finding, w.baseline = true, Finding{}, nil
 	case reachedState:
 		w.baseline, _ = w.written()
 	case !w.finding.Found():
 		if files := w.changedOutside(); len(files) > 0 {
-			w.finding = Finding{State: w.cfg.Spec.State.String(), Files: files}
+			w.finding = Finding{State: w.cfg.Spec.Replicated(), Files: files}
 			w.cfg.Report(EventOutside, w.finding.Warning())
 		}
 	}

@@ -3,6 +3,7 @@ package statecheck
 import (
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -20,24 +21,28 @@ type Succession struct {
 // with these figures, ignores the existing state. Some apps open their files only
 // when a request comes, so they pass as long as `state` stays where it was.
 func (s Succession) Judge(next spec.Spec, mount capture.Stats) error {
-	if s.State == "" || mount.Lookups > scratchLookups(next.Scratch) {
+	if s.State == "" || mount.Lookups > mountLookups(next) {
 		return nil
 	}
 	contrast := fmt.Sprintf("the release before it has `state: %s`", s.State)
-	if next.State.String() == s.State {
+	if next.Replicated() == s.State || !next.SingleDirectory() { // one of several cannot move unless that is forced
 		if !s.OpensAtStart {
 			return nil
 		}
 		contrast = "the release before it reads that data when it starts"
 	}
 	return fmt.Errorf("the app started without looking at the existing data under `state: %s`, and %s. "+
-		"Correct `state` or the app's settings, or use --force if they are right", next.State, contrast)
+		"Correct `state` or the app's settings, or use --force if they are right", next.Replicated(), contrast)
 }
 
-// scratchLookups counts the names that are looked up to mount the scratch directories, before the app runs.
-func scratchLookups(scratch []string) uint64 {
+// mountLookups counts the names that are looked up to mount the state and scratch directories, before the app runs.
+func mountLookups(s spec.Spec) uint64 {
+	mounted := slices.Clone(s.Scratch)
+	for _, dir := range s.Directories() {
+		mounted = append(mounted, dir.InVolume)
+	}
 	dirs := map[string]bool{}
-	for _, dir := range scratch {
+	for _, dir := range mounted {
 		for ; dir != "."; dir = path.Dir(dir) {
 			dirs[dir] = true
 		}

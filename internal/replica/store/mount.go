@@ -44,18 +44,24 @@ func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 }
 
 // mountHead opens the volume's writable view and mounts it, by promoting the standby if there is one.
-func (s *Store) mountHead(declared spec.Spec, imported bool) (sandbox.Mount, *volume.View, error) {
-	options := s.mountOptions(declared)
+func (s *Store) mountHead(want Mounting) (sandbox.Mount, *volume.View, error) {
+	options := s.mountOptions(want.Spec)
+	if want.Prepare != nil {
+		s.Standby.StandDown() // its cache would not show the changes
+	}
 	cachedBytes := s.Standby.CachedBytes()
 	if mount, head := s.Standby.Promote(options); mount != nil {
 		s.cfg.Sandbox.Record("standby-promoted", fmt.Sprintf("the app starts on a warm mount, with %d MiB in its cache", cachedBytes>>20))
 		return mount, head, nil
 	}
 	head, err := s.Volume.Head()
+	if err == nil && want.Prepare != nil {
+		err = want.Prepare(head)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	options.Hot, options.MaxHotBytes = s.hotBlocks(imported)
+	options.Hot, options.MaxHotBytes = s.hotBlocks(want.Imported)
 	mount, err := s.cfg.Sandbox.Mount(sandbox.Primary, head, options)
 	return mount, head, err
 }
@@ -68,6 +74,15 @@ func (s *Store) hotBlocks(imported bool) (hot func() []volume.Extent, maxBytes i
 	return func() []volume.Extent { return s.Volume.Recent(maxWarmBytes / volume.BlockSize) }, maxWarmBytes
 }
 
+// Mounting says how a new primary needs the volume.
+type Mounting struct {
+	Spec spec.Spec
+	// Imported says that nothing is known yet of which parts the app uses.
+	Imported bool
+	// Prepare, if set, changes the writable view before it is mounted.
+	Prepare func(head *volume.View) error
+}
+
 // Head is what a new primary is given.
 type Head struct {
 	View  *volume.View
@@ -76,14 +91,13 @@ type Head struct {
 	Quiet bool
 }
 
-// Lead gives the volume's writable view to a new primary, mounted as its spec asks. imported
-// says that nothing is known yet of which parts the app uses. No entry is applied while start
+// Lead gives the volume's writable view to a new primary, mounted as it wants. No entry is applied while start
 // runs. If start succeeds, the caller must close the mount. In any case it must call RollBack in the end.
-func (s *Store) Lead(declared spec.Spec, imported bool, start func(Head) (*primary.Primary, error)) (*primary.Primary, error) {
+func (s *Store) Lead(want Mounting, start func(Head) (*primary.Primary, error)) (*primary.Primary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follower.Lead()
-	mount, view, err := s.mountHead(declared, imported)
+	mount, view, err := s.mountHead(want)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,15 +15,17 @@ import (
 
 // Options adjusts an import.
 type Options struct {
+	// Into is the directory that stands for the root. Zero means RootInode.
+	Into volume.Inode
 	// Skip lists directories, relative to the root, whose contents are left out.
 	Skip []string
 	// Now, in Unix nanoseconds, becomes every file's time of last status change.
 	Now int64
 }
 
-// Import adds a stream's files to the tree under a view's RootInode.
+// Import adds a stream's files to a view's tree.
 func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) error {
-	t := &volumeTree{view: view, now: o.Now, dirs: map[string]volume.Inode{rootPath: volume.RootInode}}
+	t := &volumeTree{view: view, now: o.Now, dirs: map[string]volume.Inode{rootPath: cmp.Or(o.Into, volume.RootInode)}}
 	if err := unpack(ctx, r, t, o.Skip); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}

@@ -298,6 +298,12 @@ func (p *Pipeline) Drain(now time.Duration) {
 // Drained reports whether the last cut of a drain has been proposed.
 func (p *Pipeline) Drained() bool { return p.halted && p.phase != sealing && p.unshipped == 0 }
 
+// CutAgain has a drained pipeline take one more cut, with the gate still shut.
+func (p *Pipeline) CutAgain(now time.Duration) {
+	p.halted = false
+	p.Tick(now)
+}
+
 // Resume undoes one call of Drain.
 func (p *Pipeline) Resume(now time.Duration) {
 	p.drains--

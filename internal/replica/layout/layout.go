@@ -1,0 +1,233 @@
+// Package layout makes the directories that a spec names in a service's volume, when
+// the service is created and when a release adds one.
+//
+// Containers mount those directories by their paths, which the kernel resolves outside
+// the container. So this package promises that no part of such a path is a symbolic link.
+// That stays true, because no container can see the directories above its own.
+//
+// It starts no goroutines that outlive a call.
+package layout
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Contents says what a new volume begins with.
+type Contents struct {
+	Spec  spec.Spec
+	Image *image.Image
+	// Stream, if set, holds files, laid out as in the volume. A directory that it lacks begins as
+	// its image has it, as a new Docker volume does: packages install there what their programs need.
+	Stream io.Reader
+	// Restored says that Stream is from a backup, which may hold directories that a release has given up.
+	Restored bool
+}
+
+// Populate fills a new volume.
+func Populate(ctx context.Context, head *volume.View, c Contents) error {
+	t := newTree(head, c.Spec, c.Image)
+	if c.Stream != nil {
+		if err := archive.Import(ctx, head, c.Stream, archive.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
+			return err
+		}
+		if !c.Restored {
+			if err := t.checkForStrays(volume.RootInode, "."); err != nil {
+				return err
+			}
+		}
+	}
+	for _, dir := range c.Spec.Directories() {
+		if err := t.provide(ctx, dir, c.Stream == nil); err != nil {
+			return err
+		}
+	}
+	return t.makeScratch()
+}
+
+// Grows reports whether the volume of a release with the spec old lacks something that next needs.
+func Grows(old, next spec.Spec) bool { return len(added(old, next)) > 0 }
+
+func added(old, next spec.Spec) []spec.Directory {
+	return slices.DeleteFunc(next.Directories(), func(dir spec.Directory) bool {
+		return slices.ContainsFunc(old.Directories(), func(had spec.Directory) bool { return had.InVolume == dir.InVolume })
+	})
+}
+
+// Grow prepares a view that is not mounted for the release that follows old. It never deletes
+// anything. A directory that an earlier release gave up comes back with what it held.
+func Grow(ctx context.Context, view *volume.View, old, next spec.Spec, img *image.Image) error {
+	t := newTree(view, next, img)
+	if old.SingleDirectory() && !next.SingleDirectory() {
+		if err := t.moveRootTo(spec.NestedPath("", old.State[0])); err != nil {
+			return fmt.Errorf("make room beside %s: %w", old.State, err)
+		}
+	}
+	for _, dir := range added(old, next) {
+		if err := t.provide(ctx, dir, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type tree struct {
+	view  *volume.View
+	spec  spec.Spec
+	image *image.Image
+	now   int64
+}
+
+func newTree(view *volume.View, s spec.Spec, img *image.Image) tree {
+	return tree{view, s, img, time.Now().UnixNano()}
+}
+
+// provide makes a directory from its image, if it is missing or known to be empty. It
+// gives the directory to the image's user, unless it has another owner than root.
+func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error {
+	img, err := t.image.Of(dir.Sidecar)
+	if err != nil {
+		return err
+	}
+	attr, created, err := t.makeAll(dir.InVolume, image.User{})
+	if err != nil {
+		return fmt.Errorf("state directory %s: %w", dir, err)
+	}
+	if created || empty {
+		if err := t.copyFromImage(ctx, img, dir, attr.Inode); err != nil {
+			return fmt.Errorf("copy the image's %s: %w", dir, err)
+		}
+	}
+	if attr, err = t.view.GetAttr(attr.Inode); err == nil && attr.UID == 0 {
+		_, err = t.view.SetAttr(attr.Inode, volume.Update{
+			Fields: volume.SetUID | volume.SetGID | volume.SetMtime | volume.SetCtime,
+			UID:    uint32(img.User.UID), GID: uint32(img.User.GID), Mtime: t.now, Ctime: t.now,
+		})
+	}
+	return err
+}
+
+func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Directory, into volume.Inode) error {
+	source, err := securejoin.SecureJoin(img.Root, dir.Path)
+	if err != nil {
+		return err
+	}
+	switch info, err := os.Lstat(source); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return syscall.ENOTDIR
+	}
+	stream, stop := archive.Packed(ctx, source)
+	defer stop()
+	return archive.Import(ctx, t.view, stream, archive.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
+}
+
+// makeScratch makes the mount points of the scratch directories.
+func (t tree) makeScratch() error {
+	for _, dir := range t.spec.Scratch {
+		if _, _, err := t.makeAll(dir, t.image.User); err != nil {
+			return fmt.Errorf("scratch directory %s: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+// makeAll returns the directory at a path, and whether it had to be made. It follows no link.
+func (t tree) makeAll(name string, owner image.User) (dir volume.Attr, created bool, err error) {
+	if dir, err = t.view.GetAttr(volume.RootInode); err != nil || name == "." {
+		return dir, false, err
+	}
+	for element := range strings.SplitSeq(name, "/") {
+		parent := dir.Inode
+		dir, err = t.view.Lookup(parent, element)
+		if created = errors.Is(err, fs.ErrNotExist); created {
+			dir, err = t.view.Create(parent, element, volume.NewFile{Mode: syscall.S_IFDIR | 0o755, UID: uint32(owner.UID), GID: uint32(owner.GID)}, t.now)
+		}
+		if err == nil && !dir.IsDir() {
+			err = syscall.ENOTDIR
+		}
+		if err != nil {
+			return dir, false, err
+		}
+	}
+	return dir, created, nil
+}
+
+// moveRootTo moves all that is in the root into a new directory with the root's owner and mode. No data is copied.
+func (t tree) moveRootTo(name string) error {
+	root, err := t.view.GetAttr(volume.RootInode)
+	if err != nil {
+		return err
+	}
+	entries, err := t.view.ReadDir(volume.RootInode, "", 0)
+	if err != nil {
+		return err
+	}
+	// The root may have an entry with the name that the new path begins with.
+	interim := rand.Text()
+	moved, err := t.view.Create(volume.RootInode, interim, volume.NewFile{Mode: root.Mode}, t.now)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := t.view.Rename(volume.RootInode, entry.Name, moved.Inode, entry.Name, 0, t.now); err != nil {
+			return err
+		}
+	}
+	const ownerAndMode = volume.SetUID | volume.SetGID | volume.SetMode
+	if _, err := t.view.SetAttr(moved.Inode, volume.Update{Fields: ownerAndMode, UID: root.UID, GID: root.GID, Mode: root.Mode}); err != nil {
+		return err
+	}
+	if _, err := t.view.SetAttr(volume.RootInode, volume.Update{Fields: ownerAndMode, Mode: syscall.S_IFDIR | 0o755}); err != nil {
+		return err
+	}
+	parent, _, err := t.makeAll(path.Dir(name), image.User{})
+	if err != nil {
+		return err
+	}
+	return t.view.Rename(volume.RootInode, interim, parent.Inode, path.Base(name), 0, t.now)
+}
+
+// checkForStrays returns an error if there is anything at or below a path that no container would see.
+func (t tree) checkForStrays(inode volume.Inode, name string) error {
+	var known []string
+	for _, dir := range t.spec.Directories() {
+		known = append(known, dir.InVolume)
+	}
+	if slices.Contains(known, name) {
+		return nil
+	}
+	if name != "." && !slices.ContainsFunc(known, func(dir string) bool { return strings.HasPrefix(dir, name+"/") }) {
+		return fmt.Errorf("no container would see the imported %q: with this spec, an import holds only the directories %s", name, strings.Join(known, ", "))
+	}
+	entries, err := t.view.ReadDir(inode, "", 0)
+	if err != nil {
+		return fmt.Errorf("the imported %q: %w", name, err)
+	}
+	for _, entry := range entries {
+		if err := t.checkForStrays(entry.Inode, path.Join(name, entry.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

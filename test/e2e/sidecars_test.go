@@ -1,0 +1,151 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/apps"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/load"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// recordsSidecar keeps its data at the same path as the app does.
+func recordsSidecar(changes rig.Spec) rig.Spec {
+	return rig.Spec{"sidecars": map[string]rig.Spec{apps.SplitRecords: rig.Spec{
+		"image": images.Hostile, "state": "/data", "port": apps.RecordsPort,
+		"command": []string{"/hostile", apps.SplitRecords, "--listen", fmt.Sprint(":", apps.RecordsPort)},
+	}.With(changes)}}
+}
+
+func splitApp() rig.Spec {
+	return rig.Hostile(apps.Split).With(rig.Spec{"state": []string{"/data", apps.SplitHeads}}).With(recordsSidecar(nil))
+}
+
+func exported(s *rig.Service) string {
+	dir := filepath.Join(s.Cluster.T.TempDir(), "export")
+	s.Cluster.Run("export", s.Name, dir)
+	return dir
+}
+
+func TestOneCutCoversTwoDirectoriesAndASidecar(t *testing.T) {
+	t.Parallel()
+	for _, readers := range []string{"snapshot", "live"} {
+		t.Run(readers, func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, threeSites())
+			s := c.Deploy(splitApp().With(rig.Spec{"readers": readers, "consistency": "session"}), "--primary", "london")
+			clients := s.Load(load.Config{Rate: 200, MaxInFlight: maxInFlight})
+			clients.Writes(100)
+			s.Await("a reader that answers", func(reported status.Service) bool {
+				return reported.Member("paris-1").ReadsAnswered+reported.Member("rome-1").ReadsAnswered > 0
+			})
+			c.Must(c.PowerOff(t.Context(), "london-1"))
+			clients.Writes(100)
+			c.Must(c.Start(t.Context(), "london-1"))
+			s.AwaitRedundant()
+			c.Run("move", s.Name, "--primary", "london")
+			clients.Writes(100)
+			t.Log(clients.Check(check.Options{}).Summary)
+			s.Expect("200", "rome-1", "GET /audit", "")
+			s.Verify()
+		})
+	}
+}
+
+func TestASidecarIsCoveredByRestartsLogsAndBackups(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	expectFailure(c, deployArgs(c, splitApp().With(recordsSidecar(rig.Spec{"command": []string{"/hostile", apps.CrashesAtStart}}))),
+		"the sidecar records exited with status", "[records] ")
+	c.Run("check", c.WriteSpec(splitApp()))
+	s := c.Deploy(splitApp(), "--primary", "london")
+	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
+
+	// The app hangs after this, so only the end of its sidecar can end it.
+	s.Send("rome-1", "POST /faults/crash-sidecar", "")
+	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
+	if logs := string(c.Run("logs", s.Name)); strings.Count(logs, "primary   | [records] ") != 2 {
+		t.Errorf("the logs do not show the sidecar's two starts:\n%s", logs)
+	}
+
+	file := filepath.Join(t.TempDir(), "split.backup")
+	c.Run("backup", s.Name, file)
+	expectFailure(c, []string{"restore", file, "--name", "twin", "--spec", c.WriteSpec(rig.Hostile("cached"))}, "records:/data")
+	c.Run("restore", file, "--name", "twin")
+	imported := c.Deploy(splitApp().With(rig.Spec{"name": "imported"}), "--import", exported(s))
+	for _, copied := range []*rig.Service{{Cluster: c, Name: "twin"}, imported} {
+		copied.Expect("200", "paris-1", "GET /audit", "")
+		if count := countBookings(copied, "paris-1", 1); count != 2 {
+			t.Errorf("%s has %d bookings", copied.Name, count)
+		}
+	}
+}
+
+func TestReleasesAddDirectoriesAndGiveThemUpOnlyByForce(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	single := rig.Hostile("renames")
+	s := c.Deploy(single)
+	clients := s.Load(load.Config{Rate: 200, MaxInFlight: maxInFlight})
+	clients.Writes(50)
+
+	broken := single.With(recordsSidecar(rig.Spec{"command": []string{"/hostile", apps.CrashesAtStart}}))
+	expectFailure(c, deployArgs(c, broken, "--skip-rehearsal"), "the sidecar records exited")
+	clients.Writes(50)
+	c.Deploy(single.With(recordsSidecar(nil)))
+	clients.Writes(50)
+	expectFailure(c, []string{"rollback", s.Name}, "cannot go back to a single directory")
+	renamed := single.With(recordsSidecar(rig.Spec{"state": "/other"}))
+	expectFailure(c, deployArgs(c, renamed), "records:/data", "--force")
+	c.Deploy(renamed, "--force")
+	c.Run("rollback", s.Name, "--force")
+	clients.Writes(50)
+	t.Log(clients.Check(check.Options{}).Summary)
+	s.Verify()
+	dir := exported(s)
+	for _, name := range []string{"app/data/counters/0", "sidecars/records/data/records", "sidecars/records/other"} {
+		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestWhatContainersWriteAsTheyStopIsSaved(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	graceful := splitApp().With(rig.Spec{"stop_grace": "30s"})
+	s := c.Deploy(graceful, "--primary", "london")
+	expectFarewells := func(after string, want int) {
+		t.Helper()
+		dir := exported(s)
+		for _, state := range []string{"app/data", "sidecars/records/data"} {
+			text, err := os.ReadFile(filepath.Join(dir, state, apps.Farewells))
+			if got := strings.Count(string(text), "\n"); got < want {
+				t.Errorf("after %s, %s has %d farewells and not %d (%v)", after, state, got, want, err)
+			}
+		}
+	}
+	clients := s.Load(load.Config{Rate: 200, MaxInFlight: maxInFlight})
+	clients.Writes(50)
+	c.Run("move", s.Name, "--primary", "paris")
+	clients.Writes(50)
+	expectFarewells("a move", 1)
+	c.Deploy(graceful.WithEnv("A", "b"))
+	clients.Writes(50)
+	expectFarewells("a deploy", 2)
+	t.Log(clients.Check(check.Options{}).Summary)
+
+	c.Deploy(graceful.With(drowsy))
+	s.Await("sleep", func(status.Service) bool { return countEvents(c.Events(s.Name), "asleep") > 0 })
+	expectFarewells("another deploy and sleep", 4)
+	s.Expect("200", "rome-1", "GET /audit", "")
+	if events := c.Events(s.Name); countEvents(events, "app-failed") > 0 {
+		t.Errorf("a planned stop counted as a failure: %v", events)
+	}
+}
