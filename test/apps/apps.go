@@ -11,6 +11,8 @@
 //	GET  /audit         checks the whole state; start-up checks only the newest part
 //	ANY  /echo          the request's method, URI, host, headers and body size, as JSON; ?log=TEXT prints that
 //	ANY  /events        server-sent events without end, or ?count=N of them; ?type= disguises and ?pad= lengthens them
+//	GET  /live/events   each new booking as a server-sent event; ?every=N sends one in N, and ?padded lengthens some
+//	GET  /live/socket   the same on a WebSocket, which also takes bookings and replies to them
 //	GET  /release       which release is running, on the state of which; see [EnvSchema]
 //	GET  /tick          what a background writer has saved; see [EnvTicker]
 //	GET  /visit         a read that changes a file
@@ -18,6 +20,7 @@
 //	POST /faults/hang   never answers
 //	POST /faults/wedge  answers, and then answers nothing again, /healthz included
 //
+// A booking's path may begin with any one more segment, so that a spec can treat some bookings differently.
 // A booking with "X-Fault: crash" or "X-Fault: hang" does that once it has been saved.
 // With "X-Fault: dawdle" it then takes a second to answer.
 package apps

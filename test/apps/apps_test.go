@@ -119,6 +119,33 @@ func killUnderLoad(t *testing.T, p *process) {
 	}
 }
 
+// With no gateway between, a stream ends only when the app is killed, and shows only what was saved.
+func TestStreamsShowOnlyWhatSurvivesKill(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, images.Hostile, "cached")
+	config := load.Config{
+		Gateways: []load.Gateway{{Site: "here", URL: p.url}}, Path: filepath.Join(t.TempDir(), "record"),
+		Bare: true, Rate: 400, Mix: load.Mix{Writes: 0.6}, MaxInFlight: 1600, Streams: load.DefaultStreams,
+	}
+	run := testkit.Must(load.Start(t.Context(), config))
+	for kills := range 3 {
+		if kills > 0 {
+			p.kill()
+			p.start()
+		}
+		if err := run.AwaitWrites(t.Context(), 2*longEvery); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := run.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	report := testkit.Must(check.File(t.Context(), config.Path, check.Options{MinReads: 1, MinMessages: longEvery}))
+	if t.Logf("%+v", report.Streams); report.Err() != nil || report.Streams.Replies == 0 {
+		t.Error("there must be replies, and no violations:", report.Err())
+	}
+}
+
 func kindNamed(name string) Kind {
 	for _, kind := range Kinds {
 		if kind.Name == name {

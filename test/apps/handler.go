@@ -66,17 +66,20 @@ type handler struct {
 func newHandler(m *market, t *ticker, dir string) http.Handler {
 	h := &handler{market: m, dir: dir, mux: http.NewServeMux()}
 	for pattern, e := range map[string]endpoint{
-		"GET /healthz":                  h.health,
-		"GET /stalls":                   h.stalls,
-		"GET /stalls/{stall}":           h.stall,
-		"POST /stalls/{stall}/bookings": h.book,
-		"GET /bookings":                 h.bookings,
-		"GET /audit":                    h.audit,
-		"GET /release":                  h.release,
-		"/events":                       events,
-		"GET /visit":                    h.visit,
-		"POST /faults/{fault}":          h.fault,
-		"/echo":                         echo,
+		"GET /healthz":                          h.health,
+		"GET /stalls":                           h.stalls,
+		"GET /stalls/{stall}":                   h.stall,
+		"POST /stalls/{stall}/bookings":         h.book,
+		"POST /{route}/stalls/{stall}/bookings": h.book,
+		"GET /live/events":                      h.liveEvents,
+		"GET /live/socket":                      h.liveSocket,
+		"GET /bookings":                         h.bookings,
+		"GET /audit":                            h.audit,
+		"GET /release":                          h.release,
+		"/events":                               events,
+		"GET /visit":                            h.visit,
+		"POST /faults/{fault}":                  h.fault,
+		"/echo":                                 echo,
 	} {
 		h.mux.Handle(pattern, e)
 	}

@@ -88,10 +88,11 @@ func readBooking(s snapshot, ticket int64) (booking, error) {
 	return decodeRecord(record, ticket)
 }
 
-// A market is the booking logic that all the apps share. It keeps nothing in memory.
+// A market is the booking logic that all the apps share. It keeps only its subscribers in memory.
 type market struct {
-	mu    sync.RWMutex
-	store store
+	mu       sync.RWMutex
+	store    store
+	audience audience
 }
 
 func openMarket(kind Kind, dir string) (*market, error) {
@@ -141,7 +142,10 @@ func (m *market) book(stallID int64, o order) (booking, error) {
 	if err != nil {
 		return b, err
 	}
-	return b, m.store.add(b.Ticket, stallID, record)
+	if err = m.store.add(b.Ticket, stallID, record); err == nil {
+		m.audience.announce(b)
+	}
+	return b, err
 }
 
 // readStall follows a stall's chain of bookings back from its head.

@@ -11,7 +11,7 @@ import (
 func (c *checker) checkAnswers() {
 	for i := range c.record.Attempts {
 		a := &c.record.Attempts[i]
-		if a.Fate != load.Answered {
+		if a.Fate != load.Answered || a.Kind >= load.Queued { // those are for checkQueue
 			continue
 		}
 		if a.FromApp() {
@@ -20,10 +20,15 @@ func (c *checker) checkAnswers() {
 			c.fail(Contract, a, "%s", fault)
 		}
 		// A forged token cannot be covered.
-		if !c.record.Header.Bare && a.Kind != load.Forged && !a.Traits.Has(load.HasToken) {
+		if c.hasHeaders(a) && a.Kind != load.Forged && !a.Traits.Has(load.HasToken) {
 			c.fail(Contract, a, "an answer has no Driftwell-Session")
 		}
 	}
+}
+
+// hasHeaders reports whether a gateway should have added its headers to the answer.
+func (c *checker) hasHeaders(a *load.Attempt) bool {
+	return !c.record.Header.Bare && !a.Traits.Has(load.OverSocket)
 }
 
 func (c *checker) checkAppAnswer(a *load.Attempt) {
@@ -36,7 +41,7 @@ func (c *checker) checkAppAnswer(a *load.Attempt) {
 	case !a.Traits.Has(load.Fits) && !excused:
 		c.fail(AppAnswers, a, "the answer is not what the app gives to such a request")
 	}
-	if c.record.Header.Bare {
+	if !c.hasHeaders(a) {
 		return
 	}
 	if a.ServedBy == "" || a.Primary == "" || !a.Traits.Has(load.HasTiming) {
@@ -49,7 +54,7 @@ func (c *checker) checkAppAnswer(a *load.Attempt) {
 
 // errorFault says what is wrong with one of Driftwell's own errors, if anything.
 func errorFault(a *load.Attempt) string {
-	isRead := a.Kind == load.Read || a.Kind == load.Forged
+	isRead := a.Kind == load.Read || a.Kind == load.Forged || a.Kind == load.Inquiry
 	switch {
 	case !a.Traits.Has(load.IsProblem):
 		return "an error's body is not problem JSON with a title and its status"
@@ -80,7 +85,7 @@ func (c *checker) checkRetries() {
 			if a := q.earliest(func(a *load.Attempt) bool { return a.Status == http.StatusConflict }); a != nil {
 				c.fail(KeyIsPrivate, a, "a request with another's key was told that request's fate")
 			}
-		case load.Read, load.Forged:
+		case load.Read, load.Forged, load.Queued, load.Inquiry, load.Prying:
 		}
 	}
 }

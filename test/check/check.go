@@ -77,6 +77,8 @@ type Options struct {
 	Staleness time.Duration
 	// MinWrites and MinReads (100 each) must have succeeded, or the run fails.
 	MinWrites, MinReads int
+	// MinMessages must have come on streams, and MinQueued writes have run after a 202.
+	MinMessages, MinQueued int
 	// AnswersKept (15 minutes) is how long the service promises to replay answers.
 	AnswersKept time.Duration
 	// AppMayFail allows the app's own 5xx, as when its quota is full. It never allows torn state.
@@ -145,7 +147,7 @@ func Record(ctx context.Context, record *load.Record, options Options) (*Report,
 	c := &checker{record: record, options: options, promised: rules, report: &Report{Level: options.Level}}
 	for _, step := range []func(){
 		c.index, c.checkAnswers, c.checkRetries, c.checkHistory, c.checkEffects, c.checkReads,
-		c.checkRealTime, c.checkSessions, c.checkConvergence, c.summarize, c.checkEvidence,
+		c.checkRealTime, c.checkSessions, c.checkConvergence, c.checkStreams, c.checkQueue, c.summarize, c.summarizeStreams, c.checkEvidence,
 	} {
 		if step(); ctx.Err() != nil {
 			return nil, fmt.Errorf("the check did not finish: %w", ctx.Err())
@@ -164,5 +166,8 @@ func (c *checker) checkEvidence() {
 	minWrites, minReads := cmp.Or(c.options.MinWrites, 100), cmp.Or(c.options.MinReads, 100)
 	if r := c.report; r.Writes < minWrites || r.Reads < minReads {
 		c.fail(EnoughEvidence, nil, "%d writes and %d reads succeeded; %d and %d are needed", r.Writes, r.Reads, minWrites, minReads)
+	}
+	if r, o := c.report, c.options; r.Streams.Messages < o.MinMessages || r.Queue.Ran < o.MinQueued {
+		c.fail(EnoughEvidence, nil, "%d messages came and %d queued writes ran; %d and %d are needed", r.Streams.Messages, r.Queue.Ran, o.MinMessages, o.MinQueued)
 	}
 }

@@ -26,7 +26,7 @@ func (c *checker) checkHistory() {
 			c.fail(OneHistory, nil, "ticket %d is from request %d, which was never sent", b.Ticket, b.Request)
 		case q.kind() == load.Reuse:
 			c.fail(KeyIsPrivate, &q[0], "a request with another's key ran, and made ticket %d", b.Ticket)
-		case q.kind() != load.Write:
+		case q.kind() != load.Write && q.kind() != load.Queued:
 			c.fail(OneHistory, &q[0], "ticket %d is from a request that asked for no booking", b.Ticket)
 		case c.effects[b.Request] != b:
 			c.fail(AtMostOnce, &q[0], "one request made tickets %d and %d", c.effects[b.Request].Ticket, b.Ticket)
@@ -43,16 +43,24 @@ func (c *checker) checkHistory() {
 
 func byTicket(b *load.Booking, ticket int64) int { return cmp.Compare(b.Ticket, ticket) }
 
+// booking returns the final history's booking with that ticket, or nil.
+func (c *checker) booking(ticket int64) *load.Booking {
+	i, found := slices.BinarySearchFunc(c.record.Final, ticket, func(b load.Booking, t int64) int { return byTicket(&b, t) })
+	if !found {
+		return nil
+	}
+	return &c.record.Final[i]
+}
+
 // checkEffects compares what each write was told with what became of it.
 func (c *checker) checkEffects() {
 	if len(c.record.Final) == 0 {
 		return
 	}
 	c.successes(load.Write, func(a *load.Attempt) {
-		i, found := slices.BinarySearchFunc(c.record.Final, a.Ticket, func(b load.Booking, t int64) int { return byTicket(&b, t) })
-		if !found {
+		if b := c.booking(a.Ticket); b == nil {
 			c.fail(Saved, a, "acknowledged ticket %d is gone", a.Ticket)
-		} else if b := c.record.Final[i]; b.Print != a.Print || b.Request != a.Request {
+		} else if b.Print != a.Print || b.Request != a.Request {
 			c.fail(Saved, a, "acknowledged ticket %d ended up as another booking, from request %d", a.Ticket, b.Request)
 		}
 	})
@@ -134,7 +142,7 @@ func (c *checker) isPrefix(shown load.Stall, ticket int64, past past) bool {
 // checkConvergence looks for gateways that were left behind.
 func (c *checker) checkConvergence() {
 	for i := range c.record.Attempts {
-		if a := &c.record.Attempts[i]; a.Traits.Has(load.Overdue) {
+		if a := &c.record.Attempts[i]; a.Kind == load.Read && a.Traits.Has(load.Overdue) {
 			c.fail(Converges, a, "a gateway passes the health check, but never showed the closing write")
 		}
 	}

@@ -69,6 +69,9 @@ type Summary struct {
 	// Gaps are each site's longest spells with no successful write, the longest first.
 	Gaps  map[string][]Gap `json:"gaps"`
 	Notes []load.Note      `json:"notes"`
+
+	Streams StreamSummary `json:"streams"`
+	Queue   QueueSummary  `json:"queue"`
 }
 
 // A Spread describes some durations. Only the mean leaves out those that are Forever.

@@ -7,11 +7,13 @@
 // closes with another, retries of old requests, a read of every stall, a read
 // at every gateway, and a listing of every booking since the first.
 //
+// Clients may also hold streams open (see [Streams]) and make queued writes (see [Mix]).
+//
 // Other writers may use the service at the same time, other runs included.
 //
 // A Run owns its goroutines: one that paces arrivals, one for each request in
-// flight, one health probe for each gateway, and one that writes the record.
-// All have ended when Finish returns.
+// flight, one health probe for each gateway, a few for each stream, and one that
+// writes the record. All have ended when Finish returns.
 package load
 
 import (
@@ -50,6 +52,10 @@ type Config struct {
 	Demand func(site string, at time.Duration) float64
 	// Mix (DefaultMix) says how clients behave.
 	Mix Mix
+	// Streams (none) are held open beside the ordinary load.
+	Streams Streams
+	// Queue asks what `driftwell queue` says. A mix with queued writes needs it.
+	Queue func() (Queue, error)
 	// Seed (random) fixes when requests arrive and what they ask for.
 	Seed uint64
 
@@ -87,6 +93,12 @@ type Mix struct {
 	Forged   float64 // a read has a damaged token
 	Replays  float64 // a write is accompanied by a retry of some old one
 	Reuses   float64 // a write is accompanied by the misuse of some old key
+
+	// The spec must queue [AlwaysRoute] and [FallbackRoute] for these.
+	Queued    float64 // a write goes to one of those routes
+	Fallbacks float64 // a queued write goes to the second
+	Rivals    float64 // a queued write's key is used at the same time for another, at any site
+	Inquiries float64 // a 202 is soon followed up at its Location, by its caller and by a stranger
 }
 
 // DefaultMix exercises every promise within a few thousand requests.

@@ -36,12 +36,20 @@ type request struct {
 	reference string
 	key       string
 	caller    string
+	invalid   bool // the app will turn it down
+
+	heard    int64 // see [Attempt]
+	rival    uint32
+	prefix   string // of a queued write's path
+	location string // of an inquiry
 }
 
 func (q *request) target() (method, path string) {
 	switch {
+	case q.location != "":
+		return http.MethodGet, q.location
 	case q.body != nil:
-		return http.MethodPost, fmt.Sprintf("/stalls/%d/bookings", q.stalls[0])
+		return http.MethodPost, fmt.Sprintf("%s/stalls/%d/bookings", q.prefix, q.stalls[0])
 	case len(q.stalls) == 1:
 		return http.MethodGet, fmt.Sprintf("/stalls/%d", q.stalls[0])
 	}
@@ -61,7 +69,7 @@ type outcome struct {
 
 // attempt sends q once, with the given headers, which it takes over. It records nothing.
 func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
-	o := outcome{Attempt: Attempt{Request: q.number, Kind: q.kind, Gateway: g.index, Home: q.home.gateways[0].index, Due: q.due}}
+	o := outcome{Attempt: Attempt{Request: q.number, Kind: q.kind, Gateway: g.index, Home: q.home.gateways[0].index, Due: q.due, Heard: q.heard, Rival: q.rival}}
 	o.set(Timed, q.timed)
 	if q.key != "" {
 		o.Traits |= Keyed
@@ -111,7 +119,10 @@ func (o *outcome) observe(q *request, resp *http.Response, body []byte) {
 	switch {
 	case o.Code != "":
 		o.observeProblem(q, body)
-	case q.body != nil:
+	case o.Status == http.StatusAccepted:
+		o.observeAccepted(q)
+		return
+	case q.body != nil || q.location != "":
 		o.Digest = digest(resp, body)
 		o.observeWrite(q, body)
 	case o.Status == http.StatusOK:
@@ -135,7 +146,7 @@ func (o *outcome) observeProblem(q *request, body []byte) {
 }
 
 func (o *outcome) observeWrite(q *request, body []byte) {
-	if q.kind == Invalid {
+	if q.invalid {
 		o.set(Fits, o.Status == http.StatusBadRequest)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	healthPath    = "/.driftwell/health"
 	probeInterval = 200 * time.Millisecond
 	probeTimeout  = time.Second
 )
@@ -45,7 +46,7 @@ func (g *gateway) isHealthy() bool {
 }
 
 func (g *gateway) watch(ctx context.Context, host string) {
-	probe := message{method: http.MethodGet, path: "/.driftwell/health", host: host}
+	probe := message{method: http.MethodGet, path: healthPath, host: host}
 	for {
 		resp, _, err := g.pool.exchange(ctx, probe, time.Now().Add(probeTimeout))
 		if ctx.Err() != nil {

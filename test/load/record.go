@@ -20,6 +20,9 @@ type Record struct {
 	Header   Header
 	Attempts []Attempt
 	Notes    []Note
+	Streams  []Stream
+	// Queue is what was listed at the end.
+	Queue Queue
 	// Final is the closing read of every booking since the run's first, in ticket order.
 	Final []Booking
 	// Complete says that the closing reads all succeeded and that nothing is missing from the file.
@@ -52,10 +55,13 @@ const (
 	Invalid             // a write that the app turns down with a 400
 	Reuse               // another request's key, with another body or caller
 	Forged              // a read with a damaged token
+	Queued              // a booking at a route that may answer 202
+	Inquiry             // a read of its Location, which shares its number
+	Prying              // the same by another caller
 )
 
 func (k Kind) String() string {
-	return [...]string{"read", "write", "invalid write", "reused key", "forged read", "unknown"}[min(k, Forged+1)]
+	return [...]string{"read", "write", "invalid write", "reused key", "forged read", "queued write", "inquiry", "stranger's inquiry", "unknown"}[min(k, Prying+1)]
 }
 
 // A Fate is how an attempt ended, as far as its client can know.
@@ -76,7 +82,7 @@ const (
 	Keyed     Traits = 1 << iota // it carried an Idempotency-Key
 	Timed                        // an ordinary client's, so it counts towards waits
 	InSession                    // it carried its client's token, and the client took the answer's
-	Overdue                      // a closing read that still lacked the closing write when patience ran out
+	Overdue                      // a closing read that still lacked the closing write, or a closing inquiry its answer, when patience ran out
 
 	Replayed      // Idempotent-Replayed: true
 	HasToken      // Driftwell-Session
@@ -86,7 +92,9 @@ const (
 	NamesKey      // the answer names the request's key, or gives it one
 	Fits          // the body is the app's answer to this very request
 
-	Abandoned // an impatient client stopped waiting for it
+	Abandoned  // an impatient client stopped waiting for it
+	OverSocket // a write that was a WebSocket's message, as was its answer
+	Receipt    // a 202 with a Location
 )
 
 // Has reports whether t includes all of want.
@@ -115,6 +123,9 @@ type Attempt struct {
 	Ticket int64
 	Print  uint32 // of the booking that a write made
 	Stalls []Stall
+
+	Heard int64  // the highest ticket that the client's streams had shown before a read
+	Rival uint32 // another queued write with the same key
 }
 
 // Timing is where an answer's Server-Timing says that the time went.
@@ -196,6 +207,18 @@ func (r *recorder) add(a Attempt) {
 	}
 }
 
+func (r *recorder) addStream(s Stream) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.part.Streams = append(r.part.Streams, s)
+}
+
+func (r *recorder) setQueue(queue Queue) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.part.Queue = queue
+}
+
 func (r *recorder) note(n Note) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -251,11 +274,19 @@ func join(parts []Record) (*Record, error) {
 	for i, part := range parts {
 		whole.Attempts = append(whole.Attempts, part.Attempts...)
 		whole.Notes = append(whole.Notes, part.Notes...)
+		whole.Streams = append(whole.Streams, part.Streams...)
+		whole.Queue.Waiting += part.Queue.Waiting
+		whole.Queue.Ended = append(whole.Queue.Ended, part.Queue.Ended...)
 		parts[i] = Record{}
 	}
 	for _, a := range whole.Attempts {
 		if int(max(a.Gateway, a.Home)) >= len(whole.Header.Gateways) || a.Request == 0 || int(a.Request) > len(whole.Attempts) {
 			return nil, fmt.Errorf("an attempt at request %d does not belong in this record", a.Request)
+		}
+	}
+	for _, s := range whole.Streams {
+		if int(s.Gateway) >= len(whole.Header.Gateways) {
+			return nil, fmt.Errorf("a stream of client %d does not belong in this record", s.Client)
 		}
 	}
 	return whole, nil

@@ -117,13 +117,18 @@ func (r *Run) sendTwin(q request) {
 func (r *Run) keep(a Attempt) {
 	r.recorder.add(a)
 	if a.Succeeded() && a.Traits.Has(InSession) {
-		if a.Kind == Write {
+		switch a.Kind {
+		case Write:
 			r.writes.Add(1)
-		} else {
+		case Read:
 			r.reads.Add(1)
 		}
 	}
-	for seen := r.newest.Load(); a.Ticket > seen && !r.newest.CompareAndSwap(seen, a.Ticket); {
+	r.saw(a.Ticket)
+}
+
+func (r *Run) saw(ticket int64) {
+	for seen := r.newest.Load(); ticket > seen && !r.newest.CompareAndSwap(seen, ticket); {
 		seen = r.newest.Load()
 	}
 }

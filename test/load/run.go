@@ -48,6 +48,14 @@ type Run struct {
 	newest           atomic.Int64 // the highest ticket that any answer has shown
 	// Keyed writes to send again: those that the app answered, and those in doubt or of unknown outcome.
 	answered, troubled sample
+
+	listeners   sync.WaitGroup
+	openStreams atomic.Int64
+	// closed is closed once closing holds the closing write's ticket, or 0 if that failed.
+	closed  chan struct{}
+	closing int64
+
+	receipts receipts
 }
 
 // Start makes the opening write, and then starts the load. Cancelling ctx
@@ -57,7 +65,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Run{config: config, name: fmt.Sprintf("%08x", rand.Uint32()), started: time.Now(), inFlight: make(chan struct{}, config.MaxInFlight)}
+	r := &Run{config: config, name: fmt.Sprintf("%08x", rand.Uint32()), started: time.Now(), inFlight: make(chan struct{}, config.MaxInFlight), closed: make(chan struct{})}
 	r.recorder, err = newRecorder(config.Path, Header{
 		Started: r.started, Seed: config.Seed, Gateways: config.Gateways,
 		Level: config.Level, Staleness: config.Staleness, Bare: config.Bare,
@@ -78,6 +86,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	}
 	p := &pacer{r, newWorkload(r.config, r.sites), r.Elapsed(), alarm}
 	r.requests.Go(func() { p.run(plan{}) })
+	r.startListeners()
 	return r, nil
 }
 
@@ -129,7 +138,9 @@ func (r *Run) Notef(format string, args ...any) {
 func (r *Run) Finish() error {
 	r.stopping.Store(true)
 	r.requests.Wait()
+	errQueue := r.settleQueue()
 	final, err := r.readBack()
+	err = errors.Join(errQueue, err)
 	return errors.Join(err, r.close(final, err == nil))
 }
 
@@ -180,6 +191,9 @@ func (r *Run) readBack() ([]Booking, error) {
 
 	closer := r.newClient()
 	closing, err := r.mark(closer)
+	r.closing = closing
+	close(r.closed)
+	r.listeners.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("closing write: %w", err)
 	}

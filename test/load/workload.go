@@ -30,7 +30,7 @@ type plan struct {
 	stalls                 []int64
 	write, invalid, forged bool
 	keyed, twin, reckless  bool
-	replay, reuse          bool
+	replay, reuse, queued  bool
 	readBackAt             *site
 }
 
@@ -97,6 +97,7 @@ func (w *workload) draw(due time.Duration, home *site, write bool) plan {
 	p.invalid, p.keyed = w.chance(w.mix.Invalid), !w.chance(w.mix.Unkeyed)
 	p.twin = p.keyed && w.chance(w.mix.Twins)
 	p.replay, p.reuse = w.chance(w.mix.Replays), w.chance(w.mix.Reuses)
+	p.queued = w.mix.Queued > 0 && w.chance(w.mix.Queued) // other mixes draw nothing for it
 	if w.chance(w.mix.ReadAfterWrite) {
 		p.readBackAt = w.hop(home)
 	}
@@ -177,7 +178,9 @@ func (r *Run) shed(p plan) {
 		Request: r.numbers.Add(1), Gateway: home, Home: home, Fate: NotSent, Traits: Timed,
 		Due: p.due, Sent: now, Done: now, Detail: "too many requests in flight",
 	}
-	if p.write {
+	if p.queued {
+		a.Kind, a.Traits = Queued, 0
+	} else if p.write {
 		a.Kind = Write
 	}
 	r.keep(a)
@@ -193,6 +196,9 @@ func (r *Run) perform(p plan) {
 	q := r.newRequest(p)
 	var o outcome
 	switch {
+	case p.queued:
+		r.enqueue(c, q, p)
+		return
 	case p.forged && c.token != "":
 		q.kind = Forged
 		r.attemptAlone(*q, r.route(p.home), http.Header{sessionHeader: {damage(c.token)}})
@@ -242,7 +248,7 @@ func (r *Run) newRequest(p plan) *request {
 	q.reference = fmt.Sprintf("%08x-%s-%d", rand.Uint32(), r.name, q.number)
 	customer := "trader-" + strconv.Itoa(rand.N(1_000_000))
 	if p.invalid {
-		q.kind, customer = Invalid, ""
+		q.kind, q.invalid, customer = Invalid, true, ""
 	}
 	q.body = fmt.Appendf(nil, `{"reference":%q,"customer":%q,"day":"2030-%02d-%02d","note":%q}`,
 		q.reference, customer, 1+rand.N(12), 1+rand.N(28), anyOf(wares))
@@ -266,7 +272,7 @@ func (r *Run) misuse(old request) request {
 	q := *r.newRequest(plan{due: r.Elapsed(), home: old.home, stalls: old.stalls, write: true})
 	q.kind, q.key = Reuse, old.key
 	if rand.N(2) == 0 {
-		q.body, q.reference, q.caller = old.body, old.reference, "Bearer stranger"
+		q.body, q.reference, q.caller = old.body, old.reference, stranger
 	}
 	return q
 }

@@ -135,6 +135,7 @@ func (c *Cluster) Gateways() (gateways []load.Gateway) {
 type Load struct {
 	*load.Run
 	service *Service
+	streams int
 	// Path is where the record is saved.
 	Path string
 }
@@ -155,10 +156,13 @@ func (s *Service) Load(config load.Config) *Load {
 	if config.Gateways == nil {
 		config.Gateways = c.Gateways()
 	}
+	if config.Mix.Queued > 0 {
+		config.Queue = s.Queue
+	}
 	run, err := load.Start(c.T.Context(), config)
 	c.Must(err)
 	c.T.Cleanup(func() { c.Keep(config.Path) })
-	return &Load{Run: run, service: s, Path: config.Path}
+	return &Load{Run: run, service: s, streams: config.Streams.Sockets + config.Streams.Events, Path: config.Path}
 }
 
 // Writes waits for n more writes to succeed.
@@ -171,6 +175,28 @@ func (l *Load) Writes(n int64) {
 		status, _ := c.Try("status", l.service.Name)
 		c.T.Fatalf("waiting for %d writes: %v\n%s", n, err, status)
 	}
+}
+
+// Accepts waits for n more queued writes to get a 202.
+func (l *Load) Accepts(n int) {
+	l.service.Cluster.T.Helper()
+	l.awaitCount("queued writes to be accepted", l.Accepted, l.Accepted()+n)
+}
+
+// AwaitStreams waits until every client that keeps a stream has one open.
+func (l *Load) AwaitStreams() {
+	l.service.Cluster.T.Helper()
+	l.awaitCount("streams to open", l.OpenStreams, l.streams)
+}
+
+func (l *Load) awaitCount(what string, count func() int, goal int) {
+	l.service.Cluster.T.Helper()
+	l.service.Cluster.Eventually(what, func() error {
+		if n := count(); n < goal {
+			return fmt.Errorf("there are %d of %d", n, goal)
+		}
+		return nil
+	})
 }
 
 // Check ends the run, and fails the test if its record shows a broken promise.
