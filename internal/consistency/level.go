@@ -42,6 +42,15 @@ func Levels() []Level {
 // Valid reports whether l is one of [Levels].
 func (l Level) Valid() bool { return slices.Contains(Levels(), l) }
 
+// HasSession reports whether l is a session level, at which a client's token decides which copies may answer it.
+func (l Level) HasSession() bool {
+	switch l {
+	case Sequential, Causal, Session, ReadYourWrites, MonotonicReads, MonotonicWrites, WritesFollowReads:
+		return true
+	}
+	return false
+}
+
 // ParseLevel returns the level of that name. Its error lists the choices.
 func ParseLevel(name string) (Level, error) {
 	if l := Level(name); l.Valid() {

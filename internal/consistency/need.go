@@ -30,17 +30,14 @@ type Need struct {
 // Need returns what a request needs of the copy that answers it. seen is the
 // version of the client's token, or zero if it sent none.
 func (p Policy) Need(write bool, seen id.Version) Need {
-	if !write {
-		switch p.Level {
-		case Eventual:
-			return Need{}
-		case Sequential, Causal, Session, ReadYourWrites, MonotonicReads, MonotonicWrites, WritesFollowReads:
-			return Need{MinVersion: seen}
-		case BoundedStaleness:
-			if p.Staleness > 0 {
-				return Need{MaxStaleness: p.Staleness}
-			}
-		}
+	switch {
+	case write:
+	case p.Level == Eventual:
+		return Need{}
+	case p.Level.HasSession():
+		return Need{MinVersion: seen}
+	case p.Level == BoundedStaleness && p.Staleness > 0:
+		return Need{MaxStaleness: p.Staleness}
 	}
 	// Anything unrecognised ends here too, where it can only be slow.
 	return Need{MinVersion: seen, Linearizable: true}

@@ -14,6 +14,7 @@ const (
 	kindRefused
 	kindFinal
 	kindUnknown
+	kindStream // an answer whose ticket is for a stream
 )
 
 // code covers all but the body.
@@ -86,9 +87,9 @@ func encodeError(w *wire.Writer, err error) {
 
 // decodeOutcome reads an answer or an error. Its result counts only if
 // r has no error.
-func decodeOutcome(r *wire.Reader) (*Answer, error) {
-	switch r.Byte() {
-	case kindAnswer:
+func decodeOutcome(kind byte, r *wire.Reader) (*Answer, error) {
+	switch kind {
+	case kindAnswer, kindStream:
 		answer := &Answer{}
 		answer.code(wire.Codec{R: r})
 		return answer, nil

@@ -48,7 +48,8 @@ const (
 	Full Code = "full"
 	// AppFailed means that the app gave a read no usable answer.
 	AppFailed Code = "app-failed"
-	// Endless means that the app answers the read with a stream that does not end.
+	// Endless means that the app answers the read with a stream. Only a primary serves one, and only
+	// to a request with [TakesStream], so the gateway goes on to the primary if this comes from a reader.
 	Endless Code = "endless"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"

@@ -6,8 +6,8 @@
 // changes. Every other error, [*Unknown] or not, means that a write may yet take
 // effect. [Forward] and [Register] keep these apart across the network.
 //
-// The package starts no goroutines. A timer frees each large answer that its
-// gateway never came for.
+// The package's only goroutines are those of each stream between two nodes. A timer
+// frees each large answer or stream that its gateway never came for.
 package exchange
 
 import (
@@ -17,12 +17,13 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // Server answers requests for the members on one node.
 type Server interface {
 	// Serve makes one attempt. It must not change req, nor use req.Body after it
-	// returns unless it calls [Body.Retain]. The caller closes the answer's body,
+	// returns unless it calls [Body.Retain]. The caller closes the answer,
 	// and changes nothing in the answer's header.
 	//
 	// The end of ctx means only that nobody waits any longer. It does not cancel
@@ -38,7 +39,7 @@ type Request struct {
 	URI  string
 	Host string
 	// Header has the X-Forwarded-* fields and, for a write, Idempotency-Key. It
-	// has no hop-by-hop fields.
+	// has no hop-by-hop fields, but for those that open a WebSocket.
 	Header http.Header
 	Body   *Body
 
@@ -75,6 +76,9 @@ type Answer struct {
 	Status int
 	Header http.Header
 	Body   *Body
+	// Stream, if set, takes the place of Body. Each of its bytes is released as the answer
+	// was, though Version covers only the head. Only a request with [TakesStream] gets one.
+	Stream stream.Conn
 
 	// Version is committed, and covers everything that the answer shows.
 	Version id.Version

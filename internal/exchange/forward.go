@@ -16,9 +16,11 @@ import (
 // the lengths of its head and its body, and then both. A reply is the same either
 // way, and holds the answer's body if that is small, or else a ticket with which
 // to collect it over a stream. So bulk never delays other requests.
+// An answer that is itself a stream is reached by a ticket too.
 const (
 	serveMethod   = "exchange.serve"
 	collectMethod = "exchange.collect"
+	attachMethod  = "exchange.attach"
 	headRoomBytes = 512 // enough for most heads
 )
 
@@ -41,7 +43,12 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 		return answer, err
 	}
 	// The request has run, so from here on nothing is a refusal.
-	if answer.Body, err = collect(ctx, mesh, spool.For(req.Service.Name), to, parked); err != nil {
+	if parked.stream {
+		answer.Stream, err = attach(ctx, mesh, to, parked)
+	} else {
+		answer.Body, err = collect(ctx, mesh, spool.For(req.Service.Name), to, parked)
+	}
+	if err != nil {
 		return nil, &Unknown{Reason: "collect the answer's body: " + err.Error()}
 	}
 	return answer, nil
@@ -82,8 +89,9 @@ func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]b
 
 func decodeReply(reply []byte) (*Answer, ticket, error) {
 	r := wire.NewReader(reply)
-	answer, err := decodeOutcome(r)
-	var parked ticket
+	kind := r.Byte()
+	answer, err := decodeOutcome(kind, r)
+	parked := ticket{stream: kind == kindStream}
 	if answer != nil {
 		if parked.number = r.Uint(); parked.number == 0 {
 			answer.Body = NewBody(r.Bytes())
@@ -98,15 +106,24 @@ func decodeReply(reply []byte) (*Answer, ticket, error) {
 }
 
 func collect(ctx context.Context, mesh *peer.Mesh, spool *Spool, from id.Node, parked ticket) (*Body, error) {
-	stream, err := mesh.Stream(ctx, from, collectMethod)
+	stream, err := present(ctx, mesh, from, collectMethod, parked)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = stream.Close() }()
-	if _, err := stream.Write(binary.LittleEndian.AppendUint64(nil, parked.number)); err != nil {
+	return readExactly(spool, stream, parked.size)
+}
+
+// present opens a stream to the node that gave a ticket, and sends that.
+func present(ctx context.Context, mesh *peer.Mesh, to id.Node, method string, parked ticket) (*peer.Stream, error) {
+	stream, err := mesh.Stream(ctx, to, method)
+	if err != nil {
 		return nil, err
 	}
-	return readExactly(spool, stream, parked.size)
+	if _, err := stream.Write(binary.LittleEndian.AppendUint64(nil, parked.number)); err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	return stream, nil
 }
 
 func readExactly(spool *Spool, r io.Reader, size int64) (*Body, error) {

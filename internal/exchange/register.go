@@ -19,11 +19,12 @@ const parkFor = 15 * time.Second
 
 // Register lets other nodes reach server by [Forward].
 func Register(mesh *peer.Mesh, spool *Spool, server Server) {
-	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedBody{}}
+	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedAnswer{}}
 	mesh.Handle(serveMethod, e.serveCall)
 	mesh.ShareBy(serveMethod, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
 	mesh.HandleStream(serveMethod, e.serveUpload)
 	mesh.HandleStream(collectMethod, e.serveCollect)
+	mesh.HandleStream(attachMethod, e.serveAttach)
 }
 
 // endpoint is the member's end of [Forward].
@@ -33,17 +34,18 @@ type endpoint struct {
 	spool  *Spool
 
 	mu     sync.Mutex
-	parked map[uint64]parkedBody // bounded by the spool that holds the bodies
+	parked map[uint64]parkedAnswer // bounded by the spool that holds the bodies, and by the limits on streams
 }
 
-// ticket stands in a reply for a body that is too large to go with it.
+// ticket stands in a reply for a body that is too large to go with it, or for a stream.
 type ticket struct {
 	number uint64 // zero if there is none
 	size   int64
+	stream bool
 }
 
-type parkedBody struct {
-	body   *Body
+type parkedAnswer struct {
+	answer *Answer
 	expiry *time.Timer
 }
 
@@ -119,10 +121,14 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 		encodeError(&w, err)
 		return w
 	}
-	w.Byte(kindAnswer)
+	if answer.Stream != nil {
+		w.Byte(kindStream)
+	} else {
+		w.Byte(kindAnswer)
+	}
 	answer.code(wire.Codec{W: &w})
-	if !answer.Body.fitsCall() {
-		w.Uint(e.park(answer.Body))
+	if !answer.Body.fitsCall() || answer.Stream != nil {
+		w.Uint(e.park(&Answer{Body: answer.Body, Stream: answer.Stream}))
 		w.Int(answer.Body.Len())
 	} else {
 		w.Uint(0)
@@ -131,17 +137,17 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 	return w
 }
 
-func (e *endpoint) park(body *Body) (number uint64) {
+func (e *endpoint) park(answer *Answer) (number uint64) {
 	// Random, so that a ticket from before a restart gets nobody else's body.
 	number = rand.Uint64() | 1
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.parked[number] = parkedBody{body, time.AfterFunc(parkFor, func() { e.unpark(number).Close() })}
+	e.parked[number] = parkedAnswer{answer, time.AfterFunc(parkFor, func() { e.unpark(number).Close() })}
 	return number
 }
 
-// unpark returns nil if the body is no longer there.
-func (e *endpoint) unpark(number uint64) *Body {
+// unpark returns nil if the answer is no longer there.
+func (e *endpoint) unpark(number uint64) *Answer {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p, ok := e.parked[number]
@@ -149,19 +155,27 @@ func (e *endpoint) unpark(number uint64) *Body {
 		p.expiry.Stop()
 		delete(e.parked, number)
 	}
-	return p.body
+	return p.answer
+}
+
+// redeem reads a ticket's number, and returns what was parked under it.
+func (e *endpoint) redeem(stream io.Reader) (*Answer, error) {
+	var number uint64
+	if err := binary.Read(stream, binary.LittleEndian, &number); err != nil {
+		return nil, err
+	}
+	if answer := e.unpark(number); answer != nil {
+		return answer, nil
+	}
+	return nil, errors.New("the answer is no longer kept")
 }
 
 func (e *endpoint) serveCollect(_ context.Context, _ id.Node, stream io.ReadWriter) error {
-	var number uint64
-	if err := binary.Read(stream, binary.LittleEndian, &number); err != nil {
+	answer, err := e.redeem(stream)
+	if err != nil {
 		return err
 	}
-	body := e.unpark(number)
-	if body == nil {
-		return errors.New("the answer is no longer kept")
-	}
-	defer body.Close()
-	_, err := io.Copy(stream, body.NewReader())
+	defer answer.Close()
+	_, err = io.Copy(stream, answer.Body.NewReader())
 	return err
 }

@@ -75,7 +75,7 @@ func (s spooledAnswers) Serve(context.Context, *Request) (*Answer, error) {
 func TestRepliesThatWaitForALinkKeepWithinTheSpoolsMemory(t *testing.T) {
 	const memoryBytes = 4 * smallBytes
 	spool := testkit.Must(NewSpool(SpoolConfig{Dir: t.TempDir(), MemoryBytes: memoryBytes}))
-	e := &endpoint{server: spooledAnswers{spool}, spool: spool, parked: map[uint64]parkedBody{}}
+	e := &endpoint{server: spooledAnswers{spool}, spool: spool, parked: map[uint64]parkedAnswer{}}
 	var request wire.Writer
 	new(Request).code(wire.Codec{W: &request})
 	request.Bytes(nil)

@@ -78,8 +78,8 @@ func (s *Spool) For(service string) *Spool {
 	return &charged
 }
 
-// holder is asked for each body, since a service may start before the node has heard whose it is.
-func (s *Spool) holder() fair.Holder {
+// Holder returns who is charged. It is asked for each body, since a service may start before the node has heard whose it is.
+func (s *Spool) Holder() fair.Holder {
 	if s.owner == nil {
 		return fair.Holder{Service: s.service}
 	}
@@ -110,7 +110,7 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 	// The buffer is charged as it grows, so that slow senders count too.
 	var data []byte
 	var kept int64
-	holder := s.holder()
+	holder := s.Holder()
 	defer func() { s.memory.Give(holder, int64(cap(data))-kept) }()
 	for {
 		if len(data) == cap(data) {
@@ -160,7 +160,7 @@ func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
 	}
-	c := &content{file: file, charged: s.disk, owner: s.holder()}
+	c := &content{file: file, charged: s.disk, owner: s.Holder()}
 	body := c.hold()
 	if err = os.Remove(file.Name()); err != nil {
 		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)

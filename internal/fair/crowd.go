@@ -46,6 +46,8 @@ type Place struct {
 	within *Place
 	// paidUntil is the time, counted from epoch, up to which the client's bytes have kept up.
 	paidUntil *atomic.Int64
+	// streams counts those that it carries.
+	streams atomic.Int32
 
 	// The crowd's lock guards these.
 	weight  int64
@@ -115,8 +117,8 @@ func (c *Crowd) shed() bool {
 	now, seen := time.Since(epoch), 0
 	for p := range c.waiting { // in a random order
 		r := rank{p, now - time.Duration(p.paidUntil.Load()), c.held[p.client]}
-		if !r.stalled() {
-			r.behind = min(r.behind, now-p.since-headStart)
+		if !r.stalled() || p.streams.Load() > 0 {
+			r.behind = min(r.behind, now-p.since-headStart, stalledAfter)
 		}
 		if seen == 0 || r.worseThan(worst) {
 			worst = r
@@ -212,6 +214,18 @@ func (p *Place) BeginServing() {
 		p.crowd.remove(p)
 		p.crowd.mu.Unlock()
 	}
+}
+
+// BeginStreaming says that the place carries a stream, on which silence is no stall, until end is called.
+// It is then shed only among those at the address that has the most. It does nothing for a nil place.
+func (p *Place) BeginStreaming() (end func()) {
+	count := func(change int32) {
+		for whole := p; whole != nil; whole = whole.within {
+			whole.streams.Add(change)
+		}
+	}
+	count(1)
+	return func() { count(-1) }
 }
 
 // EndServing says that the node waits for the client again.

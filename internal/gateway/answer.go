@@ -9,18 +9,21 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // downloadChunkBytes is how much a client must take in each clientStallTimeout.
 const downloadChunkBytes = 32 << 10
 
-// relay sends the client the app's answer, with Driftwell's fields added.
-func (v *clientRequest) relay(a *exchange.Answer, took time.Duration) {
+// setHead prepares the head of the app's answer, with Driftwell's fields added.
+func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	h := v.w.Header()
 	h[headerTiming] = []string{formatTiming(a.Timing, took)}
 	copyAppHeader(h, a.Header)
 	// The length in an answer to HEAD is that of a body which was not sent.
-	if v.r.Method != http.MethodHead {
+	if a.Stream != nil {
+		delete(h, "Content-Length")
+	} else if v.r.Method != http.MethodHead {
 		h.Set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
 	}
 	h.Set(headerServedBy, string(a.ServedBy))
@@ -30,7 +33,16 @@ func (v *clientRequest) relay(a *exchange.Answer, took time.Duration) {
 	if a.Replayed {
 		h.Set(headerReplayed, "true")
 	}
+	if a.Stream != nil && v.svc.Spec.Readers != spec.ReadersNone {
+		v.session.markStream()
+	} else if exchange.NoStreams.In(a.Header) {
+		v.session.streamMark = 0
+	}
 	v.session.write(h)
+}
+
+// relay sends the client a whole answer, whose head is set.
+func (v *clientRequest) relay(a *exchange.Answer) {
 	v.w.WriteHeader(a.Status)
 	waiting := transfer{all: v.transfers, r: v.r}
 	defer waiting.finish()

@@ -170,9 +170,7 @@ func (d *delivery) launch(ctx context.Context, t target) {
 		select {
 		case outcomes <- o:
 		case <-ctx.Done():
-			if o.answer != nil {
-				o.answer.Body.Close()
-			}
+			o.answer.Close()
 		}
 	}()
 }

@@ -51,7 +51,7 @@ type delivery struct {
 func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req *exchange.Request) *delivery {
 	d := &delivery{
 		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
-		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need)},
+		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need) && !req.Subscribes()},
 		obstacle: "no working primary was found",
 	}
 	d.route.follow(svc)
@@ -108,10 +108,10 @@ func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *prob
 		d.route.noteQueueing(a.Timing.Queue)
 	}
 	d.route.answered(t, d.req.Need, a.PrimaryNode, a.Version)
-	if a.Status >= http.StatusOK && a.Status <= 999 {
+	if a.Status >= http.StatusOK && a.Status <= 999 || a.Status == http.StatusSwitchingProtocols && a.Stream != nil {
 		return a, nil
 	}
-	a.Body.Close()
+	a.Close()
 	if d.req.Write {
 		return nil, settled(exchange.AnswerGone, d.req.Key)
 	}
@@ -132,6 +132,10 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 	d.choice.detoured = d.choice.detoured || t.nearby && !free
 	if isRefusal && refused.Code == exchange.Outdated {
 		return d.catchUp(refused)
+	}
+	if t.nearby && isEndless(err) {
+		d.choice.anyCopy = false // That is no fault of the copy's.
+		return nil
 	}
 	if isRefusal {
 		d.route.refused(t, refused)

@@ -21,6 +21,7 @@
 // Each request runs on the HTTP server's goroutine. Only while it looks for a
 // primary does it start others, one for each attempt, and cancels them as it ends.
 // A duplicate of a read that tries out a copy has one of its own, and so has a question to the primary.
+// A WebSocket has one more, which reads from its client.
 package gateway
 
 import (
@@ -185,6 +186,9 @@ type Gateway struct {
 	// refusingUntil counts from began. See [Gateway.Refusing].
 	began         time.Time
 	refusingUntil atomic.Int64
+	// streams ends when they all must.
+	streams    context.Context
+	endStreams context.CancelFunc
 
 	mu      sync.RWMutex
 	tenants map[string]*tenant
@@ -223,6 +227,7 @@ func New(cfg Config) *Gateway {
 		cpu:       saturation{runQueue: cfg.RunQueue}, began: time.Now(), tenants: map[string]*tenant{},
 	}
 	g.isolation.cfg = &g.cfg
+	g.streams, g.endStreams = context.WithCancel(context.Background())
 	return g
 }
 
@@ -271,6 +276,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		v.seen.Duration = time.Since(start)
 		g.cfg.Observe(v.seen)
 	}
+	if v.stream != nil {
+		v.relayStream(g.streams, v.stream)
+	}
 }
 
 func (g *Gateway) tenant(svc id.Service) *tenant {
@@ -302,6 +310,8 @@ type clientRequest struct {
 	transfers *transfers
 	session   session
 	seen      Observation
+	// stream is an answer that is one. It is relayed once the request has been counted.
+	stream *exchange.Answer
 }
 
 // serve relays the app's answer, or returns the problem to give instead.
@@ -335,10 +345,14 @@ func (v *clientRequest) serve() *problem {
 	if v.seen.Unanswered = !v.seen.Answered; answer == nil {
 		return p
 	}
-	defer answer.Body.Close()
 	req.Body.Close()
 	v.seen.Status = answer.Status
-	v.relay(answer, time.Since(start))
+	if v.setHead(answer, time.Since(start)); answer.Stream != nil {
+		v.stream = answer
+		return nil
+	}
+	defer answer.Close()
+	v.relay(answer)
 	return nil
 }
 
@@ -363,10 +377,16 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 // newRequest returns all of the request but its body.
 func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
 	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
-	if p == nil {
-		req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
+	if p != nil {
+		return nil, p
 	}
-	return req, p
+	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
+	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
+		// No token tells what the client's streams have shown it, but all of that is committed.
+		req.Need.Linearizable = true
+		exchange.AsksForStreams.Set(req.Header)
+	}
+	return req, nil
 }
 
 // deliver routes a read anew each time that it meets a later release, by whose

@@ -98,13 +98,18 @@ func (r *route) noteIndexed(via indexedRoute, err error) {
 	defer r.mu.Unlock()
 	switch m := r.members[via.copy.node]; {
 	case m == nil, exchange.IsOverloaded(err) && via.trusted: // It answers all that it can.
-	case err == nil:
+	case err == nil, isEndless(err):
 		m.indexed.succeeded()
 	case errors.Is(err, errNoIndex):
 		m.indexed.nextTrial = time.Now().Add(minAvoid)
 	default:
 		m.indexed.failed(via.trusted)
 	}
+}
+
+func isEndless(err error) bool {
+	refused, ok := errors.AsType[*exchange.Refused](err)
+	return ok && refused.Code == exchange.Endless
 }
 
 var (
@@ -116,7 +121,7 @@ var (
 // must go to the primary. A copy that is on trial gets a duplicate in the background, which starts its
 // reader and keeps no client waiting.
 func (d *delivery) readIndexed(ctx context.Context) outcome {
-	if d.req.Write || !d.req.Need.Linearizable || d.svc.Spec.Readers != spec.ReadersLive {
+	if d.req.Write || !d.req.Need.Linearizable || d.req.Subscribes() || d.svc.Spec.Readers != spec.ReadersLive {
 		return outcome{}
 	}
 	via, ok := d.route.pickIndexed()
@@ -128,9 +133,7 @@ func (d *delivery) readIndexed(ctx context.Context) outcome {
 		a.req.Header, a.req.Body = a.req.Header.Clone(), a.req.Body.Retain()
 		go func() {
 			defer a.req.Body.Close()
-			if o := route.attemptIndexed(context.Background(), a, via); o.answer != nil {
-				o.answer.Body.Close()
-			}
+			route.attemptIndexed(context.Background(), a, via).answer.Close()
 		}()
 		return outcome{}
 	}

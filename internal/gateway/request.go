@@ -21,26 +21,20 @@ const (
 	lingerTime = 500 * time.Millisecond
 )
 
-// unsupported returns a problem for a request that asks to leave HTTP, or for an
-// answer without end. Their bytes could not be held back until they are committed.
+// unsupported returns a problem for a request that asks to leave HTTP for anything but a WebSocket.
 func unsupported(r *http.Request) *problem {
-	// This is how a client subscribes. Let through, each would tie up the app, and
-	// as a write would run until its deadline, and then get the container killed.
-	if r.Header.Get("Accept") == "text/event-stream" {
-		return endless()
-	}
 	// Some clients offer h2c on every request, and are content to be ignored.
 	upgrade := r.Header.Get("Upgrade")
-	if r.Method != http.MethodConnect && (upgrade == "" || upgrade == "h2c") {
+	if r.Method != http.MethodConnect && (upgrade == "" || upgrade == "h2c" || opensWebSocket(r)) {
 		return nil
 	}
 	return newProblem(http.StatusNotImplemented, codeUnsupported,
-		"Only plain HTTP requests can be replicated. WebSockets, other upgrades and CONNECT are not supported.")
+		"Only HTTP and WebSockets can be replicated. Other upgrades and CONNECT are not supported.")
 }
 
+// endless is for a stream that the primary could not pass on.
 func endless() *problem {
-	return newProblem(http.StatusNotImplemented, codeUnsupported,
-		"Answers are held until they are whole, so server-sent events and other endless streams are not supported. Poll instead.")
+	return refusal(exchange.AppFailed, "The app answered with a stream, and the primary's node has no room for it or is of a version that has no streams.")
 }
 
 // newRequest returns all of the request but its Need and its body.
@@ -67,6 +61,9 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 	removeSessionCookies(req.Header)
 	delete(req.Header, "Expect") // the body is already on its way
 	proxies.setForwarded(req.Header, r)
+	if exchange.TakesStream.Set(req.Header); opensWebSocket(r) {
+		setUpgrade(req.Header)
+	}
 	return req, nil
 }
 

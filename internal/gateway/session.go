@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -30,10 +31,14 @@ type session struct {
 	key     []byte
 	// token is the latest of the valid ones that were sent, and at least the
 	// beginning of the service's incarnation: an earlier one counts as absent.
-	token   consistency.Token
-	cookies []string // the names of those that were sent
-	forged  bool
-	secure  bool
+	token consistency.Token
+	// streamMark, unless zero, says that the client may have a stream open. It travels as the version
+	// of a second token, of incarnation zero. A new value gives its cookie a new name, so that a
+	// slow answer which drops one mark cannot expire a later one.
+	streamMark id.Version
+	cookies    []string // the names of those that were sent
+	forged     bool
+	secure     bool
 }
 
 func readSession(svc Service, r *http.Request) session {
@@ -60,12 +65,18 @@ func (s *session) add(text string) {
 		return
 	}
 	token, err := consistency.Verify(s.key, s.service.Name, text)
-	if err != nil {
+	switch {
+	case err != nil:
 		s.forged = true
-	} else if token.After(s.token) {
+	case token.Service.Incarnation == 0 && token.Version != s.streamMark:
+		s.streamMark += token.Version
+	case token.After(s.token):
 		s.token = token
 	}
 }
+
+// markStream notes that the client is given a stream.
+func (s *session) markStream() { s.streamMark = 1 + id.Version(rand.Uint32()) }
 
 // problem returns nil if the request can be served under this session.
 func (s *session) problem() *problem {
@@ -85,19 +96,28 @@ func (s *session) cover(version id.Version) { s.token.Version = max(s.token.Vers
 // write gives the client its token, and expires the cookies that it replaces.
 // Forged ones go too, or a browser could never get past them.
 func (s *session) write(h http.Header) {
-	text := s.token.Sign(s.key)
+	text, name := s.setCookie(h, s.token)
+	var markName string
+	if s.streamMark != 0 {
+		var mark string
+		mark, markName = s.setCookie(h, consistency.Token{Service: id.Service{Name: s.service.Name}, Version: s.streamMark})
+		text += "," + mark
+	}
 	h[headerSession] = []string{text}
-
-	name := cookiePrefix + "." + strconv.FormatUint(uint64(s.token.Service.Incarnation), 10) +
-		"." + strconv.FormatUint(uint64(s.token.Version), 10)
-	cookie := http.Cookie{Name: name, Value: text, Path: "/", HttpOnly: true, Secure: s.secure, SameSite: http.SameSiteLaxMode}
-	h.Add("Set-Cookie", cookie.String())
 	for _, old := range s.cookies[:min(len(s.cookies), maxExpired)] {
 		expired := http.Cookie{Name: old, Path: "/", MaxAge: -1}
-		if old != name && expired.Valid() == nil {
+		if old != name && old != markName && expired.Valid() == nil {
 			h.Add("Set-Cookie", expired.String())
 		}
 	}
+}
+
+func (s *session) setCookie(h http.Header, token consistency.Token) (text, name string) {
+	text = token.Sign(s.key)
+	name = cookiePrefix + "." + strconv.FormatUint(uint64(token.Service.Incarnation), 10) + "." + strconv.FormatUint(uint64(token.Version), 10)
+	cookie := http.Cookie{Name: name, Value: text, Path: "/", HttpOnly: true, Secure: s.secure, SameSite: http.SameSiteLaxMode}
+	h.Add("Set-Cookie", cookie.String())
+	return text, name
 }
 
 // echoToken hands back all the tokens that were sent, when there is no service to

@@ -295,6 +295,7 @@ func (n *node) serve(stop context.Context) error {
 	case <-failed.Done():
 		n.events.Record("", "node-stopping", context.Cause(failed).Error())
 	}
+	n.gateway.EndStreams()
 	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
 	if err := n.front.servers.Stop(finishing); err != nil {

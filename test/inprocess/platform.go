@@ -200,8 +200,8 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 	return err
 }
 
-// Do takes a while before and after its effect, now and then for long enough to be running during a cut.
-func (p *process) Do(req *exchange.Request) (*exchange.Answer, error) {
+// Open takes a while before and after its effect, now and then for long enough to be running during a cut.
+func (p *process) Open(req *exchange.Request) (*exchange.Answer, error) {
 	if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
 	}

@@ -15,6 +15,8 @@ const (
 	// A move costs movePrice seconds of waiting, and [Memory.MoveCost] for each request a
 	// second that needs the primary. That is assumedMoveCost until a move has been measured.
 	movePrice, assumedMoveCost = 1.0, 0.25
+	// Each open stream adds streamPrice, which is about how long its client takes to connect again.
+	streamPrice = 1.0
 	// A fault may be measured along with a move, so a measurement is believed only within these bounds.
 	minMoveCost, maxMoveCost = 0.1, 2.0
 	// measureAfter is how long a move's stop, backlog and restarts are given to end.
@@ -79,7 +81,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 		return Step{}
 	}
 	step.Reason = w.demand(present, to) + "; " + change(present.mean(s.primary, s.ready), present.mean(to, s.ready))
-	price := movePrice + cmp.Or(m.MoveCost, assumedMoveCost)*present.total.trips()
+	price := movePrice + cmp.Or(m.MoveCost, assumedMoveCost)*present.total.trips() + streamPrice*float64(s.Streams)
 	chance := significance * present.deviation(s.primary, to) * math.Sqrt(max(w.age(), minWait).Seconds())
 	step.Waiting = whyUnpaid(w.untilPaid(max(price-w.gain*shortestStay.Seconds(), chance), minWait<<m.patience(s.Now)))
 	// A move is not made if demand is already passing that site by.

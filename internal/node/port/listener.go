@@ -61,7 +61,7 @@ func LimitClients(server *http.Server, listener net.Listener, limits Limits) net
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		counted := unwrap(conn)
-		if counted.active.Store(state == http.StateActive); state == http.StateIdle {
+		if counted.active.Store(state == http.StateActive || state == http.StateHijacked); state == http.StateIdle {
 			counted.setHeadBytes(0)
 		}
 	}

@@ -87,6 +87,12 @@ func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
 	return a.client.do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
 }
 
+// Open is Do, but if req has [exchange.TakesStream], it returns an answer that is a stream
+// once that is known. Those bytes come straight from the app, and must not leave before a cut (I2).
+func (a *App) Open(req *exchange.Request) (*exchange.Answer, error) {
+	return a.client.open(req, time.Now().Add(a.spec.Limits.RequestTimeout), exchange.TakesStream.In(req.Header))
+}
+
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
 // exits first or takes longer than its spec allows.
 func (a *App) WaitHealthy(ctx context.Context) error {

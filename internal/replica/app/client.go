@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net"
 	"net/http"
 	"os"
@@ -26,12 +25,13 @@ var (
 	ErrNotSent = errors.New("the request did not reach the app")
 	// ErrAnswerDropped means that the app finished its answer, and there was no room to keep it.
 	ErrAnswerDropped = errors.New("the app's answer could not be kept")
-	// ErrEndless means that the app answered a read with a stream of events that did not end at once,
-	// or a write with a body that was still coming at the deadline.
+	// ErrEndless means that the app answered with a stream, which the caller cannot take,
+	// or answered a write with a body that was still coming at the deadline.
 	ErrEndless = errors.New("the app's answer is a stream that does not end")
 	// ErrTimeout means that the app did not finish its answer in time.
 	ErrTimeout = errors.New("the app did not answer in time")
 
+	errDied     = errors.New("the app died before it finished its answer")
 	errNoHead   = errors.New("read the head of the app's answer")
 	errLongHead = fmt.Errorf("the head of the app's answer has more than %d KiB or %d fields", exchange.MaxHeadBytes>>10, exchange.MaxHeadFields)
 )
@@ -43,8 +43,6 @@ const (
 	maxIdleConns = 256
 	// A body up to maxInlineBytes fits the socket's buffer, so it can be sent before the answer is read.
 	maxInlineBytes = 32 << 10
-	// streamPatience is how long a read's stream of events may take to turn out finite.
-	streamPatience = time.Second
 )
 
 // client is an HTTP/1.1 client that never retries.
@@ -70,23 +68,43 @@ type conn struct {
 	limit     headLimit
 	r         *bufio.Reader
 	w         *bufio.Writer
+	deadline  time.Time // of the present request
 	idleSince time.Time
 	hadBody   bool // whether the last request on it had one
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
+	return c.open(req, deadline, false)
+}
+
+// open hangs up on an answer that is a stream, unless takesStream is set.
+func (c *client) open(req *exchange.Request, deadline time.Time, takesStream bool) (*exchange.Answer, error) {
 	cn, err := c.get(deadline)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	cn.deadline = deadline
 	// An app may answer without reading the body, so a failed send proves nothing.
 	sent, last := make(chan error, 1), c.mustBeLast(req)
 	if req.Body.Len() <= maxInlineBytes {
 		sent <- cn.send(req, last)
 	} else {
-		go func() { sent <- cn.send(req, last) }()
+		own := *req // A stream may begin before the app has read the body.
+		own.Body = req.Body.Retain()
+		go func() {
+			err := cn.send(&own, last)
+			own.Body.Close()
+			sent <- err
+		}()
 	}
 	answer, reusable, err := c.receive(cn, req)
+	if err == nil && answer.Stream != nil {
+		if takesStream {
+			return answer, nil
+		}
+		answer.Close()
+		answer, err = nil, ErrEndless
+	}
 	if cn.hadBody && lostItsPlace(answer, reusable, err) {
 		c.misreadsBodies.Store(true)
 	}
@@ -128,29 +146,52 @@ func (cn *conn) send(req *exchange.Request, last bool) error {
 var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
 
 func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answer, reusable bool, err error) {
-	resp, err := cn.receiveHead(req.Method)
+	resp, err := cn.receiveHead(req)
 	if err != nil {
 		return nil, false, err
-	}
-	body, err := c.receiveBody(cn, req, resp)
-	if err != nil {
-		return nil, false, err
-	}
-	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead && c.died() {
-		body.Close()
-		return nil, false, errors.New("the app died before it finished its answer")
 	}
 	for _, name := range strings.Split(strings.Join(resp.Header["Connection"], ","), ",") {
 		resp.Header.Del(strings.TrimSpace(name))
 	}
 	delete(resp.Header, "Connection")
-	return &exchange.Answer{Status: resp.StatusCode, Header: resp.Header, Body: body}, !resp.Close && cn.r.Buffered() == 0, nil
+	answer = &exchange.Answer{Status: resp.StatusCode, Header: resp.Header}
+	if resp.StatusCode == http.StatusSwitchingProtocols {
+		answer.Stream = newStream(cn, nil, cn.r, nil)
+		return answer, false, nil
+	}
+
+	var crashed func() bool
+	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
+		crashed = c.died
+	}
+	var prompt *promptPart
+	source := io.Reader(resp.Body)
+	if period, ok := patience(req, resp); ok {
+		prompt = newPromptPart(cn, resp, period, c.maxBodyBytes)
+		source = prompt
+	}
+	body, err := c.receiveBody(req, resp, source)
+	switch {
+	case prompt != nil && prompt.unfinished && err != nil:
+		return nil, false, ErrEndless // Its beginning is lost.
+	case err != nil:
+		return nil, false, err
+	case prompt != nil && prompt.unfinished:
+		answer.Stream = newStream(cn, body, prompt.body, crashed)
+		return answer, false, nil
+	case crashed != nil && crashed():
+		body.Close()
+		return nil, false, errDied
+	}
+	answer.Body = body
+	return answer, !resp.Close && cn.r.Buffered() == 0, nil
 }
 
-func (cn *conn) receiveHead(method string) (resp *http.Response, err error) {
+func (cn *conn) receiveHead(req *exchange.Request) (resp *http.Response, err error) {
 	cn.limit = headLimit{source: cn.Conn, inHead: true}
-	for err == nil && (resp == nil || resp.StatusCode < http.StatusOK) { // informational answers precede the real one
-		resp, err = http.ReadResponse(cn.r, &http.Request{Method: method})
+	for final := false; err == nil && !final; { // informational answers precede the real one
+		resp, err = http.ReadResponse(cn.r, &http.Request{Method: req.Method})
+		final = err == nil && (resp.StatusCode >= http.StatusOK || resp.StatusCode == http.StatusSwitchingProtocols && req.Upgrades())
 	}
 	cn.limit.inHead = false
 	switch {
@@ -185,12 +226,8 @@ func (l *headLimit) Read(p []byte) (int, error) {
 
 // receiveBody hangs up on a read's answer that cannot be kept. A write's is read
 // to its end, which alone shows that the app is done with the request.
-func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Response) (*exchange.Body, error) {
-	stream := !req.Write && isStream(resp)
-	if stream {
-		_ = cn.SetDeadline(time.Now().Add(streamPatience)) // a broken connection fails the read below
-	}
-	source := &watchedReader{Reader: resp.Body}
+func (c *client) receiveBody(req *exchange.Request, resp *http.Response, from io.Reader) (*exchange.Body, error) {
+	source := &watchedReader{Reader: from}
 	expectedBytes := resp.ContentLength
 	if resp.Body == http.NoBody { // as after HEAD, whose length is that of a body which is not sent
 		expectedBytes = 0
@@ -202,23 +239,12 @@ func (c *client) receiveBody(cn *conn, req *exchange.Request, resp *http.Respons
 	switch {
 	case err == nil:
 		return body, nil
-	case stream && (errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, exchange.ErrTooLarge)):
-		return nil, ErrEndless
 	case req.Write && errors.Is(source.err, os.ErrDeadlineExceeded):
 		return nil, ErrEndless
 	case source.err != nil:
 		return nil, fmt.Errorf("read the app's answer: %w", source.err)
 	}
 	return nil, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
-}
-
-// isStream reports whether an answer is of a kind that is meant to go on for ever.
-func isStream(resp *http.Response) bool {
-	if resp.ContentLength >= 0 {
-		return false
-	}
-	kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
-	return kind == "text/event-stream" || kind == "multipart/x-mixed-replace"
 }
 
 // died reports whether the app has stopped listening. An answer without a length

@@ -52,6 +52,9 @@ func resemblesRequest(body []byte) bool {
 // leavesInStep reports whether an exchange can be trusted to leave its connection
 // fit for the next request.
 func leavesInStep(req *exchange.Request, answer *exchange.Answer) bool {
+	if req.Upgrades() {
+		return false // many servers stop reading HTTP at such a request, even if they refuse it
+	}
 	if failedToParse(answer) {
 		return false // some servers keep the connection, with a parser that fails ever after
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // ErrNotPrimary refuses what only a leader can do.
@@ -53,6 +54,8 @@ type Config struct {
 
 	// KeepAwake counts as a use of the service.
 	KeepAwake func()
+	// Streams is the node's room for streams.
+	Streams *stream.Room
 	// TakeTurn waits until the node can start another container.
 	TakeTurn func(ctx context.Context) (leave func())
 	// RoomForWrite returns why the member cannot take a write.

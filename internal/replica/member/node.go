@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/threads"
 )
 
@@ -79,6 +80,7 @@ type Node struct {
 	topology      *telemetry.TopologyCache
 	activity      fair.Activity
 	standbyMemory standby.Memory
+	streams       *stream.Room
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore
 }
@@ -96,7 +98,7 @@ func NewNode(cfg Config) (*Node, error) {
 		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")}, // so named in the disk's format
 		opens:    fair.NewPrioritySemaphore(max(4, cpus)), starts: fair.NewPrioritySemaphore(max(2, cpus)), fetches: fair.NewPrioritySemaphore(maxFetches),
 	}
-	n.standbyMemory.MachineBytes = container.MachineBytes()
+	n.standbyMemory.MachineBytes, n.streams = container.MachineBytes(), stream.NewRoom()
 	n.topology = telemetry.NewTopologyCache(telemetry.TopologyCacheConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes, Limits: &n.Limits})
 	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
 	return n, n.Disk.MkdirAll(n.ServicesDir())

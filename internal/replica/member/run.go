@@ -253,6 +253,9 @@ func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error
 // Tick must be called about once a second, by one goroutine. It is all that the passing of time does to a member.
 func (m *Member) Tick(freeBytes int64) {
 	before, sleepAfter := m.view.Load(), m.Spec().Sleep
+	if p := before.primary(); p != nil && p.Streams() > 0 {
+		m.Use(1)
+	}
 	unavailable := before.awake && before.run != nil && before.unavailable()
 	m.step(func() { m.life.Tick(m.node.Clock(), sleepAfter, unavailable) })
 	v := m.view.Load()

@@ -60,7 +60,12 @@ func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.An
 			return nil, err
 		}
 		if p := v.primary(); p != nil && p != ended {
+			noStreams := p.Streams() == 0
 			answer, err := v.serveAsPrimary(ctx, p, req)
+			// Only an answer for which the primary was confirmed shows that no other has streams.
+			if err == nil && noStreams && req.Need.Linearizable && !answer.Replayed && exchange.AsksForStreams.In(req.Header) {
+				exchange.NoStreams.Set(answer.Header)
+			}
 			if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.NotPrimary {
 				return m.sign(answer, status.Place{Node: m.node.Self, Site: m.node.Site}), err
 			}
@@ -139,7 +144,7 @@ func (r *run) redirect(req *exchange.Request) *exchange.Refused {
 // clients' writes to commit. The primary's own container takes what that refuses, unless it is overloaded.
 // It also takes the backlog of a new reader, which is colder than itself and has less of a busy machine.
 func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
-	if !req.Write && !v.store.Reader.Backlogged() {
+	if !req.Write && !req.Subscribes() && !v.store.Reader.Backlogged() {
 		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil || exchange.IsOverloaded(err) {
 			return answer, err
 		}

@@ -9,7 +9,7 @@
 //
 // A Primary lasts for at most one term, and any failure ends it. Each request is served
 // on its caller's goroutine. The Primary owns three more: one keeps the app running, one
-// takes cuts, and one encodes and proposes them.
+// takes cuts, and one encodes and proposes them. Each open stream has one of its own.
 package primary
 
 import (
@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
@@ -28,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // ErrStopped is the cause of a Primary that was told to stop.
@@ -61,7 +63,7 @@ type App interface {
 	capture.Freezer
 	WaitHealthy(ctx context.Context) error
 	Responsive() bool
-	Do(req *exchange.Request) (*exchange.Answer, error)
+	Open(req *exchange.Request) (*exchange.Answer, error)
 	// Done is closed when every process of the container is dead.
 	Done() <-chan struct{}
 	Err() error
@@ -97,6 +99,9 @@ type Config struct {
 	// RoomForEntry why its log cannot take such an entry now, which brings its cut to cutBytes. They must be cheap.
 	RoomForWrite func(req *exchange.Request, stateBytes int64) error
 	RoomForEntry func(entryBytes int, cutBytes int64) error
+	// Streams is the node's room for streams, and Holder says whose share of it this service uses.
+	Streams *stream.Room
+	Holder  func() fair.Holder
 	// Report tells the tenant of something that the primary did by itself.
 	Report func(kind, message string)
 }
@@ -111,13 +116,17 @@ type Primary struct {
 	fail       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	app *supervisor
+	app     *supervisor
+	streams stream.Set
 	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.
 	lookUps chan struct{}
 
 	// mu guards the pipeline and its timers. See [Primary.update].
 	mu       sync.Mutex
 	pipeline *pipeline.Pipeline
+	// hold is the latest that streams have asked for.
+	hold      *sharedHold
+	pollPaths pollPaths
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
 	tick, task alarm
 	taskDue    chan struct{}
@@ -144,9 +153,11 @@ func Start(cfg Config) (*Primary, error) {
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
 		}),
-		taskDue: make(chan struct{}, 1),
+		taskDue: make(chan struct{}, 1), pollPaths: pollPaths{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
+	// Streams leave the app half of its files for everything else.
+	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Holder, Limit: int64(cfg.Spec.Resources.Files / 2)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}
 	p.tick = alarm{at: pipeline.Never, fire: p.tickTimerFired}

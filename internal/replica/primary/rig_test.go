@@ -169,7 +169,7 @@ type counter struct {
 	dead       chan struct{}
 }
 
-func (c *counter) Do(req *exchange.Request) (*exchange.Answer, error) {
+func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
 	c.inApp.Add(1)
 	defer c.inApp.Add(-1)
 	count, err := c.count(req)

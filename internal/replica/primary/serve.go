@@ -35,6 +35,7 @@ func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.A
 func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	a, readers := p.newAttempt(), p.cfg.Spec.Readers
 	a.AnyCopy = readers == spec.ReadersLive || readers == spec.ReadersSnapshot && !req.Need.Linearizable
+	a.AnyCopy = a.AnyCopy && !req.Subscribes()
 	if err := p.waitForApp(ctx, req); err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
 	a.began = p.now()
-	answer, err := current.Do(req)
+	answer, err := p.open(current, a, req)
 	if err != nil {
 		a.turnBack()
 		return nil, p.readFailed(current, err)
@@ -61,7 +62,7 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		err = p.cfg.Group.Confirm(ctx)
 	}
 	if err != nil {
-		answer.Body.Close()
+		answer.Close()
 		return nil, p.refuse(exchange.NoQuorum, err)
 	}
 	return a.stamp(answer), nil

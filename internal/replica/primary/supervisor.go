@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -44,15 +43,13 @@ type run struct {
 	wrote   notify.Signal
 }
 
-// write gives the app a write.
-func (r *run) write(req *exchange.Request) (*exchange.Answer, error) {
-	r.writing.Add(1)
-	defer func() {
-		if r.writing.Add(-1) == 0 {
-			r.wrote.Broadcast()
-		}
-	}()
-	return r.Do(req)
+// beginWrite counts a write until endWrite is called.
+func (r *run) beginWrite() { r.writing.Add(1) }
+
+func (r *run) endWrite() {
+	if r.writing.Add(-1) == 0 {
+		r.wrote.Broadcast()
+	}
 }
 
 // kill asks for a restart, and returns when the container is dead.

@@ -143,15 +143,20 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 		return p.turnBack(a, exchange.Starting, errStarting)
 	}
 	a.began = p.now()
-	answer, err := current.write(req)
+	current.beginWrite()
+	answer, err := p.open(current, a, req)
+	current.endWrite()
 	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
+	case err == nil && answer.Stream != nil: // It cannot be replayed.
 	case err == nil:
 		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
 			record.State, record.Answer = ledger.Answered, saved
 		}
 	case errors.Is(err, app.ErrNotSent):
 		return p.turnBack(a, exchange.Starting, err)
+	case a.IsAside() && errors.Is(err, app.ErrTimeout) && current.Responsive(): // A long poll may outlast any deadline.
+		record.State, fate = ledger.Running, exchange.InDoubt
 	case !errors.Is(err, app.ErrAnswerDropped):
 		if errors.Is(err, app.ErrTimeout) {
 			p.update(p.pipeline.MissedDeadline)
@@ -182,7 +187,7 @@ func (p *Primary) release(a *attempt, answer *exchange.Answer, fate exchange.Cod
 	case err == nil:
 		return a.stamp(answer), nil
 	case answer != nil:
-		answer.Body.Close()
+		answer.Close()
 	}
 	if errors.Is(err, syscall.ENOSPC) && !a.sealed() {
 		// The write has had no effect, and a gateway that tried again would only end the next Primary.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
@@ -26,6 +27,8 @@ const (
 	RefusedBusy = "busy"
 	// RefusedChangedFiles: the answer was dropped, because the app had changed its files.
 	RefusedChangedFiles = "changed-files"
+	// RefusedStream: the answer was a stream, which only the primary serves.
+	RefusedStream = "stream"
 	// RefusedFailed: the container gave no answer.
 	RefusedFailed = "failed"
 )
@@ -75,6 +78,9 @@ func (r *Reader) refuseAnswer(cause error) error {
 	} else if errors.Is(cause, tamper.ErrUndecided) {
 		refusal.Code = exchange.Starting
 		return r.refuse(RefusedStarting, refusal)
+	} else if errors.Is(cause, app.ErrEndless) {
+		refusal.Code = exchange.Endless
+		return r.refuse(RefusedStream, refusal)
 	}
 	return r.refuse(RefusedFailed, refusal)
 }

@@ -166,6 +166,9 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: obstacle(g),
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
+	if p := r.cfg.Leader.Primary(); p != nil {
+		s.Streams = p.Streams()
+	}
 	for _, n := range g.Nodes {
 		free, known := topology.Free[n.Name]
 		full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes

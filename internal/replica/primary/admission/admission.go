@@ -157,6 +157,12 @@ func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) { c.limit.fini
 // Withdraw ends an admitted request that says nothing of the app's speed.
 func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
 
+// WaitsAlone reports whether a request inside the app seems not to be in a queue there:
+// a much later one has overtaken it, or the app has finished none at all for so long.
+func (c *Controller[T]) WaitsAlone(now time.Duration, t *Ticket[T], long time.Duration) bool {
+	return t.AdmittedAt < c.limit.outliersBefore || now-max(c.limit.finishedAt, t.AdmittedAt) >= long
+}
+
 // MissedDeadline notes that the app is being restarted because it was too slow.
 // The next run starts with one request at a time, or the same backlog would end it too.
 func (c *Controller[T]) MissedDeadline() { c.limit.restart() }

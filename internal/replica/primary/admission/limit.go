@@ -56,6 +56,8 @@ type limit[T any] struct {
 	answers             int
 	// busySince is when the app last finished a request or was given its only one.
 	busySince time.Duration
+	// finishedAt is only the first of those.
+	finishedAt time.Duration
 
 	round, lastRound round
 }
@@ -118,7 +120,7 @@ func (l *limit[T]) remove(t *Ticket[T]) {
 func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
 	gap, beside, overtaken := now-l.busySince, l.counted(), 4*l.usualTime+interval
 	l.remove(t)
-	l.answers, l.busySince = min(l.answers+1, roundAnswers), now
+	l.answers, l.busySince, l.finishedAt = min(l.answers+1, roundAnswers), now, now
 	l.usualTime += (min(now-t.AdmittedAt, 2*overtaken) - l.usualTime) / time.Duration(l.answers)
 	l.usualGap += (gap - l.usualGap) / leastSamples
 	l.outliersBefore = max(l.outliersBefore, t.AdmittedAt-overtaken)

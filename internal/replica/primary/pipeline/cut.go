@@ -96,7 +96,7 @@ const (
 type Task struct {
 	Kind    TaskKind
 	Records []Record
-	// Finished counts the records that are results, which come first.
+	// Finished counts the records that are results or long polls, which come first.
 	Finished int
 	// Quiet says of a Seal that no write is running.
 	Quiet bool
@@ -213,6 +213,9 @@ func (p *Pipeline) beganWrite(now time.Duration) {
 func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 	record.Fingerprint = a.Fingerprint
 	p.results, a.recordedIn = append(p.results, Record{a.Key, record}), cmp.Or(a.recordedIn, p.next)
+	if a.aside {
+		return // Its time says nothing of the app's speed.
+	}
 	if took := now - a.ticket.AdmittedAt; record.State != ledger.Running && took >= p.slowestWrite(now) {
 		p.slowest, p.slowestAt = took, now
 	}

@@ -28,7 +28,7 @@
 //     the ledger is safe to show, and a key runs at most once.
 //   - An attempt that is refused was in no cut, and never reached the app.
 //
-// This file has the stages of an attempt, and cut.go those of a cut.
+// This file has the stages of an attempt, cut.go those of a cut, and poll.go the rules for long polls.
 package pipeline
 
 import (
@@ -86,6 +86,9 @@ type Attempt struct {
 	ticket admission.Ticket[*Attempt]
 	// recordedIn is the first cut to hold the write's ID.
 	recordedIn *cut
+	// heldFor is the cut whose commit releases it.
+	heldFor *cut
+	aside   bool
 }
 
 type stage int
@@ -117,6 +120,8 @@ type Pipeline struct {
 	// queued, and left has those keys in the order of their leaving. A retry takes that place again.
 	places map[string]time.Duration
 	left   []string
+	// polls counts the attempts that are set aside.
+	polls int
 
 	cutter
 	window
@@ -200,12 +205,7 @@ func (p *Pipeline) keepPlace(now time.Duration, a *Attempt) {
 // Finished takes a request that the app has done with. For a write, record is what the
 // ledger is to say, and state Running means that there was no answer.
 func (p *Pipeline) Finished(now time.Duration, a *Attempt, record ledger.Record) {
-	if record.State == ledger.Running {
-		p.lane(a).Withdraw(&a.ticket)
-	} else {
-		p.lane(a).Finished(now, &a.ticket)
-	}
-	if a.Write {
+	if p.leaveApp(now, a, record.State != ledger.Running); a.Write {
 		p.wrote(now, a, record)
 	}
 	p.Hold(a)
@@ -217,7 +217,7 @@ func (p *Pipeline) Finished(now time.Duration, a *Attempt, record ledger.Record)
 // so it is in doubt, and is held until that is committed.
 func (p *Pipeline) TurnBack(now time.Duration, a *Attempt) (refusable bool) {
 	defer p.Tick(now)
-	if p.lane(a).Withdraw(&a.ticket); a.recordedIn != nil {
+	if p.leaveApp(now, a, false); a.recordedIn != nil {
 		p.Hold(a)
 		return false
 	}
@@ -229,9 +229,12 @@ func (p *Pipeline) TurnBack(now time.Duration, a *Attempt) (refusable bool) {
 // Hold makes an attempt wait for the next cut to commit. It also takes a new one that
 // is no request, and only stands for something that must wait as an answer does.
 func (p *Pipeline) Hold(a *Attempt) {
-	a.stage, p.next.held = held, append(p.next.held, a)
+	a.stage, a.heldFor, p.next.held = held, p.next, append(p.next.held, a)
 	p.WantCut(0)
 }
+
+// AwaitsNextCut reports whether an attempt is held for a cut that has not begun, so that it can stand for newer bytes too.
+func (p *Pipeline) AwaitsNextCut(a *Attempt) bool { return a.heldFor == p.next }
 
 // release ends the attempts that waited for a cut, which is now committed.
 func (p *Pipeline) release(c *cut) {

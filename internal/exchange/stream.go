@@ -1,0 +1,80 @@
+package exchange
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// Flag is a header field without a value. No app or client is ever sent such a field, so it
+// can pass between a gateway and a member even if one of them is of a version that ignores it.
+type Flag string
+
+const (
+	// TakesStream is on the requests of a gateway that can relay an [Answer.Stream].
+	TakesStream Flag = "Driftwell-Takes-Stream"
+	// AsksForStreams is on a linearizable request whose answer is to have [NoStreams] if that is true.
+	AsksForStreams Flag = "Driftwell-Asks-Streams"
+	// NoStreams says that the primary had no stream open when the request arrived.
+	NoStreams Flag = "Driftwell-No-Streams"
+)
+
+// Set adds the flag to h.
+func (f Flag) Set(h http.Header) { h[string(f)] = nil }
+
+// In reports whether h has the flag. An app cannot set one, since each of its fields has a value.
+func (f Flag) In(h http.Header) bool {
+	values, ok := h[string(f)]
+	return ok && len(values) == 0
+}
+
+// Upgrades reports whether the request opens a WebSocket.
+func (r *Request) Upgrades() bool { return len(r.Header["Upgrade"]) > 0 }
+
+// Subscribes reports whether the request plainly asks for a stream, so that no reader need be tried.
+func (r *Request) Subscribes() bool {
+	accept := r.Header["Accept"]
+	return r.Upgrades() || len(accept) > 0 && strings.HasPrefix(accept[0], "text/event-stream")
+}
+
+// Close gives up an answer's body and its stream. It does nothing to a nil answer.
+func (a *Answer) Close() {
+	if a == nil {
+		return
+	}
+	if a.Body.Close(); a.Stream != nil {
+		_ = a.Stream.Close() // nobody wants its bytes any more
+	}
+}
+
+// attach connects to a stream that another node has parked. The stream outlasts ctx.
+func attach(ctx context.Context, mesh *peer.Mesh, from id.Node, parked ticket) (stream.Conn, error) {
+	lasting, abort := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, abort)()
+	transport, err := present(lasting, mesh, from, attachMethod, parked)
+	if err != nil {
+		abort()
+		return nil, err
+	}
+	return stream.NewLink(transport), nil
+}
+
+func (e *endpoint) serveAttach(ctx context.Context, _ id.Node, transport io.ReadWriter) error {
+	answer, err := e.redeem(transport)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	defer context.AfterFunc(ctx, answer.Close)() // the gateway may leave while the app is silent
+	return stream.Join(stream.NewLink(handlerEnd{transport}), answer.Stream)
+}
+
+// handlerEnd is a transport that is closed by its handler's return.
+type handlerEnd struct{ io.ReadWriter }
+
+func (handlerEnd) Close() error { return nil }

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// closeGrace is how long one end of a WebSocket may go on after the other has ended.
+const closeGrace = 2 * time.Second
+
+// EndStreams closes all streams, and any that open later, as the node stops.
+func (g *Gateway) EndStreams() { g.endStreams() }
+
+// opensWebSocket reports whether r asks for the only upgrade that is relayed.
+// Over another protocol a client might send requests that pass by the spec's routes and the ledger.
+func opensWebSocket(r *http.Request) bool {
+	upgrade := r.Header["Upgrade"]
+	return len(upgrade) == 1 && strings.EqualFold(upgrade[0], "websocket") &&
+		r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0
+}
+
+func setUpgrade(h http.Header) {
+	h["Connection"], h["Upgrade"] = []string{"Upgrade"}, []string{"websocket"}
+}
+
+// relayStream passes on a stream whose head is set in the response's header, until either end closes it or serving ends.
+func (v *clientRequest) relayStream(serving context.Context, a *exchange.Answer) {
+	defer a.Close()
+	defer context.AfterFunc(serving, a.Close)()
+	defer fair.PlaceOf(v.r.Context()).BeginStreaming()()
+	client := &streamClient{transfer: transfer{all: v.transfers, r: v.r}, headBytes: exchange.HeadMemoryBytes(a.Header, 0)}
+	defer client.finish()
+	if a.Status == http.StatusSwitchingProtocols {
+		v.relayWebSocket(a.Stream, client)
+		return
+	}
+
+	defer context.AfterFunc(v.r.Context(), a.Close)()
+	control := http.NewResponseController(v.w)
+	client.to, client.flush, client.setDeadline = v.w, control.Flush, control.SetWriteDeadline
+	v.w.WriteHeader(a.Status)
+	if client.send(nil) != nil || stream.Copy(client, a.Stream) != nil {
+		panic(http.ErrAbortHandler) // which withholds the end of the body, so that the client can tell
+	}
+	_ = control.SetWriteDeadline(time.Now().Add(clientStallTimeout))
+}
+
+func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {
+	setUpgrade(v.w.Header())
+	head := bytes.NewBufferString(fmt.Sprintf("HTTP/1.1 %d %s\r\n", http.StatusSwitchingProtocols, http.StatusText(http.StatusSwitchingProtocols)))
+	_ = v.w.Header().Write(head) // A buffer takes everything.
+	head.WriteString("\r\n")
+	conn, buffered, err := http.NewResponseController(v.w).Hijack()
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	defer func() { _ = conn.Close() }()
+	client.to, client.flush, client.setDeadline = conn, func() error { return nil }, conn.SetWriteDeadline
+	if client.send(head.Bytes()) != nil {
+		return
+	}
+
+	clientEnded := make(chan struct{})
+	go func() {
+		defer close(clientEnded)
+		if stream.Copy(app, buffered) != nil {
+			// Closing a connection with unread bytes resets it, and the client could lose the close frame.
+			_, _ = io.Copy(io.Discard, buffered)
+		}
+		_ = app.CloseWrite() // if the app has gone, the other direction will end
+		time.AfterFunc(closeGrace, func() { _ = app.Close() })
+	}()
+	frames := &stream.Frames{To: client}
+	err = stream.Copy(weighedFrames{frames, client}, app)
+	if _ = app.Close(); client.err != nil || frames.Close(err) != nil {
+		return
+	}
+	if half, ok := conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil && conn.SetReadDeadline(time.Now().Add(closeGrace)) == nil {
+		<-clientEnded
+	}
+}
+
+// weighedFrames counts an unfinished frame among the gateway's transfers.
+type weighedFrames struct {
+	*stream.Frames
+	client *streamClient
+}
+
+func (f weighedFrames) Write(p []byte) (int, error) {
+	defer func() { f.client.weigh(int64(f.Pending())) }()
+	return f.Frames.Write(p)
+}
+
+// streamClient writes to a client at once, for as long as it makes progress. Between writes it may be silent for ever.
+type streamClient struct {
+	transfer
+	headBytes   int64
+	to          io.Writer
+	flush       func() error
+	setDeadline func(time.Time) error
+	err         error
+}
+
+// weigh says how much is kept for the client just now.
+func (c *streamClient) weigh(bytes int64) {
+	c.finish()
+	c.bytes, c.place = 0, nil
+	c.grow(bytes + max(0, c.headBytes-fair.PlaceBytes))
+}
+
+func (c *streamClient) Write(p []byte) (int, error) {
+	c.weigh(int64(len(p)) + stream.WindowBytes) // which may pile up if the write has to wait
+	defer c.weigh(0)
+	for chunk := range slices.Chunk(p, downloadChunkBytes) {
+		if err := c.send(chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func (c *streamClient) send(p []byte) error {
+	_ = c.setDeadline(time.Now().Add(clientStallTimeout)) // A writer that has no deadlines cannot stall either.
+	if len(p) > 0 {
+		_, c.err = c.to.Write(p)
+	}
+	if c.err == nil {
+		c.err = c.flush()
+	}
+	if c.err == nil {
+		_ = c.setDeadline(time.Time{})
+	}
+	return c.err
+}

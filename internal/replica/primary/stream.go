@@ -1,0 +1,75 @@
+package primary
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// sharedHold is the one wait of all the bytes that were read from the container between the beginnings of two cuts.
+type sharedHold struct {
+	pipeline.Attempt
+	p *Primary
+	// decided is closed once err is set.
+	decided chan struct{}
+	err     error
+}
+
+// Hold implements [stream.Gate], for any bytes that come from the Primary's container.
+func (p *Primary) Hold() stream.Hold {
+	var h *sharedHold
+	p.update(func(time.Duration) {
+		if p.hold == nil || !p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
+			p.hold = &sharedHold{p: p, decided: make(chan struct{})}
+			p.hold.Tell = p.hold.release
+			p.pipeline.Hold(&p.hold.Attempt)
+		}
+		h = p.hold
+	})
+	return h
+}
+
+func (h *sharedHold) release(step pipeline.Step) {
+	if step != pipeline.Confirm {
+		close(h.decided)
+		return
+	}
+	go func() {
+		defer close(h.decided)
+		h.err = h.p.cfg.Group.Confirm(h.p.ctx)
+	}()
+}
+
+// Wait succeeds even after the Primary has ended, if the cut committed before that.
+func (h *sharedHold) Wait(ctx context.Context) error {
+	select {
+	case <-h.decided:
+	case <-h.p.ctx.Done():
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if !notify.Closed(h.decided) {
+		return h.p.Err()
+	}
+	return h.err
+}
+
+// Streams returns the number of open streams.
+func (p *Primary) Streams() int { return p.streams.Len() }
+
+// open gives the app a request that has been admitted. If the answer is a stream, the request is over
+// once its head has come, and the rest passes through the gate.
+func (p *Primary) open(current *run, a *attempt, req *exchange.Request) (*exchange.Answer, error) {
+	defer p.watchForPoll(a, req)()
+	answer, err := current.Open(req)
+	if err == nil && answer.Stream != nil {
+		// A file is sent to one client, so the app keeps no other waiting for it.
+		isFile := answer.Header.Get("Content-Disposition") != ""
+		answer.Stream = p.streams.Add(p.ctx, answer.Stream, req.Client(), isFile)
+	}
+	return answer, err
+}

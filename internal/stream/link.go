@@ -1,0 +1,189 @@
+package stream
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+)
+
+// WindowBytes is the most that one end of a [Link] holds unread.
+const WindowBytes = 256 << 10
+
+// A link sends records. Each is a kind and a count of four bytes, and only data has more.
+const (
+	// recordData is followed by that many bytes.
+	recordData byte = iota + 1
+	// recordCredit says that so many have been read, and as many more may be sent.
+	recordCredit
+	// recordEnd says that the sender has finished.
+	recordEnd
+
+	recordHeadBytes = 5
+)
+
+var (
+	errLinkLost      = errors.New("the stream was interrupted")
+	errLinkMalformed = errors.New("the other node has broken the stream's protocol")
+)
+
+// Link is a [Conn] over a transport between two nodes. It adds flow control, since the
+// transport's own is made for bulk and would hold many megabytes for a client that has stalled.
+type Link struct {
+	transport io.ReadWriteCloser
+	sending   sync.Mutex
+
+	mu      sync.Mutex
+	changed sync.Cond
+	unread  bytes.Buffer
+	// credit is what may still be sent, and owed what has been read and not yet credited.
+	credit, owed int
+	finished     bool  // the other end has
+	err          error // of the transport
+}
+
+// NewLink takes over one end of a transport. The other end must have a Link too.
+func NewLink(transport io.ReadWriteCloser) *Link {
+	l := &Link{transport: transport, credit: WindowBytes}
+	l.changed.L = &l.mu
+	go func() { l.fail(l.receive()) }()
+	return l
+}
+
+func (l *Link) receive() error {
+	for head := make([]byte, recordHeadBytes); ; {
+		if _, err := io.ReadFull(l.transport, head); err != nil {
+			return errLinkLost
+		}
+		count := int(binary.LittleEndian.Uint32(head[1:]))
+		if count > WindowBytes {
+			return errLinkMalformed
+		}
+		var data []byte
+		if head[0] == recordData {
+			data = make([]byte, count)
+			if _, err := io.ReadFull(l.transport, data); err != nil {
+				return errLinkLost
+			}
+		}
+		if !l.take(head[0], count, data) {
+			return errLinkMalformed
+		}
+	}
+}
+
+func (l *Link) take(kind byte, count int, data []byte) (valid bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case kind == recordData && !l.finished && l.unread.Len()+l.owed+count <= WindowBytes:
+		l.unread.Write(data)
+	case kind == recordCredit && l.credit+count <= WindowBytes:
+		l.credit += count
+	case kind == recordEnd:
+		l.finished = true
+	default:
+		return false
+	}
+	l.changed.Broadcast()
+	return true
+}
+
+func (l *Link) fail(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = cmp.Or(l.err, err)
+	l.changed.Broadcast()
+}
+
+func (l *Link) send(kind byte, count int, data []byte) error {
+	record := append(make([]byte, 0, recordHeadBytes+len(data)), kind)
+	record = append(binary.LittleEndian.AppendUint32(record, uint32(count)), data...)
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	_, err := l.transport.Write(record)
+	return err
+}
+
+// Read returns all that has arrived before it reports an interruption.
+func (l *Link) Read(p []byte) (int, error) {
+	n, credit, err := l.read(p)
+	if credit > 0 {
+		_ = l.send(recordCredit, credit, nil) // a broken transport fails a later read
+	}
+	return n, err
+}
+
+func (l *Link) read(p []byte) (n, credit int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.unread.Len() == 0 {
+		if l.finished {
+			return 0, 0, io.EOF
+		} else if l.err != nil {
+			return 0, 0, l.err
+		}
+		l.changed.Wait()
+	}
+	n = copy(p, l.unread.Next(len(p)))
+	if l.unread.Len() == 0 && l.unread.Cap() > minBufferBytes {
+		l.unread = bytes.Buffer{}
+	}
+	if l.owed += n; l.owed >= WindowBytes/4 {
+		credit, l.owed = l.owed, 0
+	}
+	return n, credit, nil
+}
+
+// Write waits while the other end holds a whole window unread.
+func (l *Link) Write(p []byte) (written int, err error) {
+	for written < len(p) {
+		n, err := l.spend(len(p) - written)
+		if err == nil {
+			err = l.send(recordData, n, p[written:written+n])
+		}
+		if err != nil {
+			return written, err
+		}
+		written += n
+	}
+	return written, nil
+}
+
+// spend returns how many bytes may be sent now, which is at least one.
+func (l *Link) spend(wanted int) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.credit == 0 && l.err == nil {
+		l.changed.Wait()
+	}
+	n := min(wanted, l.credit)
+	l.credit -= n
+	return n, l.err
+}
+
+// CloseWrite makes the other end read [io.EOF] after what was written.
+func (l *Link) CloseWrite() error { return l.send(recordEnd, 0, nil) }
+
+// Close interrupts the stream, unless it has finished.
+func (l *Link) Close() error {
+	l.fail(net.ErrClosed)
+	return l.transport.Close()
+}
+
+// Join passes each end's bytes to the other until the app's end has finished, either fails,
+// or the client's is closed. The caller must then close both, which ends the goroutine that Join starts.
+func Join(client, app Conn) error {
+	go func() {
+		if Copy(app, client) == nil {
+			_ = app.CloseWrite() // if the app has gone, the other direction will end
+		}
+	}()
+	if err := Copy(client, app); err != nil {
+		return err
+	}
+	return client.CloseWrite()
+}

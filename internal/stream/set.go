@@ -1,0 +1,79 @@
+package stream
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/fair"
+)
+
+const (
+	// maxNodeStreams is shared by the primaries on one node. It must stay well below what one node can open to another.
+	maxNodeStreams = 20_000
+	// maxNodeHeldBytes bounds what their outputs hold together.
+	maxNodeHeldBytes = 512 << 20
+)
+
+// Room is what the streams of all the primaries on one node share, fairly between tenants and their services.
+type Room struct{ streams, memory *fair.Pool }
+
+// NewRoom returns a Room that is all free.
+func NewRoom() *Room { return &Room{fair.NewPool(maxNodeStreams), fair.NewPool(maxNodeHeldBytes)} }
+
+// Set is the open streams of one primary. When it is full, a new stream takes the place of one from
+// the address that has the most. So a client that opens thousands loses its own. It is safe for concurrent use.
+type Set struct {
+	Gate Gate
+	Room *Room
+	// Holder returns whose share of the Room is used.
+	Holder func() fair.Holder
+	// Limit is the most that may be open.
+	Limit int64
+
+	clients fair.Crowd
+	open    atomic.Int64
+}
+
+// Len returns the number of open streams.
+func (s *Set) Len() int { return int(s.open.Load()) }
+
+// Add takes over the app's end of a stream, and returns the end for its client. When primary ends,
+// the client is still given all that has passed the gate. patient is as in [Options].
+func (s *Set) Add(primary context.Context, app Conn, client string, patient bool) Conn {
+	holder := s.Holder()
+	c := &gatedConn{Conn: app, output: NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: holder})}
+	s.clients.ShedOver(s.Limit - 1)
+	for !s.Room.streams.Take(holder, 1) {
+		if !s.clients.Shed() {
+			c.leave = func() {}
+			_ = c.Close()
+			return c
+		}
+	}
+	s.open.Add(1)
+	unwatch := context.AfterFunc(primary, func() { _ = app.Close() })
+	giveBack := sync.OnceFunc(func() {
+		unwatch()
+		s.open.Add(-1)
+		s.Room.streams.Give(holder, 1)
+	})
+	place := s.clients.Join(client, func() { _ = c.output.Close(); giveBack() })
+	place.BeginStreaming()
+	c.leave = func() { place.Leave(); giveBack() }
+	return c
+}
+
+// gatedConn writes straight to the app, and reads from it through the gate.
+type gatedConn struct {
+	Conn
+	output *Output
+	leave  func()
+}
+
+func (c *gatedConn) Read(p []byte) (int, error) { return c.output.Read(p) }
+
+func (c *gatedConn) Close() error {
+	defer c.leave()
+	return c.output.Close()
+}

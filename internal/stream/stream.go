@@ -1,0 +1,58 @@
+// Package stream carries what an app sends after the head of an answer that does not end
+// promptly: a WebSocket, server-sent events or any other.
+//
+//   - An [Output] holds the app's bytes until a [Gate] lets them leave (I2).
+//   - A [Set] bounds one service's streams, within the [Room] of its node.
+//   - A [Link] takes a stream from one node to another.
+//   - [Frames] finds the places at which a WebSocket can be closed.
+//
+// Bytes keep their order, and nothing is ever sent twice or reconnected. An Output and
+// a Link each own one goroutine, which reads their source and ends when they are closed.
+package stream
+
+import "io"
+
+// Conn is one end of a stream. One goroutine may read while another writes, and any may close it.
+type Conn interface {
+	// Read gives [io.EOF] only if the other end has finished. Any other error is an interruption.
+	io.ReadWriteCloser
+	// CloseWrite makes the other end read [io.EOF] after what was written.
+	CloseWrite() error
+}
+
+const minBufferBytes, maxBufferBytes = 2 << 10, 64 << 10
+
+// buffer is large only while bytes come quickly, so that an idle stream takes little memory.
+type buffer struct {
+	bytes  []byte
+	filled int
+}
+
+// read returns the next bytes of r, which are valid until the next call.
+func (b *buffer) read(r io.Reader) (_ []byte, err error) {
+	switch size := len(b.bytes); {
+	case b.filled == size && size < maxBufferBytes:
+		b.bytes = make([]byte, min(max(4*size, minBufferBytes), maxBufferBytes))
+	case b.filled < minBufferBytes && size > minBufferBytes:
+		b.bytes = make([]byte, minBufferBytes)
+	}
+	b.filled, err = r.Read(b.bytes)
+	return b.bytes[:b.filled], err
+}
+
+// Copy is [io.Copy] for a source that is idle for most of the time.
+func Copy(to io.Writer, from io.Reader) error {
+	for b := new(buffer); ; {
+		data, err := b.read(from)
+		if len(data) > 0 {
+			if _, err := to.Write(data); err != nil {
+				return err
+			}
+		}
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
