@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"reflect"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/exchange"
 )
 
 func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
@@ -26,6 +28,7 @@ func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 		r.RemoteAddr, w.attempts = sender, nil
 		resp := w.do(r)
 		want["X-Forwarded-Host"], want["X_own"] = []string{"shop"}, []string{"kept"}
+		exchange.TakesStream.Set(want)
 		if got := w.attempts[0].req.Header; !reflect.DeepEqual(got, want) {
 			t.Errorf("from %s the app got %v, want %v", sender, got, want)
 		}

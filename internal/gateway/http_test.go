@@ -70,6 +70,7 @@ hello
 		"X-Many": {"1", "2"}, "Idempotency-Key": {"order-17"}, "Cookie": {`a="1"; b=2`},
 		"X-Forwarded-For": {"127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
 	}
+	exchange.TakesStream.Set(want)
 	w.locked(func() {
 		if got.URI != "//a/../b%2Fc?x=%7e&y" || got.Host != "Shop:8080" || !got.Write || got.Key != "order-17" ||
 			string(body) != "hello" || !reflect.DeepEqual(got.Header, want) {
@@ -127,8 +128,8 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 		code       exchange.Code
 	}{
 		{"GET / HTTP/1.1\nHost: blog", "", 404, codeUnknownService},
-		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket", "", 501, codeUnsupported},
-		{"GET /realtime HTTP/1.1\nHost: shop\nAccept: text/event-stream", "", 501, codeUnsupported},
+		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: TLS/1.2", "", 501, codeUnsupported},
+		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket, h2c", "", 501, codeUnsupported},
 		{"GET x:http://other/bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET http:bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET * HTTP/1.1\nHost: shop", "", 400, codeBadRequest},

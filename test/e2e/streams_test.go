@@ -13,45 +13,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
-	"github.com/driftwell/driftwell/test/check"
-	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
-
-func TestEndlessStreamsAreRefusedAndHarmNobody(t *testing.T) {
-	t.Parallel()
-	c := rig.Up(t, threeSites())
-	// A refusal that waited for the request's deadline would outlast the test's patience.
-	spec := rig.Hostile("mmap").With(rig.Spec{"consistency": "session", "readers": "live", "limits": rig.Spec{"request_timeout": "10m", "body": "1MiB"}})
-	s := c.Deploy(spec)
-	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
-	const refused = "501 unsupported-protocol"
-	for _, node := range c.Nodes() {
-		s.Expect(refused, node.Name, "GET /events", "", "Connection", "Upgrade", "Upgrade", "websocket")
-		s.Expect(refused, node.Name, "GET /events", "", "Accept", "text/event-stream")
-		s.Expect(refused, node.Name, "POST /events", "", "Accept", "text/event-stream")
-		s.Expect(refused, node.Name, "GET /events", "")
-		s.Expect("503 app-failed", node.Name, "GET /events?type=text/plain&pad="+strings.Repeat("x", 4096), "")
-		for _, finite := range []string{"GET /events?count=2", "POST /events?count=2"} {
-			if got := s.Expect("200", node.Name, finite, "").Body; got != "data: 0\n\ndata: 1\n\n" {
-				t.Errorf("%s gave %q", finite, got)
-			}
-		}
-	}
-	for _, e := range c.Events(s.Name) {
-		if e.Kind == "app-failed" {
-			t.Errorf("a stream cost the app its life: %s", e.Message)
-		}
-	}
-
-	// A write's stream is read until its deadline.
-	c.Deploy(spec.With(rig.Spec{"limits": rig.Spec{"request_timeout": "2s"}}))
-	for range 2 {
-		s.Expect("409 in-doubt", "rome-1", "POST /events", "", "Idempotency-Key", "endless")
-	}
-	clients.Writes(200)
-	clients.Check(check.Options{})
-}
 
 func TestBoundsHoldThroughALargeBodyEachWay(t *testing.T) {
 	t.Parallel()

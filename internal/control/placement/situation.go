@@ -50,6 +50,8 @@ type Situation struct {
 	F, MaxCopies int
 	StateBytes   int64
 	Needs        Resources
+	// Streams counts those that are open at the primary, which a move would close.
+	Streams int
 
 	Primary id.Node
 	Nodes   []Node

@@ -156,8 +156,7 @@ func Start(cfg Config) (*Primary, error) {
 		taskDue: make(chan struct{}, 1), pollPaths: pollPaths{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
-	// Streams leave the app half of its files for everything else.
-	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Holder, Limit: int64(cfg.Spec.Resources.Files / 2)}
+	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}
 	p.tick = alarm{at: pipeline.Never, fire: p.tickTimerFired}

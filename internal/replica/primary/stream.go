@@ -2,11 +2,13 @@ package primary
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -56,6 +58,14 @@ func (h *sharedHold) Wait(ctx context.Context) error {
 		return h.p.Err()
 	}
 	return h.err
+}
+
+// maxStreams leaves the app a quarter of its open files for everything else.
+func maxStreams(s spec.Spec) int64 {
+	if s.Resources.Files == 0 {
+		return math.MaxInt64 // The default is beyond the node's room.
+	}
+	return int64(s.Resources.Files) * 3 / 4
 }
 
 // Streams returns the number of open streams.

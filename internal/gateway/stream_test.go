@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+
+	"github.com/gobwas/ws"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// appEnd is a stream whose app is played by the test.
+type appEnd struct {
+	// The test reads what the client has sent from received, and writes to send.
+	received, outgoing *io.PipeReader
+	incoming, send     *io.PipeWriter
+}
+
+func newAppEnd() *appEnd {
+	e := &appEnd{}
+	e.received, e.incoming = io.Pipe()
+	e.outgoing, e.send = io.Pipe()
+	return e
+}
+
+func (e *appEnd) Read(p []byte) (int, error)  { return e.outgoing.Read(p) }
+func (e *appEnd) Write(p []byte) (int, error) { return e.incoming.Write(p) }
+func (e *appEnd) CloseWrite() error           { return e.incoming.Close() }
+func (e *appEnd) Close() error                { return errors.Join(e.incoming.Close(), e.outgoing.Close()) }
+
+// streamed is a client's stream through a gateway on a real mesh, to the primary at node a.
+type streamed struct {
+	*world
+	cluster *peertest.Cluster
+	app     *appEnd
+	conn    net.Conn
+	r       *bufio.Reader
+	resp    *http.Response
+}
+
+func openStream(t *testing.T, fields string) *streamed {
+	c := peertest.New(t, "self", "a")
+	s := &streamed{world: newWorld(t, over(c.Mesh("self"))), cluster: c, app: newAppEnd()}
+	exchange.Register(c.Mesh("a"), s.spool, memberFunc(func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		if req.Upgrades() {
+			return &exchange.Answer{Status: http.StatusSwitchingProtocols, Stream: s.app}, nil
+		}
+		return &exchange.Answer{Status: http.StatusOK, Stream: s.app}, nil
+	}))
+	server := httptest.NewServer(s.world)
+	t.Cleanup(server.Close)
+	s.conn = testkit.Must(net.Dial("tcp", server.Listener.Addr().String()))
+	t.Cleanup(func() { _ = s.conn.Close() })
+	testkit.Must(io.WriteString(s.conn, "GET / HTTP/1.1\r\nHost: shop\r\n"+fields+"\r\n"))
+	s.r = bufio.NewReader(s.conn)
+	s.resp = testkit.Must(http.ReadResponse(s.r, nil))
+	return s
+}
+
+const upgradeFields = "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\n"
+
+func TestAWebSocketClosesWith1012BetweenFrames(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*streamed){
+		"the primary ends":    func(s *streamed) { s.app.send.CloseWithError(errors.New("stopped")) },
+		"its node is lost":    func(s *streamed) { s.cluster.Cut("self", "a") },
+		"the gateway's stops": func(s *streamed) { s.EndStreams() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := openStream(t, upgradeFields)
+			expect(t, s.resp, http.StatusSwitchingProtocols, "")
+			testkit.Check(t, ws.WriteFrame(s.conn, ws.MaskFrame(ws.NewTextFrame([]byte("ask")))))
+			if got := ws.UnmaskFrame(testkit.Must(ws.ReadFrame(s.app.received))); string(got.Payload) != "ask" {
+				t.Errorf("the app got %q", got.Payload)
+			}
+			reply := ws.MustCompileFrame(ws.NewTextFrame([]byte("reply")))
+			testkit.Must(s.app.send.Write(append(reply, reply[:4]...)))
+			if got := testkit.Must(ws.ReadFrame(s.r)); string(got.Payload) != "reply" {
+				t.Errorf("the client got %q", got.Payload)
+			}
+
+			interrupt(s)
+			last := testkit.Must(ws.ReadFrame(s.r))
+			if code, _ := ws.ParseCloseFrameData(last.Payload); last.Header.OpCode != ws.OpClose || code != 1012 {
+				t.Errorf("the last frame is %+v", last)
+			}
+			if rest, err := io.ReadAll(s.r); len(rest) > 0 || err != nil {
+				t.Errorf("%q followed the close frame: %v", rest, err)
+			}
+			testkit.Must(io.ReadAll(s.app.received))
+		})
+	}
+}
+
+func TestAClientsLastBytesReachTheAppThoughItHangsUp(t *testing.T) {
+	t.Parallel()
+	s := openStream(t, upgradeFields)
+	testkit.Must(io.WriteString(s.conn, "goodbye"))
+	testkit.Check(t, s.conn.Close())
+	if got := testkit.Must(io.ReadAll(s.app.received)); string(got) != "goodbye" {
+		t.Errorf("the app got %q", got)
+	}
+}
+
+func TestAClientCanTellAnInterruptedAnswerFromAWholeOne(t *testing.T) {
+	t.Parallel()
+	for _, interruption := range []error{nil, io.ErrUnexpectedEOF} {
+		s := openStream(t, "")
+		testkit.Must(io.WriteString(s.app.send, "first"))
+		testkit.Must(io.ReadFull(s.resp.Body, make([]byte, len("first"))))
+		testkit.Must(io.WriteString(s.app.send, "last"))
+		s.app.send.CloseWithError(interruption)
+		if got, err := io.ReadAll(s.resp.Body); string(got) != "last" || !errors.Is(err, interruption) {
+			t.Errorf("got %q and %v, want %v", got, err, interruption)
+		}
+	}
+}
+
+func TestTheAppIsHungUpOnWhenItsSubscriberLeaves(t *testing.T) {
+	t.Parallel()
+	s := openStream(t, "")
+	testkit.Check(t, s.conn.Close())
+	testkit.Must(io.ReadAll(s.app.received))
+}
+
+func TestAReadThatAReaderAnswersWithAStreamGoesToThePrimary(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.rtt["a"], w.rtt["c"] = 100*ms, 200*ms
+		w.set("a", primaryAt("a", 1))
+		w.set("b", inTurn(refusing(exchange.Endless), primaryAt("a", 1)))
+		for _, want := range []string{"b a", "b"} {
+			if expect(t, w.do(request("GET", "/eventual", "")), 200, ""); w.path() != want {
+				t.Errorf("the read did not go to %s", want)
+			}
+		}
+		if w.do(request("GET", "/eventual", "", "Accept", "text/event-stream")); w.path() != "a" {
+			t.Error("a subscription was tried at a reader")
+		}
+	})
+}
+
+func TestAClientWithAStreamReadsFreshUntilThePrimaryHasNone(t *testing.T) {
+	w, jar, shop := newWorld(t), testkit.Must(cookiejar.New(nil)), &url.URL{Scheme: "http", Host: "shop"}
+	var version id.Version
+	var fresh, noStreams bool
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		version++
+		answer := &exchange.Answer{Status: 200, Version: version, Header: http.Header{}}
+		if fresh = req.Need.Linearizable; req.URI == "/events" {
+			app := newAppEnd()
+			answer.Stream = app
+			return answer, app.send.Close()
+		} else if noStreams && exchange.AsksForStreams.In(req.Header) {
+			exchange.NoStreams.Set(answer.Header)
+		}
+		return answer, nil
+	})
+	// browse returns what the browser does when the answer arrives.
+	browse := func(path string, wantFresh bool) (arrive func()) {
+		t.Helper()
+		r := request("GET", path, "")
+		for _, cookie := range jar.Cookies(shop) {
+			r.AddCookie(cookie)
+		}
+		resp := w.do(r)
+		if expect(t, resp, 200, ""); fresh != wantFresh {
+			t.Errorf("%s at version %d was linearizable: %v", path, version, fresh)
+		}
+		return func() { jar.SetCookies(shop, resp.Cookies()) }
+	}
+
+	slow := browse("/session", false)
+	browse("/events", true)()
+	slow()
+	browse("/eventual", false)()
+	browse("/session", true)()
+
+	noStreams = true
+	slow = browse("/session", true)
+	browse("/events", true)()
+	slow() // It drops the mark of the first stream only.
+	browse("/session", true)()
+	browse("/session", false)()
+
+	noStreams = false
+	token := w.do(request("GET", "/events", "")).Header.Get(headerSession)
+	for range 2 {
+		if token = w.do(request("GET", "/session", "", headerSession, token)).Header.Get(headerSession); !fresh {
+			t.Error("the header has lost the mark")
+		}
+	}
+}
