@@ -38,9 +38,9 @@ type Set struct {
 // Len returns the number of open streams.
 func (s *Set) Len() int { return int(s.open.Load()) }
 
-// Add takes over the app's end of a stream, and returns the end for its client. When primary ends,
-// the client is still given all that has passed the gate. patient is as in [Options].
-func (s *Set) Add(primary context.Context, app Conn, client string, patient bool) Conn {
+// Add takes over the app's end of a stream, and returns the end for its client. When ctx ends the app is
+// hung up on, and the client is still given all that has passed the gate. patient is as in [Options].
+func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Conn {
 	holder := s.Holder()
 	c := &gatedConn{Conn: app, output: NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: holder})}
 	s.clients.ShedOver(s.Limit - 1)
@@ -52,7 +52,7 @@ func (s *Set) Add(primary context.Context, app Conn, client string, patient bool
 		}
 	}
 	s.open.Add(1)
-	unwatch := context.AfterFunc(primary, func() { _ = app.Close() })
+	unwatch := context.AfterFunc(ctx, func() { _ = app.Close() })
 	giveBack := sync.OnceFunc(func() {
 		unwatch()
 		s.open.Add(-1)

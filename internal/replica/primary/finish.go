@@ -41,6 +41,7 @@ func (s *supervisor) stop(ctx context.Context, grace time.Duration) (restart fun
 	}
 	s.mu.Unlock()
 	if current != nil {
+		current.endStreams()         // or the app might wait for them to end
 		_ = current.Stop(ctx, grace) // cleanUp tries again and reports
 	}
 	return sync.OnceFunc(func() { close(restarted) })

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
@@ -99,9 +98,8 @@ type Config struct {
 	// RoomForEntry why its log cannot take such an entry now, which brings its cut to cutBytes. They must be cheap.
 	RoomForWrite func(req *exchange.Request, stateBytes int64) error
 	RoomForEntry func(entryBytes int, cutBytes int64) error
-	// Streams is the node's room for streams, and Holder says whose share of it this service uses.
+	// Streams is the node's room for streams.
 	Streams *stream.Room
-	Holder  func() fair.Holder
 	// Report tells the tenant of something that the primary did by itself.
 	Report func(kind, message string)
 }
@@ -156,7 +154,7 @@ func Start(cfg Config) (*Primary, error) {
 		taskDue: make(chan struct{}, 1), pollPaths: pollPaths{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
-	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Holder, Limit: maxStreams(cfg.Spec)}
+	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() { p.update(p.pipeline.AppStarted) }}
 	p.tick = alarm{at: pipeline.Never, fire: p.tickTimerFired}

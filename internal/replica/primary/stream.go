@@ -79,7 +79,7 @@ func (p *Primary) open(current *run, a *attempt, req *exchange.Request) (*exchan
 	if err == nil && answer.Stream != nil {
 		// A file is sent to one client, so the app keeps no other waiting for it.
 		isFile := answer.Header.Get("Content-Disposition") != ""
-		answer.Stream = p.streams.Add(p.ctx, answer.Stream, req.Client(), isFile)
+		answer.Stream = p.streams.Add(current.streams, answer.Stream, req.Client(), isFile)
 	}
 	return answer, err
 }

@@ -36,6 +36,9 @@ type run struct {
 	restart chan error
 	// dead is closed once no process of this run is left.
 	dead chan struct{}
+	// streams ends when the app is to be hung up on by them all.
+	streams    context.Context
+	endStreams context.CancelFunc
 	// restarted is set, under the supervisor's lock, if the run is stopped in order. See [supervisor.stop].
 	restarted chan struct{}
 	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
@@ -139,6 +142,8 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 		return fmt.Errorf("the app could not be started: %w", err)
 	}
 	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
+	current.streams, current.endStreams = context.WithCancel(ctx)
+	defer current.endStreams()
 	defer func() {
 		s.cleanUp(current)
 		err = withLimits(err, started.Err())
