@@ -82,17 +82,17 @@ func TestAWebSocketClosesWith1012BetweenFrames(t *testing.T) {
 			s := openStream(t, upgradeFields)
 			expect(t, s.resp, http.StatusSwitchingProtocols, "")
 			testkit.Check(t, ws.WriteFrame(s.conn, ws.MaskFrame(ws.NewTextFrame([]byte("ask")))))
-			if got := ws.UnmaskFrame(testkit.Must(ws.ReadFrame(s.app.received))); string(got.Payload) != "ask" {
+			if got := ws.UnmaskFrame(readFrame(s.app.received)); string(got.Payload) != "ask" {
 				t.Errorf("the app got %q", got.Payload)
 			}
 			reply := ws.MustCompileFrame(ws.NewTextFrame([]byte("reply")))
 			testkit.Must(s.app.send.Write(append(reply, reply[:4]...)))
-			if got := testkit.Must(ws.ReadFrame(s.r)); string(got.Payload) != "reply" {
+			if got := readFrame(s.r); string(got.Payload) != "reply" {
 				t.Errorf("the client got %q", got.Payload)
 			}
 
 			interrupt(s)
-			last := testkit.Must(ws.ReadFrame(s.r))
+			last := readFrame(s.r)
 			if code, _ := ws.ParseCloseFrameData(last.Payload); last.Header.OpCode != ws.OpClose || code != 1012 {
 				t.Errorf("the last frame is %+v", last)
 			}
@@ -202,4 +202,9 @@ func TestAClientWithAStreamReadsFreshUntilThePrimaryHasNone(t *testing.T) {
 			t.Error("the header has lost the mark")
 		}
 	}
+}
+
+func readFrame(r io.Reader) ws.Frame {
+	h := testkit.Must(ws.ReadHeader(r))
+	return ws.Frame{Header: h, Payload: testkit.Must(io.ReadAll(io.LimitReader(r, h.Length)))}
 }

@@ -10,7 +10,10 @@
 // a Link each own one goroutine, which reads their source and ends when they are closed.
 package stream
 
-import "io"
+import (
+	"errors"
+	"io"
+)
 
 // Conn is one end of a stream. One goroutine may read while another writes, and any may close it.
 type Conn interface {
@@ -49,7 +52,7 @@ func Copy(to io.Writer, from io.Reader) error {
 				return err
 			}
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

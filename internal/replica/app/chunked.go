@@ -43,7 +43,7 @@ func (c *chunkedReader) Read(p []byte) (n int, err error) {
 		n, err = c.r.Read(p[:min(uint64(len(p)), c.leftBytes)])
 		c.leftBytes -= uint64(n)
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err

@@ -107,7 +107,7 @@ func newStream(cn *conn, buffered *exchange.Body, rest io.Reader, crashed func()
 
 func (s *appStream) Read(p []byte) (int, error) {
 	n, err := s.Reader.Read(p)
-	if err == io.EOF && s.crashed != nil && s.crashed() {
+	if errors.Is(err, io.EOF) && s.crashed != nil && s.crashed() {
 		err = errDied
 	}
 	return n, err
