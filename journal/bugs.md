@@ -595,8 +595,8 @@ See [abuse.md](abuse.md). **Tests:** `TestStalledClientsMakeWayAndHonestOnesDoNo
 ## A node that was killed together with its flusher could hang
 
 After each answer the node calls `fsync` on a reader's files. Once SQLite's `-shm` was watched too, that often waited for the node's own mount, and about one power loss
-in forty under load caught a thread there. The flusher, which would have aborted the mount, was dying too. Dirty files are now left to the flusher, and a development
-cluster lets a killed node's flusher finish before it clears the control group.
+in forty under load caught a thread there. The flusher, which would have aborted the mount, was dying too. The flushes just after an advance, which find such stores, are now left to the flusher, and a development
+cluster lets a killed node's flusher finish before it clears the control group. Asking `cachestat` whether a file is dirty was exact, but took 90 µs, a tenth of the node's CPU.
 ## port, fair: memory that nothing weighed, and pools that one tenant could empty
 
 - **What.** Announced trailers, HTTP/2's frame buffer, the heads of apps' answers and the heads of requests being served each took far more memory

@@ -75,6 +75,7 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	if err := m.fence(primary); err != nil {
 		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
+	m.flushesLeftToFlusher = flushesAfterAdvance
 	changes, err := m.move(to)
 	if err != nil {
 		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))

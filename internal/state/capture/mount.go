@@ -86,7 +86,9 @@ type Mount struct {
 	tracked []flusher.File // that the flusher has open
 	// flusherBehind is set on a following mount when tracked has changed and the flusher has not been told.
 	flusherBehind bool
-	locks         lockState
+	// flushesLeftToFlusher counts down from an advance, after which an app such as SQLite stores a word.
+	flushesLeftToFlusher int
+	locks                lockState
 
 	cuts, passes, freezes, watchFlushes atomic.Uint64
 }

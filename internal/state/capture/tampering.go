@@ -99,6 +99,13 @@ func (l *tamperLog) watches(node uint64) bool {
 	return !l.excused[volume.Inode(node)]
 }
 
+// expectsStores reports whether the app is known to store into a file that is still watched.
+func (l *tamperLog) expectsStores() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.mayCopy) > 0
+}
+
 func (l *tamperLog) noteRead(inode volume.Inode) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -262,18 +269,33 @@ func (m *Mount) flushWatched() error {
 	}
 	m.watchFlushes.Add(1)
 	m.updateTracked()
-	done, err := m.locks.locker.Flush(m.fs.tampering.watches)
-	if err == nil && !done {
-		// This flush will wait for the server. If this thread was the one polling the network, Go would leave
-		// nobody to hear the kernel's request for 10 ms. Yielding wakes another thread, which takes over.
-		runtime.Gosched()
-		m.flusherBehind = false
-		_, err = m.link.Track(m.tracked)
+	var err error
+	if m.flushesLeftToFlusher > 0 && m.fs.tampering.expectsStores() {
+		err = m.flushExpectedStores()
+	} else {
+		err = m.locks.locker.Flush(m.fs.tampering.watches)
 	}
 	if err != nil {
 		m.fs.fail(fmt.Errorf("flush the reader's files: %w", err))
 	}
 	return m.fs.err()
+}
+
+// flushesAfterAdvance is how many flushes may pass before the first read of a new version has made its store.
+const flushesAfterAdvance = 3
+
+// flushExpectedStores has the flusher make a flush that will probably wait for the server.
+func (m *Mount) flushExpectedStores() error {
+	// If this thread was the one polling the network, Go would leave nobody to hear the
+	// kernel's request for 10 ms. Yielding wakes another thread, which takes over.
+	runtime.Gosched()
+	before := m.fs.bytesWritten.Load()
+	m.flusherBehind = false
+	_, err := m.link.Track(m.tracked)
+	if m.flushesLeftToFlusher--; m.fs.bytesWritten.Load() != before {
+		m.flushesLeftToFlusher = 0
+	}
+	return err
 }
 
 // Settle ends the app's start-up, and returns what [Mount.Tamperings] would. The changes

@@ -72,32 +72,21 @@ func (l *Locker) Hold(wanted []locks.Lock) error {
 	return nil
 }
 
-// Flush does what a pass does, for those of the writable files that wanted chooses, which for a clean file takes
-// no round trip. It stops at a file that begins with dirty pages, and then the caller must have the flusher
-// make a pass: a node that is killed together with its flusher must not be found waiting for itself.
-func (l *Locker) Flush(wanted func(node uint64) bool) (done bool, err error) {
+// Flush does what a pass does, for those of the writable files that wanted chooses. For a clean file it waits for nobody.
+// A file that is likely to be dirty is better left to the flusher: if the node is killed together with
+// its flusher while it waits here, nothing aborts the mount.
+func (l *Locker) Flush(wanted func(node uint64) bool) error {
 	if err := l.files.openAll(l.link.borrow); err != nil {
-		return false, err
+		return err
 	}
 	for node, f := range l.files.opened {
-		if !f.writable || !wanted(node) {
-			continue
-		}
-		if f.beginsDirty() {
-			return false, nil
-		}
-		if err := unix.Fsync(f.fd); err != nil {
-			return false, err
+		if f.writable && wanted(node) {
+			if err := unix.Fsync(f.fd); err != nil {
+				return err
+			}
 		}
 	}
-	return true, nil
-}
-
-// beginsDirty looks only where a sound reader stores, because cachestat visits every page. Before Linux 6.5 it is always true.
-func (f *file) beginsDirty() bool {
-	var pages unix.Cachestat_t
-	err := unix.Cachestat(uint(f.fd), &unix.CachestatRange{Len: 256 << 10}, &pages, 0)
-	return err != nil || pages.Dirty+pages.Writeback > 0
+	return nil
 }
 
 // Close lets go of the files. Call it while the Link is open: the last file of a mount
