@@ -132,7 +132,7 @@ func (s *Spec) read(root value) {
 		reads.items(func(item value) { s.readRead(item, parsePattern) })
 	}
 	if writes, ok := given["writes"]; ok {
-		list(&s.Writes, parsePattern)(writes)
+		writes.items(func(item value) { s.readWrite(item, parsePattern) })
 	}
 
 	if s.Copies <= s.F {

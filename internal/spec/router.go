@@ -21,6 +21,7 @@ type Route struct {
 	Write bool
 	// Level is the read's own level, or the service's for a write.
 	Level consistency.Level
+	Queue Queue
 }
 
 // Router tells reads from writes. It is immutable.
@@ -50,7 +51,7 @@ func (s Spec) Router() (*Router, error) {
 		}
 	}
 	for _, pattern := range s.Writes {
-		if err := add(pattern, router.fallback); err != nil {
+		if err := add(pattern, Route{Write: true, Level: s.Consistency, Queue: s.Queues[pattern]}); err != nil {
 			return nil, err
 		}
 	}
@@ -61,17 +62,19 @@ func (s Spec) Router() (*Router, error) {
 // Route classifies a request by its method, host and path.
 //
 // A write taken for a read could be lost, so a request is a read only if it is one
-// both as it was sent and in each of its [otherReadings].
+// both as it was sent and in each of its [otherReadings]. The same goes for a queued write.
 func (r *Router) Route(req *http.Request) Route {
 	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
 	route := r.match(req.Method, host, sent)
-	if route.Write {
+	if route.Write && route.Queue == "" {
 		return route
 	}
 	for reading := range otherReadings(req.URL.Path) {
 		cleaned := url.URL{Path: cleanPath(reading)}
-		if other := cleaned.EscapedPath(); other != sent && r.match(req.Method, host, other).Write {
-			return r.fallback
+		if other := cleaned.EscapedPath(); other != sent {
+			if then := r.match(req.Method, host, other); then.Write != route.Write || then.Queue != route.Queue {
+				return r.fallback
+			}
 		}
 	}
 	return route

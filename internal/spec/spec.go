@@ -35,6 +35,8 @@ type Spec struct {
 	Consistency consistency.Level `json:"consistency"`
 	Reads       []Read            `json:"reads,omitempty"`
 	Writes      []string          `json:"writes,omitempty"`
+	// Queues has those patterns among Writes whose requests are queued.
+	Queues map[string]Queue `json:"queues,omitempty"`
 
 	// F is the number of crashes to survive.
 	F int `json:"f"`
