@@ -24,7 +24,7 @@ func (req *Request) code(c wire.Codec) {
 	wire.Text(c, &req.Method)
 	wire.Text(c, &req.URI)
 	wire.Text(c, &req.Host)
-	codeHeader(c, &req.Header)
+	CodeHeader(c, &req.Header)
 	wire.Number(c, &req.Release)
 	c.Flags(&req.Write)
 	wire.Text(c, &req.Key)
@@ -45,7 +45,7 @@ func decodeRequest(r *wire.Reader) *Request {
 // code covers all but the body.
 func (a *Answer) code(c wire.Codec) {
 	wire.Number(c, &a.Status)
-	codeHeader(c, &a.Header)
+	CodeHeader(c, &a.Header)
 	wire.Number(c, &a.Version)
 	c.Flags(&a.Replayed)
 	wire.Text(c, &a.ServedBy)
@@ -107,9 +107,9 @@ func decodeOutcome(kind byte, r *wire.Reader) (*Answer, error) {
 	}
 }
 
-// codeHeader keeps names without values, by which net/http is told not to add
+// CodeHeader codes a header. It keeps names without values, by which net/http is told not to add
 // a field of its own.
-func codeHeader(c wire.Codec, header *http.Header) {
+func CodeHeader(c wire.Codec, header *http.Header) {
 	text := func(value *string) { wire.Text(c, value) }
 	if c.W != nil {
 		c.W.Uint(uint64(len(*header)))

@@ -51,6 +51,8 @@ const (
 	// Endless means that the app answers the read with a stream. Only a primary serves one, and only
 	// to a request with [TakesStream], so the gateway goes on to the primary if this comes from a reader.
 	Endless Code = "endless"
+	// NoRecord answers a [Request.Recall] of a key that the ledger does not have.
+	NoRecord Code = "no-record"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"
 )

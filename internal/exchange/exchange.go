@@ -50,6 +50,9 @@ type Request struct {
 	Write bool
 	// Key is the ID of a write: the client's, or one from [OwnKey].
 	Key string
+	// Recall marks a write that must not run, and only asks for the outcome of an earlier one with
+	// its Key. Its body is the beginning of that one's [Binding.Fingerprint], eight bytes or more.
+	Recall bool
 	// Need is what a copy must satisfy to answer a read.
 	Need consistency.Need
 

@@ -19,6 +19,7 @@ import (
 // An answer that is itself a stream is reached by a ticket too.
 const (
 	serveMethod   = "exchange.serve"
+	recallMethod  = "exchange.recall" // a method of its own, so that a node which knows no recalls cannot run one
 	collectMethod = "exchange.collect"
 	attachMethod  = "exchange.attach"
 	headRoomBytes = 512 // enough for most heads
@@ -62,6 +63,9 @@ func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byt
 	w := make(wire.Writer, 0, headRoomBytes+len(body))
 	req.code(wire.Codec{W: &w})
 	w.Bytes(body)
+	if req.Recall {
+		return mesh.Call(ctx, to, recallMethod, w)
+	}
 	return mesh.Call(ctx, to, serveMethod, w)
 }
 

@@ -20,8 +20,12 @@ const parkFor = 15 * time.Second
 // Register lets other nodes reach server by [Forward].
 func Register(mesh *peer.Mesh, spool *Spool, server Server) {
 	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedAnswer{}}
-	mesh.Handle(serveMethod, e.serveCall)
-	mesh.ShareBy(serveMethod, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
+	for _, method := range []string{serveMethod, recallMethod} {
+		mesh.Handle(method, func(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
+			return e.serveCall(ctx, data, method == recallMethod)
+		})
+		mesh.ShareBy(method, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
+	}
 	mesh.HandleStream(serveMethod, e.serveUpload)
 	mesh.HandleStream(collectMethod, e.serveCollect)
 	mesh.HandleStream(attachMethod, e.serveAttach)
@@ -60,10 +64,10 @@ func (e *endpoint) serve(ctx context.Context, req *Request) (*Answer, error) {
 	return Forward(ctx, e.mesh, e.spool, to, req)
 }
 
-func (e *endpoint) serveCall(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
+func (e *endpoint) serveCall(ctx context.Context, data []byte, recall bool) ([]byte, error) {
 	r := wire.NewReader(data)
 	req := decodeRequest(r)
-	req.Body = NewBody(r.Bytes())
+	req.Body, req.Recall = NewBody(r.Bytes()), recall
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -186,7 +185,7 @@ func TestAKeyBelongsToOneHost(t *testing.T) {
 func TestTheFingerprintWithoutAHostIsStable(t *testing.T) {
 	req := &exchange.Request{Method: http.MethodPost, URI: "/", Key: "k", Host: "shop"}
 	want := sha256.Sum256([]byte("\x01k\x04POST\x01/\x00"))
-	if got, err := (binding{}).fingerprint(req, nil); err != nil || got != ledger.Fingerprint(want[:]) {
+	if got, err := (exchange.Binding{}).Fingerprint(req, nil); err != nil || got != want {
 		t.Errorf("got %x, %v", got, err)
 	}
 }

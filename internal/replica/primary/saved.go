@@ -1,36 +1,25 @@
 package primary
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// binding says which parts of a request, besides its method, URL and body, a retry must repeat.
-type binding struct {
-	// caller is the spec's idempotency.caller.
-	caller []string
-	// host is set for a service that has several, each of which the app may treat differently.
-	host bool
-}
-
-// fingerprint sums up a request in the way that this release binds keys.
-func (p *Primary) fingerprint(req *exchange.Request) (ledger.Fingerprint, error) {
-	return p.binding().fingerprint(req, &p.cfg.Spec)
-}
-
-func (p *Primary) binding() binding {
-	return binding{caller: p.cfg.Spec.Idempotency.Caller, host: len(p.cfg.Spec.Hosts) > 0}
+// fingerprint sums up a request in the way that this release binds keys. A recall brings the sum with it.
+func (p *Primary) fingerprint(req *exchange.Request) (recalled ledger.Fingerprint, err error) {
+	if req.Recall {
+		_, err = io.ReadFull(req.Body.NewReader(), recalled[:])
+		return recalled, err
+	}
+	sum, err := exchange.BindingOf(&p.cfg.Spec).Fingerprint(req, &p.cfg.Spec)
+	return ledger.Fingerprint(sum[:]), err
 }
 
 // matchesEarlierBinding recognises a retry of a write that ran while keys were bound in
@@ -38,63 +27,12 @@ func (p *Primary) binding() binding {
 func (p *Primary) matchesEarlierBinding(req *exchange.Request, recorded ledger.Fingerprint) bool {
 	for _, caller := range p.cfg.Callers {
 		for _, host := range []bool{false, true} {
-			if sum, err := (binding{caller, host}).fingerprint(req, &p.cfg.Spec); err == nil && sum == recorded {
+			if sum, err := (exchange.Binding{Caller: caller, Host: host}).Fingerprint(req, &p.cfg.Spec); err == nil && ledger.Fingerprint(sum[:]) == recorded {
 				return true
 			}
 		}
 	}
 	return false
-}
-
-// hostOf returns the request's host in a form that is the same at every site and port.
-// The service's name is one host, with the cluster's domain or without.
-func hostOf(req *exchange.Request, s *spec.Spec) string {
-	host := spec.CanonicalHost(req.Host)
-	if strings.HasPrefix(host, s.Name+".") && !slices.Contains(s.Hosts, host) {
-		return s.Name
-	}
-	return host
-}
-
-func (b binding) fingerprint(req *exchange.Request, s *spec.Spec) (ledger.Fingerprint, error) {
-	var w wire.Writer
-	if b.host {
-		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
-		w.Text(hostOf(req, s))
-	}
-	w.Text(req.Key)
-	w.Text(req.Method)
-	w.Text(req.URI)
-	writeValues(&w, req.Header.Values("Authorization"))
-	for _, name := range b.caller {
-		writeValues(&w, credentials(req.Header, name))
-	}
-	hash := sha256.New()
-	hash.Write(w)
-	if _, err := io.Copy(hash, req.Body.NewReader()); err != nil {
-		return ledger.Fingerprint{}, fmt.Errorf("read the request's body: %w", err)
-	}
-	return ledger.Fingerprint(hash.Sum(nil)), nil
-}
-
-// credentials returns what one item of the spec's idempotency.caller names.
-func credentials(header http.Header, name string) []string {
-	cookie, one := strings.CutPrefix(name, spec.CookiePrefix)
-	if !one && !strings.EqualFold(name, "Cookie") {
-		return header.Values(name)
-	}
-	// By hand, since net/http drops a cookie that it finds malformed and an app may not.
-	var pairs []string
-	for _, line := range header["Cookie"] {
-		for pair := range strings.SplitSeq(line, ";") {
-			name, _, _ := strings.Cut(pair, "=")
-			if !one || strings.TrimSpace(name) == cookie {
-				pairs = append(pairs, strings.TrimSpace(pair))
-			}
-		}
-	}
-	slices.Sort(pairs) // clients keep no order
-	return pairs
 }
 
 // encodeAnswer returns the form in which the ledger keeps an answer, unless it

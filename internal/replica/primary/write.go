@@ -19,6 +19,7 @@ const maxLookUpBytes = 32 << 20
 
 var (
 	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs until older ones expire")
+	errNoRecord   = errors.New("no write with this key has run")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
 )
@@ -65,6 +66,9 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 
 // mayRun returns once the app is ready for a new write, or why the write is refused.
 func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
+	if req.Recall {
+		return p.refuse(exchange.NoRecord, errNoRecord)
+	}
 	if err := p.room(req); err != nil {
 		return p.refuse(exchange.Full, err)
 	}

@@ -1,0 +1,89 @@
+package exchange
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// Binding says which parts of a request, besides its method, URL and body, a retry must repeat.
+type Binding struct {
+	// Caller is the spec's idempotency.caller.
+	Caller []string
+	// Host is set for a service that has several, each of which the app may treat differently.
+	Host bool
+}
+
+// BindingOf returns the way in which a spec binds keys to requests.
+func BindingOf(s *spec.Spec) Binding {
+	return Binding{Caller: s.Idempotency.Caller, Host: len(s.Hosts) > 0}
+}
+
+// Fingerprint sums up a write, so that a retry can be told from another request with the same key.
+func (b Binding) Fingerprint(req *Request, s *spec.Spec) (sum [sha256.Size]byte, err error) {
+	var w wire.Writer
+	if b.Host {
+		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
+		w.Text(hostOf(req, s))
+	}
+	w.Text(req.Key)
+	w.Text(req.Method)
+	w.Text(req.URI)
+	w.Raw(b.Credentials(req.Header))
+	hash := sha256.New()
+	hash.Write(w)
+	if _, err := io.Copy(hash, req.Body.NewReader()); err != nil {
+		return sum, fmt.Errorf("read the request's body: %w", err)
+	}
+	hash.Sum(sum[:0])
+	return sum, nil
+}
+
+// Credentials encodes the fields that say who sent a request.
+func (b Binding) Credentials(header http.Header) []byte {
+	var w wire.Writer
+	write := func(values []string) {
+		wire.List(wire.Codec{W: &w}, &values, func(value *string) { w.Text(*value) })
+	}
+	write(header.Values("Authorization"))
+	for _, name := range b.Caller {
+		write(callerValues(header, name))
+	}
+	return w
+}
+
+// hostOf returns the request's host in a form that is the same at every site and port.
+// The service's name is one host, with the cluster's domain or without.
+func hostOf(req *Request, s *spec.Spec) string {
+	host := spec.CanonicalHost(req.Host)
+	if strings.HasPrefix(host, s.Name+".") && !slices.Contains(s.Hosts, host) {
+		return s.Name
+	}
+	return host
+}
+
+// callerValues returns what one item of the spec's idempotency.caller names.
+func callerValues(header http.Header, name string) []string {
+	cookie, one := strings.CutPrefix(name, spec.CookiePrefix)
+	if !one && !strings.EqualFold(name, "Cookie") {
+		return header.Values(name)
+	}
+	// By hand, since net/http drops a cookie that it finds malformed and an app may not.
+	var pairs []string
+	for _, line := range header["Cookie"] {
+		for pair := range strings.SplitSeq(line, ";") {
+			name, _, _ := strings.Cut(pair, "=")
+			if !one || strings.TrimSpace(name) == cookie {
+				pairs = append(pairs, strings.TrimSpace(pair))
+			}
+		}
+	}
+	slices.Sort(pairs) // clients keep no order
+	return pairs
+}
