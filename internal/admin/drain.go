@@ -66,7 +66,7 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 	return node, nil
 }
 
-// heldBy returns those of the services that have a member at node, and how
+// heldBy returns those of the services that have a member or queued writes at node, and how
 // far their new copies have come. The error names one whose primary will not leave by itself.
 func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Service) (held []catalog.Service, copying operator.Progress, err error) {
 	var asking errgroup.Group
@@ -79,8 +79,9 @@ func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Se
 		})
 	}
 	err = asking.Wait()
+	queued := s.queuedAt(ctx, node)
 	for i, service := range services {
-		if holds[i] {
+		if holds[i] || queued(service.ID.Name) {
 			held = append(held, service)
 			if status := statuses[i]; status.Primary.Node == node && len(status.UnreplicatedFiles) > 0 && !status.Plan.Forced {
 				err = errorf(Conflict, "%s is draining, but %s stays, because a move would erase the data that it keeps outside `state`; "+

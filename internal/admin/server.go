@@ -66,6 +66,7 @@ type Config struct {
 	Vault       *release.Vault
 	Events      *event.Log
 	Traffic     *traffic.Meter
+	Queue       Queue
 	Metrics     prometheus.Gatherer
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain string
@@ -136,6 +137,9 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/services/{name}/releases":  {owners, stream(s.redeploy)},
 		"POST /v1/services/{name}/rollbacks": {owners, stream(s.rollBack)},
 		"POST /v1/services/{name}/secrets":   {owners, stream(s.changeSecrets)},
+
+		"GET /v1/services/{name}/queue":             {owners, answer(s.listQueue)},
+		"POST /v1/services/{name}/queue/clearances": {owners, answer(s.clearQueue)},
 
 		"POST " + enrol.Path:      {public, answer(s.enrol)},
 		"GET /v1/revocations":     {public, answer(s.revocations)},

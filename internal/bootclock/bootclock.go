@@ -5,9 +5,12 @@
 package bootclock
 
 import (
+	"math/rand/v2"
+	"os"
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,4 +20,14 @@ func Now() time.Duration {
 	// unix.ClockGettime would wake the runtime's monitor thread, as if the call could block.
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0) // fails only on kernels too old for Go
 	return time.Duration(now.Nano())
+}
+
+// ID returns a number that is not zero, and is different after each boot. Readings of [Now] can be compared only under the same ID.
+// If the kernel will not say which boot this is, it is different at each call.
+func ID() uint64 {
+	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return rand.Uint64() | 1
+	}
+	return xxh3.Hash(text) | 1
 }

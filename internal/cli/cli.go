@@ -131,7 +131,7 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
 		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
-		newEventsCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
+		newEventsCommand(), newQueueCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	addGroup(root, "Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
 	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand())

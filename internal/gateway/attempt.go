@@ -65,7 +65,7 @@ func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
 	}
 }
 
-func (d *delivery) timeLeft() time.Duration { return d.cfg.Deadline - time.Since(d.start) }
+func (d *delivery) timeLeft() time.Duration { return d.patience - time.Since(d.start) }
 
 // pick returns where to make an attempt now, if one may be made.
 func (d *delivery) pick(ctx context.Context) (target, bool) {
@@ -78,7 +78,7 @@ func (d *delivery) pick(ctx context.Context) (target, bool) {
 // mayGoOn reads the catalog's hints again, and reports whether there is time left,
 // the service is still the one that the request was meant for, and this node is still the place to wait.
 func (d *delivery) mayGoOn(ctx context.Context) bool {
-	svc, err := d.cfg.Directory.Lookup(d.req.Host)
+	svc, err := d.cfg.Directory.Lookup(d.host)
 	if err != nil || svc.ID != d.svc.ID {
 		d.obstacle = "the service was deleted or replaced"
 		return false

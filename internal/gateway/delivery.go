@@ -31,6 +31,9 @@ type delivery struct {
 	req         *exchange.Request
 	choice      choice
 	start       time.Time
+	// patience is for how long new attempts are made, and host is what the service is looked up by meanwhile.
+	patience time.Duration
+	host     string
 
 	outcomes     chan outcome // of the attempts that choice.pending lists
 	attempts     int
@@ -52,6 +55,7 @@ func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req 
 	d := &delivery{
 		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need) && !req.Subscribes()},
+		patience: cfg.Deadline, host: req.Host,
 		obstacle: "no working primary was found",
 	}
 	d.route.follow(svc)

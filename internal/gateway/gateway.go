@@ -113,6 +113,8 @@ type Config struct {
 	ReadIndex func(context.Context, id.Node, id.Service) (readindex.Index, error)
 	Spool     *exchange.Spool
 	Proxies   Proxies
+	// Queue takes the writes whose routes have one.
+	Queue Queue
 
 	// Deadline is for how long a request is tried again. If it is shorter than a
 	// failover and the app's start, clients see errors; the longer it is, the
@@ -200,6 +202,7 @@ type tenant struct {
 	route       *route
 	load        load
 	newestRules newestRules
+	outage      outage
 	// Reads and writes are throttled apart, since a service may have room for one kind only.
 	reads, writes throttle
 }
@@ -324,6 +327,11 @@ func (v *clientRequest) serve() *problem {
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
+	if isLocation(v.r) {
+		return v.serveLocation()
+	} else if route.Queue != "" && !opensWebSocket(v.r) {
+		return v.serveQueued(route)
+	}
 	throttle := v.tenant.throttle(route.Write)
 	if p := throttle.refuse(v.r.Context()); p != nil {
 		v.seen.Unanswered = true
@@ -334,7 +342,7 @@ func (v *clientRequest) serve() *problem {
 		return p
 	}
 
-	if req.Body, p = v.readBody(); p != nil {
+	if req.Body, p = v.readBody(v.svc.Spec.Limits.BodyBytes); p != nil {
 		return p
 	}
 	defer req.Body.Close()
@@ -346,27 +354,29 @@ func (v *clientRequest) serve() *problem {
 		return p
 	}
 	req.Body.Close()
+	v.respond(answer, time.Since(start))
+	return nil
+}
+
+// respond takes over the app's answer. A stream is relayed later, once the request has been counted.
+func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
 	v.seen.Status = answer.Status
-	if v.setHead(answer, time.Since(start)); answer.Stream != nil {
+	if v.setHead(answer, took); answer.Stream != nil {
 		v.stream = answer
-		return nil
+		return
 	}
 	defer answer.Close()
 	v.relay(answer)
-	return nil
 }
 
 // admitAndDeliver is the part of a request in which its client waits for the node. Only this part
 // counts against the service, or clients that send or read slowly could get the others refused.
 func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttle) (*exchange.Answer, *problem) {
-	place := fair.PlaceOf(v.r.Context())
-	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}
-	if !v.tenant.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
-		return nil, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
+	admitted, p := v.admit(req)
+	if p != nil {
+		return nil, p
 	}
-	defer v.tenant.load.release(held)
-	place.BeginServing()
-	defer place.EndServing()
+	defer admitted.leave()
 	start := time.Now()
 	throttle.enter()
 	answer, p := v.deliver(req)

@@ -11,6 +11,7 @@ const (
 	headerSession  = "Driftwell-Session"
 	headerServedBy = "Driftwell-Served-By"
 	headerPrimary  = "Driftwell-Primary"
+	headerQueued   = "Driftwell-Queued"
 	headerError    = "Driftwell-Error"
 	headerTiming   = "Server-Timing"
 )

@@ -50,6 +50,28 @@ func (l *load) release(c charge) {
 	}
 }
 
+// admission is a request that counts against its service.
+type admission struct {
+	load  *load
+	held  charge
+	place *fair.Place
+}
+
+func (v *clientRequest) admit(req *exchange.Request) (admission, *problem) {
+	place := fair.PlaceOf(v.r.Context())
+	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}
+	if !v.tenant.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
+		return admission{}, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
+	}
+	place.BeginServing()
+	return admission{&v.tenant.load, held, place}, nil
+}
+
+func (a admission) leave() {
+	a.place.EndServing()
+	a.load.release(a.held)
+}
+
 func (r room) take(c charge) bool {
 	if !r.requests.Take(c.holder, 1) {
 		return false

@@ -16,6 +16,8 @@ const (
 	codeBadRequest     exchange.Code = "bad-request"
 	codeForgedToken    exchange.Code = "forged-token"
 	codeUnknownService exchange.Code = "unknown-service"
+	codeUnknownRequest exchange.Code = "unknown-request"
+	codeExpired        exchange.Code = "expired"
 	codeBodyTooLarge   exchange.Code = "body-too-large"
 	codeUnsupported    exchange.Code = "unsupported-protocol"
 	codeUnavailable    exchange.Code = "unavailable"

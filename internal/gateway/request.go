@@ -79,8 +79,8 @@ func malformed(r *http.Request) *problem {
 
 // readBody buffers the whole body, so that a slow client never holds up the app
 // and any attempt can be made again.
-func (v *clientRequest) readBody() (*exchange.Body, *problem) {
-	w, r, limitBytes := v.w, v.r, v.svc.Spec.Limits.BodyBytes
+func (v *clientRequest) readBody(limitBytes int64) (*exchange.Body, *problem) {
+	w, r := v.w, v.r
 	if r.ContentLength == 0 {
 		return nil, nil
 	}

@@ -88,6 +88,13 @@ func (t *throttle) refuses() (retrySeconds int, refused bool) {
 	return 1 + rand.N(int(min(minRetrySeconds/max(1-t.refusing, weight), maxRetrySeconds))), true
 }
 
+// active reports whether requests have lately been refused.
+func (t *throttle) active() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.window > 0 && time.Since(t.refusedAt) < calmAfter
+}
+
 func (t *throttle) hasRoom() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -121,6 +121,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for operation, count := range capture.Requests() {
 		node.with("operation", operation).report("mount_requests_total", float64(count), "Requests from the kernel to the mounts of this node's apps.")
 	}
+	m.collectQueue(node)
 	spool := m.node.spool.Stats()
 	for medium, bytes := range map[string]int64{"memory": spool.MemoryBytes, "disk": spool.DiskBytes} {
 		node.with("medium", medium).report("spool_bytes", float64(bytes), "Buffered bodies of requests and answers.")

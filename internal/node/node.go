@@ -40,6 +40,7 @@ import (
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
@@ -115,6 +116,7 @@ type node struct {
 	spool     *exchange.Spool
 	images    *image.Store
 	host      *replica.Host
+	queue     *queue.Queue
 	gateway   *gateway.Gateway
 	admin     *admin.Server
 	demand    *telemetry.Demand
@@ -231,8 +233,9 @@ func (n *node) openServers() {
 	n.metrics = newMetrics(n)
 	n.demand = &telemetry.Demand{Site: n.Site, Peers: n.peers, Service: n.catalog.Service}
 	meter := new(traffic.Meter)
+	n.queue = n.newQueue()
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies,
+		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies, Queue: n.queue,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},
@@ -258,7 +261,7 @@ func (n *node) openServers() {
 	}{n.host, &operator.Client{Self: n.name, Peers: n.peers, Catalog: n.catalog}}
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Registrar: n.registrar, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
-		Events: n.events, Traffic: meter, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
+		Events: n.events, Traffic: meter, Queue: n.queue, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
 	})
 }
 
@@ -279,6 +282,7 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.registrar.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
 	parts.Go(func() error { n.demand.Run(members); return nil })
+	parts.Go(func() error { n.queue.Run(members); return nil })
 	parts.Go(func() error { n.admin.Run(members); return nil })
 	parts.Go(func() error { defer leave(); return n.host.Run(members) })
 	n.serveFront(members, parts)

@@ -18,6 +18,10 @@ const bulkCallBytes = 512 << 10
 // and none ever will. After any other error, one may have.
 var ErrNotSent = errors.New("not sent")
 
+// ErrUnhandled is wrapped, beside [ErrNotSent], by the error of a call whose method the node does not have.
+// Its text is what such a node replies.
+var ErrUnhandled = errors.New("nothing there handles")
+
 // RemoteError is the error that a handler returned.
 type RemoteError struct {
 	Node    id.Node

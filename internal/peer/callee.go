@@ -63,7 +63,7 @@ func (c *callee) start(ctx context.Context, f callFrame) {
 	handle := c.server.callHandlers[f.method]
 	c.server.mu.RUnlock()
 	if handle == nil {
-		c.send(context.Background(), f, kindUnhandled, []byte("nothing there handles "+f.method))
+		c.send(context.Background(), f, kindUnhandled, []byte(ErrUnhandled.Error()+" "+f.method))
 		return
 	}
 	ctx, ok := c.admit(ctx, f.number)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -157,6 +158,9 @@ func (c *caller) call(ctx context.Context, method string, req []byte) ([]byte, e
 	case kindReply:
 		return f.data, nil
 	case kindUnhandled:
+		if method, ok := strings.CutPrefix(string(f.data), ErrUnhandled.Error()); ok {
+			return nil, notSent(node, fmt.Errorf("%w%s", ErrUnhandled, method))
+		}
 		return nil, notSent(node, errors.New(string(f.data)))
 	default:
 		return nil, &RemoteError{Node: node, Message: string(f.data)}

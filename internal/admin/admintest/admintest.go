@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,15 +16,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -80,9 +84,13 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
 	testkit.Check(t, err)
+	queued := queue.New(queue.Config{
+		FS: disk.OS{}, Dir: filepath.Join(t.TempDir(), "queue"), Peers: c.Network.Mesh(name), Clock: bootclock.Now,
+		Nodes: func() []queue.Node { return []queue.Node{{Name: name}} },
+	})
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
-		Events: events, Traffic: &node.Traffic, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
+		Events: events, Traffic: &node.Traffic, Queue: queued, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
 	})
 	node.Server = server
 	stopSweeping := testkit.Run(t, server.Run)

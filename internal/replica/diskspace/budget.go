@@ -48,8 +48,8 @@ const (
 // SpoolReserveBytes is the free disk that a node's buffered bodies must leave.
 const SpoolReserveBytes = WriteReserveBytes
 
-// ImageReserveBytes is the same for images, which stay, and so must leave more.
-const ImageReserveBytes = WriteReserveBytes + FloorBytes
+// ImageReserveBytes and QueueReserveBytes are the same for images and queued writes, which stay, and so must leave more.
+const ImageReserveBytes, QueueReserveBytes = WriteReserveBytes + FloorBytes, WriteReserveBytes + FloorBytes
 
 var (
 	// ErrDiskFull refuses what the disk has no room for.

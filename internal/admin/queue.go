@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/queue"
+)
+
+// maxClearedAtOnce keeps a request to clear within the bound on bodies.
+const maxClearedAtOnce = 10_000
+
+// Queue knows what all nodes hold of queued writes. It is a *[queue.Queue].
+type Queue interface {
+	List(ctx context.Context, name string, after queue.ID) queue.Listing
+	Clear(ctx context.Context, name string, requests []queue.ID) (unreachable []id.Node)
+	Depths() map[string]queue.Depth
+	DepthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error)
+}
+
+func (s *Server) listQueue(r *http.Request) (listing queue.Listing, err error) {
+	service, err := s.named(r)
+	if err != nil {
+		return listing, err
+	}
+	var after queue.ID
+	if text := r.FormValue("after"); text != "" {
+		if err := after.UnmarshalText([]byte(text)); err != nil {
+			return listing, errorf(Invalid, "%v", err)
+		}
+	}
+	return s.Queue.List(r.Context(), service.ID.Name, after), nil
+}
+
+func (s *Server) clearQueue(r *http.Request) (unreachable []id.Node, err error) {
+	service, requests, err := readyWithBody[[]queue.ID](s, r)
+	if err != nil {
+		return nil, err
+	}
+	return s.Queue.Clear(r.Context(), service.ID.Name, requests), nil
+}
+
+// queuedAt returns a test for the services of which a node holds queued writes. One that is down can hand nothing on, and the other holders replace it.
+func (s *Server) queuedAt(ctx context.Context, node id.Node) func(name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	depths, err := s.Queue.DepthsAt(ctx, node)
+	return func(name string) bool { return depths[name].Bytes > 0 || err != nil && s.Peers.Alive(node) }
+}
+
+// Queue returns what waits in a service's queue, and all that has ended there.
+func (c *Client) Queue(ctx context.Context, name string) (queue.Listing, error) {
+	path := servicePath(name) + "/queue"
+	all, err := ask[queue.Listing](ctx, c, "GET", path, nil)
+	for err == nil && all.Next != (queue.ID{}) {
+		var page queue.Listing
+		after, _ := all.Next.MarshalText()
+		page, err = ask[queue.Listing](ctx, c, "GET", path+"?after="+string(after), nil)
+		all.Ended, all.Next = append(all.Ended, page.Ended...), page.Next
+		all.Unreachable = append(all.Unreachable, page.Unreachable...)
+	}
+	slices.Sort(all.Unreachable)
+	all.Unreachable = slices.Compact(all.Unreachable)
+	return all, err
+}
+
+// ClearQueue has the nodes that can be reached forget some queued writes that have ended.
+func (c *Client) ClearQueue(ctx context.Context, name string, requests []queue.ID) error {
+	for some := range slices.Chunk(requests, maxClearedAtOnce) {
+		if _, err := ask[[]id.Node](ctx, c, "POST", servicePath(name)+"/queue/clearances", some); err != nil {
+			return err
+		}
+	}
+	return nil
+}

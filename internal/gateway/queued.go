@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/queue"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// fallbackAfter is how long a request that can do without the primary looks for one. It is enough for most failovers.
+const fallbackAfter = 2 * time.Second
+
+// Queue holds writes for later. See [queue.Queue].
+type Queue interface {
+	Accept(queue.Service, *exchange.Request) (queue.ID, error)
+	Find(context.Context, id.Service, queue.ID) (state queue.State, complete bool)
+}
+
+// outage spares requests that can do without the primary the wait for one, while it is known to be out of reach.
+type outage struct {
+	// retryAt is when one of them is to look again, on the gateway's clock. It is zero unless the last has failed.
+	retryAt atomic.Int64
+}
+
+func (o *outage) goesOn(r *route, now time.Duration) bool {
+	at := o.retryAt.Load()
+	if at == 0 {
+		return false
+	}
+	r.mu.Lock()
+	works := r.primaryWorks()
+	r.mu.Unlock()
+	return !works && (int64(now) < at || !o.retryAt.CompareAndSwap(at, int64(now+fallbackAfter)))
+}
+
+// tryPrimary delivers a write or a recall, unless the primary cannot be reached in a short time.
+func (v *clientRequest) tryPrimary(req *exchange.Request) (*exchange.Answer, *problem) {
+	outage := &v.tenant.outage
+	if outage.goesOn(v.tenant.route, v.cfg.Clock()) {
+		return nil, refusal(codeUnavailable, "The service's primary cannot be reached.")
+	}
+	d := newDelivery(v.cfg, v.isolation, v.svc, v.tenant, req)
+	d.patience = min(d.patience, fallbackAfter)
+	answer, p := d.run(v.r.Context())
+	v.session.cover(d.shown)
+	if p.missedPrimary() {
+		outage.retryAt.Store(int64(v.cfg.Clock() + fallbackAfter))
+	} else {
+		outage.retryAt.Store(0)
+	}
+	return answer, p
+}
+
+func (p *problem) missedPrimary() bool {
+	return p != nil && (p.Code == codeUnavailable || p.Code == codeOutcomeUnknown)
+}
+
+// serveQueued is [clientRequest.serve] for a route that has a queue.
+func (v *clientRequest) serveQueued(route spec.Route) *problem {
+	req, p := v.newRequest(route)
+	if p != nil {
+		return p
+	}
+	// The ledger keeps this key like a client's. One from [exchange.OwnKey] would be forgotten in minutes.
+	req.Key = cmp.Or(req.Key, "queued."+rand.Text())
+	req.Header.Set(headerKey, req.Key)
+	limitBytes := v.svc.Spec.Limits.BodyBytes
+	if route.Queue == spec.QueueAlways {
+		limitBytes = min(limitBytes, queue.MaxBodyBytes)
+	}
+	if req.Body, p = v.readBody(limitBytes); p != nil {
+		return p
+	}
+	defer req.Body.Close()
+
+	start := time.Now()
+	answer, t, p := v.deliverOrQueue(req, route.Queue)
+	req.Body.Close()
+	switch {
+	case p != nil:
+		return p
+	case answer == nil:
+		v.sayWaiting(t, t.seal(v.svc, req.Header))
+	default:
+		v.seen.Answered, v.seen.Trip = true, v.cfg.Peers.RTT(answer.PrimaryNode)
+		v.respond(answer, time.Since(start))
+	}
+	return nil
+}
+
+// deliverOrQueue returns the app's answer, or the ticket of a write that was queued, or a problem.
+func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (answer *exchange.Answer, t ticket, live *problem) {
+	admitted, p := v.admit(req)
+	if p != nil {
+		return nil, t, p
+	}
+	defer admitted.leave()
+	if when == spec.QueueFallback {
+		throttle, start := &v.tenant.writes, time.Now()
+		if p := throttle.refuse(v.r.Context()); p != nil {
+			return nil, t, p
+		}
+		throttle.enter()
+		answer, live = v.tryPrimary(req)
+		if throttle.leave(time.Since(start), answer, live); !live.missedPrimary() || req.Body.Len() > queue.MaxBodyBytes {
+			return answer, t, live
+		}
+	}
+	// An attempt that may have run does no harm, since the queue delivers with the same key. But it rules out a refusal.
+	request, err := v.cfg.Queue.Accept(queue.Service{ID: v.svc.ID, Tenant: v.svc.Tenant, Spec: v.svc.Spec}, req)
+	refused, isRefusal := errors.AsType[*exchange.Refused](err)
+	switch {
+	case err == nil:
+		return nil, ticket{v.svc.ID.Incarnation, request, req.Key}, nil
+	case live != nil && live.Code == codeOutcomeUnknown:
+		return nil, t, live
+	case !isRefusal:
+		return nil, t, outcomeUnknown(req.Key, err.Error())
+	case refused.Code == exchange.NoQuorum:
+		return nil, t, refusal(codeUnavailable, refused.Reason)
+	}
+	return nil, t, refusal(refused.Code, refused.Reason)
+}
+
+// sayWaiting answers 202.
+func (v *clientRequest) sayWaiting(t ticket, location string) {
+	h := v.w.Header()
+	h.Set(headerKey, t.key)
+	h.Set(headerQueued, "true")
+	h.Set("Location", location)
+	h.Set("Content-Type", "application/json")
+	h.Set("Cache-Control", "no-store")
+	v.session.write(h)
+	v.seen.Status = http.StatusAccepted
+	v.w.WriteHeader(http.StatusAccepted)
+	_ = json.NewEncoder(v.w).Encode(struct { // fails only if the client has gone
+		State    queue.State `json:"state"`
+		Key      string      `json:"key"`
+		Location string      `json:"location"`
+	}{queue.Waiting, t.key, location})
+}
+
+// DeliverQueued is [queue.Config.Deliver]. It takes the path of a client's write, but never while this gateway is holding those back.
+func (g *Gateway) DeliverQueued(ctx context.Context, req *exchange.Request, within time.Duration) (waited time.Duration, err error) {
+	svc, err := g.cfg.Directory.Lookup(req.Service.Name)
+	if err != nil {
+		return 0, &exchange.Refused{Code: exchange.Unreachable, Reason: err.Error()}
+	} else if svc.ID != req.Service {
+		return 0, &exchange.Refused{Code: exchange.Deleted, Reason: fmt.Sprintf("the service has become %s", svc.ID)}
+	}
+	t := g.tenant(svc.ID)
+	if t.writes.active() {
+		return 0, &exchange.Refused{Code: exchange.Overloaded, Reason: "live writes are being refused"}
+	}
+	svc = t.newestRules.update(svc)
+	req.Release = svc.Release
+	delete(req.Header, string(exchange.TakesStream)) // Nobody is there to read one.
+	d := newDelivery(&g.cfg, &g.isolation, svc, t, req)
+	d.host, d.patience = svc.ID.Name, within // The spec may no longer have the request's host.
+	answer, p := d.run(ctx)
+	switch {
+	case answer != nil:
+		answer.Close()
+		return answer.Timing.Queue, nil
+	case p.Status == http.StatusServiceUnavailable:
+		return 0, &exchange.Refused{Code: p.Code, Reason: p.Detail}
+	case p.Code == exchange.InDoubt, p.Code == exchange.AnswerGone, p.Code == exchange.KeyReused:
+		return 0, &exchange.Final{Code: p.Code, Version: d.shown}
+	}
+	return 0, &exchange.Unknown{Reason: p.Detail}
+}

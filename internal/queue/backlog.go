@@ -1,0 +1,331 @@
+package queue
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// The kinds of entry in a backlog's log.
+const (
+	// kindPut is a whole record, which replaces any earlier one with its ID.
+	kindPut byte = iota + 1
+	// kindDrop is the ID of a request that is no longer held.
+	kindDrop
+)
+
+var errFull = errors.New("the queue is full")
+
+// entry is what a holder keeps in memory of one request.
+type entry struct {
+	status
+	index id.Index // of its latest record
+	bytes int64    // as it counts against the bounds
+	// stamp is the [view.stamp] of the nodes that were last known to have it as it is now.
+	stamp uint64
+	// private is set while nothing has come of the request but this copy, so that its gateway may still take it back.
+	private bool
+	// released is set once its gateway has said that it will not.
+	released  bool
+	scheduled bool
+	// recalled is set once the ledger has been asked about a request that may not be delivered.
+	recalled bool
+	gone     bool
+}
+
+func (e *entry) deliverable() bool { return e.state == Waiting && e.dated }
+
+// needsPrimary reports whether the request is to be delivered, or else the ledger asked whether it was.
+func (e *entry) needsPrimary() bool {
+	return !e.gone && !e.state.final() && (e.deliverable() || !e.recalled)
+}
+
+// backlog is the requests that one node holds for one incarnation of a service.
+// It ignores the errors of changes to its log that nobody waits for, because the whole log is then read again.
+type backlog struct {
+	q       *Queue
+	service id.Service
+	wal     *wal.WAL
+	log     *wal.Log
+
+	mu      sync.Mutex
+	closed  bool
+	owner   fair.Holder
+	entries map[ID]*entry
+	// records has the entry of each record in the log, in order, and nil for those that no longer count.
+	records []*entry
+	// bytes is the sum of the entries'. Of those, pooledBytes are counted in the node's pool, which may have had no room at a restart.
+	bytes, pooledBytes int64
+	schedule           schedule
+	// unreported lists, for other holders, the requests that were delivered from here.
+	unreported map[id.Node]*report
+	sweepAt    time.Duration
+	repairing  bool
+}
+
+// loadBacklog reads a service's log. The other holders make up for any record that is damaged.
+func loadBacklog(q *Queue, service id.Service) *backlog {
+	b := &backlog{
+		q: q, service: service, wal: q.wal, log: q.wal.Log(service.String()),
+		owner:   fair.Holder{Tenant: string(q.cfg.Service(service.Name).Tenant), Service: service.Name},
+		entries: map[ID]*entry{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
+	}
+	now := q.cfg.Clock()
+	for index, last := b.log.First(), b.log.Last(); index <= last; index++ {
+		b.records = append(b.records, nil)
+		stored, err := b.log.Entries(index, index+1, 0)
+		var r record
+		switch {
+		case err != nil:
+		case stored[0].Type == kindDrop:
+			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
+				b.forget(b.entries[r.id])
+			}
+		case decode(stored[0].Data, &r) == nil && len(r.holders) > 0:
+			if r.boot != q.cfg.Boot || r.since > now {
+				r.since, r.dated = 0, false
+			}
+			if old := b.entries[r.id]; old != nil {
+				b.forget(old)
+			}
+			b.remember(r, index)
+		}
+		if err != nil {
+			q.cfg.Logger.Error("a queued write is damaged at this node", "service", service.Name, "error", err)
+		}
+	}
+	if q.room.Take(b.owner, b.bytes) {
+		b.pooledBytes = b.bytes
+	}
+	for e := range b.inOrder {
+		b.schedule.add(e)
+	}
+	return b
+}
+
+func (b *backlog) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.q.room.Give(b.owner, b.pooledBytes)
+	b.closed, b.pooledBytes = true, 0
+}
+
+// hold adds a request, or what another holder knows of it, without syncing. After an error the backlog is as it was.
+// fresh marks one that a client has just sent.
+func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed {
+		return errNoLog
+	}
+	if e := b.entries[r.id]; e != nil {
+		e.private = false
+		if merged := merge(e.status, r.status, fresh); !merged.equal(e.status) {
+			return b.update(e, merged, r.content)
+		}
+		return nil
+	}
+	bytes := sizeOf(r)
+	if limit := svc.Spec.Resources.DiskBytes; b.bytes+bytes > maxServiceBytes || limit > 0 && b.bytes+bytes > limit ||
+		!b.q.room.TakeFrom(b.owner, bytes, b.q.freeBytes.Load()) {
+		return errFull
+	}
+	index, err := b.put(r)
+	if err != nil {
+		b.q.room.Give(b.owner, bytes)
+		return err
+	}
+	b.q.freeBytes.Add(-bytes)
+	b.pooledBytes += bytes
+	e := b.remember(r, index)
+	e.private, e.stamp = fresh, stamp
+	b.schedule.add(e)
+	return nil
+}
+
+// merge returns what a holder knows of a request once it has been sent it again.
+func merge(mine, theirs status, fresh bool) status {
+	mine.holders = union(mine.holders, theirs.holders)
+	switch {
+	case mine.state.final():
+	case theirs.state.final():
+		mine.state = theirs.state
+	case fresh && mine.state == Expired, mine.state == Waiting && !mine.dated && theirs.dated:
+		// A client's retry begins a new lifetime, and a holder that stayed up knows how long this one was off.
+		mine.state, mine.since, mine.dated, mine.lifetime = theirs.state, theirs.since, true, theirs.lifetime
+	}
+	return mine
+}
+
+func (s status) equal(other status) bool {
+	return s.state == other.state && s.since == other.since && s.dated == other.dated && slices.Equal(s.holders, other.holders)
+}
+
+// withdraw drops a request if nothing has come of it, and reports whether that is so for good.
+func (b *backlog) withdraw(request ID) bool {
+	b.mu.Lock()
+	e := b.entries[request]
+	private := e != nil && e.private && !b.closed
+	if private {
+		b.drop(e)
+	}
+	b.mu.Unlock()
+	return private && b.wal.Sync() == nil
+}
+
+// release lets a request be delivered at once, and says which nodes have it in the end.
+func (b *backlog) release(request ID, holders []id.Node) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.entries[request]
+	if e == nil || b.closed {
+		return
+	}
+	if next := e.status; e.private && !slices.Equal(e.holders, holders) {
+		next.holders, e.stamp = holders, 0
+		_ = b.update(e, next, nil)
+	}
+	e.private, e.released = false, true
+	b.pump()
+}
+
+// read returns a request's record, with its status as of now. If that is damaged, the request is left to the other holders.
+func (b *backlog) read(e *entry) (record, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.load(e)
+}
+
+// The remaining methods need b.mu.
+
+func (b *backlog) load(e *entry) (r record, err error) {
+	if e.gone || b.closed {
+		return r, errors.New("the request is no longer held")
+	}
+	stored, err := b.log.Entries(e.index, e.index+1, 0)
+	if err == nil {
+		err = decode(stored[0].Data, &r)
+	}
+	if errors.Is(err, wal.ErrDamaged) {
+		b.q.cfg.Logger.Error("a queued write is damaged at this node", "service", b.service.Name, "error", err)
+		b.drop(e)
+	}
+	r.status = e.status
+	return r, err
+}
+
+func sizeOf(r record) int64 { return int64(len(r.content)) + entryBytes }
+
+func (b *backlog) append(kind byte, value coder) (id.Index, error) {
+	index := b.log.Last() + 1
+	if err := b.log.Append([]wal.Entry{{Index: index, Type: kind, Data: encode(value)}}); err != nil {
+		return 0, fmt.Errorf("%w: %w", errNoLog, err)
+	}
+	b.records = append(b.records, nil)
+	return index, nil
+}
+
+func (b *backlog) put(r record) (id.Index, error) {
+	r.boot = b.q.cfg.Boot
+	return b.append(kindPut, &r)
+}
+
+func (b *backlog) slot(index id.Index) **entry { return &b.records[index-b.log.First()] }
+
+func (b *backlog) remember(r record, index id.Index) *entry {
+	e := &entry{status: r.status, index: index, bytes: sizeOf(r)}
+	b.entries[r.id], *b.slot(index) = e, e
+	b.bytes += e.bytes
+	return e
+}
+
+func (b *backlog) forget(e *entry) {
+	delete(b.entries, e.id)
+	e.gone, *b.slot(e.index) = true, nil
+	b.bytes -= e.bytes
+	if excess := b.pooledBytes - b.bytes; excess > 0 {
+		b.q.room.Give(b.owner, excess)
+		b.pooledBytes = b.bytes
+	}
+}
+
+func (b *backlog) drop(e *entry) {
+	_, _ = b.append(kindDrop, &e.id)
+	b.forget(e)
+}
+
+// update writes a request's record again, with a new status. It reads the content unless it is given it.
+func (b *backlog) update(e *entry, next status, content []byte) error {
+	if content == nil {
+		r, err := b.load(e)
+		if err != nil {
+			return err
+		}
+		content = r.content
+	}
+	index, err := b.put(record{status: next, content: content})
+	if err != nil {
+		return err
+	}
+	*b.slot(e.index), *b.slot(index) = nil, e
+	if e.status, e.index = next, index; e.needsPrimary() {
+		b.schedule.add(e)
+	}
+	return nil
+}
+
+// inOrder yields the entries in the order of their records.
+func (b *backlog) inOrder(yield func(*entry) bool) {
+	for _, e := range b.records {
+		if e != nil && !yield(e) {
+			return
+		}
+	}
+}
+
+// compact drops the beginning of the log. A few requests that stay for long would keep
+// all that came after them, so they are written again at the end, a bounded amount at a time.
+func (b *backlog) compact() {
+	const slackBytes, maxMovedBytes = 1 << 20, 4 << 20
+	for movedBytes := int64(0); len(b.records) > 0; {
+		unused := slices.IndexFunc(b.records, func(e *entry) bool { return e != nil })
+		if unused < 0 {
+			unused = len(b.records)
+		}
+		if b.log.Compact(b.log.First()+id.Index(unused)-1) != nil {
+			return
+		}
+		b.records = b.records[unused:]
+		if len(b.records) == 0 || movedBytes > maxMovedBytes || b.log.Bytes(0) <= 2*b.bytes+slackBytes {
+			return
+		}
+		e := b.records[0]
+		if movedBytes += e.bytes; b.update(e, e.status, nil) != nil {
+			return
+		}
+	}
+}
+
+// depth sums up the backlog.
+func (b *backlog) depth() (d Depth) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	oldest := time.Duration(math.MaxInt64)
+	for e := range b.inOrder {
+		if e.state == Waiting {
+			d.Waiting, oldest = d.Waiting+1, min(oldest, e.since)
+		}
+	}
+	d.Ended, d.Bytes = len(b.entries)-d.Waiting, b.bytes
+	if d.Waiting > 0 {
+		d.OldestSeconds = (b.q.cfg.Clock() - oldest).Seconds()
+	}
+	return d
+}

@@ -1,0 +1,264 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// maxListedWaiting is how many of its oldest waiting requests each holder lists.
+	maxListedWaiting = 1000
+	// pageBytes is how much JSON a holder puts in each list of a page. One more request of the largest size must still fit in a call.
+	pageBytes = 1 << 20
+)
+
+// Depth is how much one node holds for a service.
+type Depth struct {
+	Node    id.Node `json:"node"`
+	Site    id.Site `json:"site"`
+	Waiting int     `json:"waiting"`
+	Ended   int     `json:"ended"`
+	// Bytes is what counts against the bounds.
+	Bytes int64 `json:"bytes"`
+	// OldestSeconds is the age of the oldest request that waits.
+	OldestSeconds float64 `json:"oldest_seconds"`
+}
+
+// Listed describes one request to the service's owner.
+type Listed struct {
+	ID     ID     `json:"id"`
+	Key    string `json:"key"`
+	State  State  `json:"state"`
+	Method string `json:"method"`
+	URI    string `json:"uri"`
+	Host   string `json:"host"`
+	// AgeSeconds leaves out the time before a holder's machine last started.
+	AgeSeconds float64   `json:"age_seconds"`
+	Holders    []id.Node `json:"holders"`
+	// Header and Body are given only for a request that has ended. Header has no Authorization or Cookie.
+	Header http.Header `json:"header,omitempty"`
+	Body   []byte      `json:"body,omitempty"`
+}
+
+// Listing is what a service's holders have.
+type Listing struct {
+	Holders []Depth `json:"holders"`
+	// Unreachable lists the nodes that did not answer, and may hold more.
+	Unreachable []id.Node `json:"unreachable"`
+	// Waiting has the oldest requests of each holder, oldest first.
+	Waiting []Listed `json:"waiting"`
+	// Ended is in the order of IDs.
+	Ended []Listed `json:"ended"`
+	// Next is set if there are more that have ended, after this ID.
+	Next ID `json:"next,omitzero"`
+}
+
+// askAll calls every node, and returns the replies of those that can hold requests.
+func (q *Queue) askAll(ctx context.Context, method string, m *message) (replies map[Node]string, unreachable []id.Node) {
+	nodes := q.cfg.Nodes()
+	names := make([]id.Node, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	replies, unreachable = map[Node]string{}, []id.Node{}
+	for i, r := range q.callAll(ctx, names, method, m) {
+		if r.err == nil {
+			replies[nodes[i]] = r.text
+		} else if !isUnhandled(r.err) {
+			unreachable = append(unreachable, names[i])
+		}
+	}
+	return replies, unreachable
+}
+
+// Find returns how a request stands with its holders, or nothing if none that answered has it.
+// complete is false if some node did not answer, or was not asked because this one has the request waiting.
+func (q *Queue) Find(ctx context.Context, service id.Service, request ID) (state State, complete bool) {
+	m := &message{service: service, ids: []ID{request}}
+	if own, _ := q.state(ctx, q.self, m); State(own) == Waiting {
+		return Waiting, false
+	}
+	replies, unreachable := q.askAll(ctx, stateMethod, m)
+	for _, text := range replies {
+		state = combine(state, State(text))
+	}
+	return state, len(unreachable) == 0
+}
+
+// combine returns the state of a request from those that two holders give.
+func combine(a, b State) State {
+	if a == "" || b.final() || a == Expired && b == Waiting {
+		return b
+	}
+	return a
+}
+
+func (q *Queue) state(_ context.Context, _ id.Node, m *message) (string, error) {
+	b := q.find(m.service)
+	if b == nil || len(m.ids) != 1 {
+		return "", nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e := b.entries[m.ids[0]]; e != nil {
+		return string(e.state), nil
+	}
+	return "", nil
+}
+
+// List returns a page of what all nodes hold for a service. The first page is that after the zero ID.
+func (q *Queue) List(ctx context.Context, name string, after ID) Listing {
+	replies, unreachable := q.askAll(ctx, listMethod, &message{service: id.Service{Name: name}, ids: []ID{after}})
+	all := Listing{Holders: []Depth{}, Unreachable: unreachable, Waiting: []Listed{}, Ended: []Listed{}}
+	requests := map[ID]Listed{}
+	for _, node := range slices.SortedFunc(maps.Keys(replies), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) }) {
+		var page Listing
+		if json.Unmarshal([]byte(replies[node]), &page) != nil {
+			all.Unreachable = append(all.Unreachable, node.Name)
+		}
+		for _, d := range page.Holders {
+			d.Node, d.Site = node.Name, node.Site
+			all.Holders = append(all.Holders, d)
+		}
+		if page.Next != (ID{}) && (all.Next == ID{} || compareIDs(page.Next, all.Next) < 0) {
+			all.Next = page.Next
+		}
+		for _, r := range slices.Concat(page.Waiting, page.Ended) {
+			known := requests[r.ID]
+			holders, age := append(known.Holders, node.Name), max(known.AgeSeconds, r.AgeSeconds)
+			if combine(known.State, r.State) != known.State {
+				known = r
+			}
+			known.Holders, known.AgeSeconds = holders, age
+			requests[r.ID] = known
+		}
+	}
+	for _, r := range requests {
+		if r.State == Waiting {
+			all.Waiting = append(all.Waiting, r)
+		} else if (all.Next == ID{}) || compareIDs(r.ID, all.Next) <= 0 {
+			all.Ended = append(all.Ended, r)
+		}
+	}
+	slices.SortFunc(all.Waiting, func(a, b Listed) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) })
+	slices.SortFunc(all.Ended, func(a, b Listed) int { return compareIDs(a.ID, b.ID) })
+	return all
+}
+
+func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
+
+// list returns this node's part of a page.
+func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
+	type held struct {
+		*backlog
+		*entry
+	}
+	var page Listing
+	var waiting, ended []held
+	after := cmp.Or(m.ids...)
+	for _, b := range q.named(m.service.Name) {
+		b.mu.Lock()
+		for e := range b.inOrder {
+			if e.state == Waiting && after == (ID{}) && len(waiting) < maxListedWaiting {
+				waiting = append(waiting, held{b, e})
+			} else if e.state != Waiting && compareIDs(e.id, after) > 0 {
+				ended = append(ended, held{b, e})
+			}
+		}
+		b.mu.Unlock()
+	}
+	if d, ok := q.Depths()[m.service.Name]; ok {
+		page.Holders = []Depth{d}
+	}
+	slices.SortFunc(ended, func(a, b held) int { return compareIDs(a.id, b.id) })
+	describe := func(requests []held) (listed []Listed, next ID) {
+		size := 0
+		for i, h := range requests {
+			if size > pageBytes {
+				return listed, requests[i-1].id
+			}
+			if r, ok := h.describe(h.entry); ok {
+				text, _ := json.Marshal(r)
+				listed, size = append(listed, r), size+len(text)
+			}
+		}
+		return listed, ID{}
+	}
+	page.Waiting, _ = describe(waiting)
+	page.Ended, page.Next = describe(ended)
+	text, err := json.Marshal(page)
+	return string(text), err
+}
+
+func (b *backlog) describe(e *entry) (Listed, bool) {
+	var c content
+	r, err := b.read(e)
+	if err != nil || decode(r.content, &c) != nil {
+		return Listed{}, false
+	}
+	listed := Listed{ID: r.id, Key: c.Key, State: r.state, Method: c.Method, URI: c.URI, Host: c.Host, AgeSeconds: (b.q.cfg.Clock() - r.since).Seconds()}
+	if r.state != Waiting {
+		maps.DeleteFunc(c.Header, func(name string, values []string) bool {
+			return name == "Authorization" || name == "Cookie" || len(values) == 0
+		})
+		listed.Header, listed.Body = c.Header, c.body
+	}
+	return listed, true
+}
+
+// Clear has every node forget those of some requests that have ended. It returns the nodes that did not answer.
+func (q *Queue) Clear(ctx context.Context, name string, requests []ID) (unreachable []id.Node) {
+	_, unreachable = q.askAll(ctx, clearMethod, &message{service: id.Service{Name: name}, ids: requests})
+	return unreachable
+}
+
+func (q *Queue) clear(_ context.Context, _ id.Node, m *message) (reply string, err error) {
+	for _, b := range q.named(m.service.Name) {
+		b.mu.Lock()
+		for _, request := range m.ids {
+			if e := b.entries[request]; e != nil && e.state != Waiting && !b.closed {
+				b.drop(e)
+			}
+		}
+		b.mu.Unlock()
+		err = cmp.Or(err, b.wal.Sync())
+	}
+	return "", err
+}
+
+// Depths returns how much this node holds, for each service of which it holds anything.
+func (q *Queue) Depths() map[string]Depth {
+	depths := map[string]Depth{}
+	for _, b := range q.all() {
+		if d, sum := b.depth(), depths[b.service.Name]; d.Bytes > 0 {
+			depths[b.service.Name] = Depth{
+				Node: q.self, Waiting: sum.Waiting + d.Waiting, Ended: sum.Ended + d.Ended, Bytes: sum.Bytes + d.Bytes,
+				OldestSeconds: max(sum.OldestSeconds, d.OldestSeconds),
+			}
+		}
+	}
+	return depths
+}
+
+// DepthsAt is [Queue.Depths] for any node.
+func (q *Queue) DepthsAt(ctx context.Context, node id.Node) (depths map[string]Depth, err error) {
+	text, err := q.call(ctx, node, depthsMethod, new(message))
+	if isUnhandled(err) {
+		return nil, nil
+	} else if err == nil {
+		err = json.Unmarshal([]byte(text), &depths)
+	}
+	return depths, err
+}
+
+func (q *Queue) depths(context.Context, id.Node, *message) (string, error) {
+	text, err := json.Marshal(q.Depths())
+	return string(text), err
+}

@@ -1,0 +1,103 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// The calls between queues. A node that knows none of them is passed over, like one that is down.
+const (
+	holdMethod      = "queue.hold"
+	releaseMethod   = "queue.release"
+	withdrawMethod  = "queue.withdraw"
+	deliveredMethod = "queue.delivered"
+	stateMethod     = "queue.state"
+	listMethod      = "queue.list"
+	clearMethod     = "queue.clear"
+	depthsMethod    = "queue.depths"
+
+	// callTimeout is for a node that answers heartbeats but not the call. It is long enough for the largest request on a slow link.
+	callTimeout = 10 * time.Second
+)
+
+// message is the argument of every call. Each uses only some of it.
+type message struct {
+	service id.Service
+	record  record
+	fresh   bool
+	ids     []ID
+}
+
+func (m *message) code(c wire.Codec) {
+	wire.Text(c, &m.service.Name)
+	wire.Number(c, &m.service.Incarnation)
+	m.record.code(c)
+	c.Flags(&m.fresh)
+	wire.List(c, &m.ids, func(i *ID) { i.code(c) })
+}
+
+type handler func(q *Queue, ctx context.Context, from id.Node, m *message) (reply string, err error)
+
+func (q *Queue) handlePeers() {
+	q.handlers = map[string]handler{
+		holdMethod: (*Queue).hold, releaseMethod: (*Queue).released, withdrawMethod: (*Queue).withdraw, deliveredMethod: (*Queue).delivered,
+		stateMethod: (*Queue).state, listMethod: (*Queue).list, clearMethod: (*Queue).clear, depthsMethod: (*Queue).depths,
+	}
+	for method, handle := range q.handlers {
+		q.cfg.Peers.Handle(method, func(ctx context.Context, from id.Node, data []byte) ([]byte, error) {
+			var m message
+			if err := decode(data, &m); err != nil {
+				return nil, err
+			}
+			reply, err := handle(q, ctx, from, &m)
+			return []byte(reply), err
+		})
+		q.cfg.Peers.ShareBy(method, func(data []byte) string { return wire.NewReader(data).Text() })
+	}
+}
+
+type reply struct {
+	text string
+	err  error
+}
+
+// call makes a call to any node, this one included.
+func (q *Queue) call(ctx context.Context, to id.Node, method string, m *message) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if to != q.self {
+		text, err := q.cfg.Peers.Call(ctx, to, method, encode(m))
+		return string(text), err
+	}
+	done := make(chan reply, 1)
+	go func() { // The disk may hang.
+		text, err := q.handlers[method](q, ctx, q.self, m)
+		done <- reply{text, err}
+	}()
+	select {
+	case r := <-done:
+		return r.text, r.err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+// callAll makes a call to several nodes at once. The replies are in the order of the nodes.
+func (q *Queue) callAll(ctx context.Context, nodes []id.Node, method string, m *message) []reply {
+	replies := make([]reply, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() { replies[i].text, replies[i].err = q.call(ctx, node, method, m) })
+	}
+	calls.Wait()
+	return replies
+}
+
+// isUnhandled reports whether a call failed because the node runs a program that holds no queued writes.
+func isUnhandled(err error) bool { return errors.Is(err, peer.ErrUnhandled) }

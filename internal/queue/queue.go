@@ -1,0 +1,297 @@
+// Package queue holds writes that were accepted near their clients, until the primary has run them.
+//
+// A gateway gives a request to f+1 holders at different sites, and each syncs it to a log of its own.
+// The first holder delivers it at once, and the others do if the first falls silent. They need no
+// consensus, because each delivers with the request's key and the ledger runs a key at most once.
+//
+// It promises that:
+//
+//   - [Queue.Accept] succeeds only once the request is on disk at f+1 of the spec's sites. It refuses
+//     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
+//   - A holder forgets a request only when the ledger has its answer, f+1 other holders have
+//     it, the service is deleted, or its owner clears it after it has ended.
+//   - A request is delivered only while its age is known, by the boot clock (I9), to be less
+//     than half the time for which keys are remembered. After that it has expired.
+//
+// Which nodes hold a request (view.go) and when it is delivered (schedule.go) are decided without I/O
+// or a clock. All goroutines have ended when [Queue.Run] returns, but for calls to a disk that hangs.
+// A node that has never held a request has no log, and only wakes once a second.
+package queue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// MaxBodyBytes bounds the body of a queued request, which travels in one call between nodes.
+	MaxBodyBytes = 8 << 20
+	// maxServiceBytes and maxNodeBytes bound what one node holds. A service with a smaller resources.disk gets that.
+	maxServiceBytes, maxNodeBytes = 1 << 30, 4 << 30
+	// entryBytes is counted for each request beside its own size, so that those bounds limit memory too.
+	entryBytes = 512
+
+	busyTick, idleTick = 100 * time.Millisecond, time.Second
+)
+
+// Peers is what a queue needs of the mesh. See [peer.Mesh].
+type Peers interface {
+	Self() id.Node
+	Answers(id.Node) bool
+	RTT(id.Node) time.Duration
+	Boot(id.Node) uint64
+	Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error)
+	Handle(method string, fn func(ctx context.Context, from id.Node, req []byte) ([]byte, error))
+	ShareBy(method string, owner func(req []byte) string)
+}
+
+// Node is what a queue needs of a node's record in the catalog.
+type Node struct {
+	Name     id.Node
+	Site     id.Site
+	Draining bool
+}
+
+// Service is what a queue needs of a service's record in the catalog.
+type Service struct {
+	ID      id.Service
+	Tenant  id.Tenant
+	Deleted bool
+	Spec    *spec.Spec
+}
+
+// Config joins a queue to its node.
+type Config struct {
+	FS  disk.FS
+	Dir string
+	// ReserveBytes is the free disk that the queue must leave.
+	ReserveBytes int64
+	Peers        Peers
+	// Nodes and Service read the catalog's mirror, and never block. Service returns the zero value for an unknown name.
+	Nodes   func() []Node
+	Service func(name string) Service
+	// Deliver gives a write to the primary, and begins no attempt once the time within has passed. It returns how
+	// long the write waited there for its turn. Its errors are those of [exchange.Server].
+	Deliver func(ctx context.Context, req *exchange.Request, within time.Duration) (waited time.Duration, err error)
+	// Clock is the boot clock, and Boot tells its readings from those of the machine's other boots. Boot is not zero.
+	Clock  func() time.Duration
+	Boot   uint64
+	Logger *slog.Logger
+}
+
+// Queue is one node's part in queued writes, as a gateway's helper and as a holder. It is safe for concurrent use.
+type Queue struct {
+	cfg  Config
+	self id.Node
+	room *fair.Pool
+	// freeBytes is how much more the disk can spare.
+	freeBytes atomic.Int64
+	running   atomic.Bool
+	ctx       context.Context
+	stop      context.CancelFunc
+	work      sync.WaitGroup
+	wake      chan struct{}
+	nodes     nodeHistory
+	pauses    pauses
+	handlers  map[string]handler
+
+	mu       sync.Mutex
+	wal      *wal.WAL // nil until it is needed, and while it cannot be opened
+	backlogs map[id.Service]*backlog
+}
+
+// New returns a queue that answers its peers at once.
+func New(cfg Config) *Queue {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), room: fair.NewPool(maxNodeBytes), wake: make(chan struct{}, 1)}
+	q.ctx, q.stop = context.WithCancel(context.Background())
+	q.pauses.last = cfg.Clock()
+	q.reopen()
+	q.handlePeers()
+	return q
+}
+
+// Run delivers, repairs and expires what the node holds, until ctx ends.
+func (q *Queue) Run(ctx context.Context) {
+	q.running.Store(true)
+	var upkeep sync.WaitGroup
+	upkeep.Go(func() {
+		for notify.Sleep(ctx, idleTick) {
+			q.maintainLog()
+		}
+	})
+	for ctx.Err() == nil {
+		q.pauses.note(q.cfg.Clock())
+		pause := idleTick
+		for _, b := range q.all() {
+			pause = busyTick
+			q.tend(b)
+		}
+		select {
+		case <-time.After(pause):
+		case <-q.wake:
+		case <-ctx.Done():
+		}
+	}
+	upkeep.Wait()
+	q.stop()
+	q.closeLog()
+	q.work.Wait()
+}
+
+// tend erases the backlog of a service that was deleted, and otherwise does what is due in it.
+func (q *Queue) tend(b *backlog) {
+	svc := q.cfg.Service(b.service.Name)
+	if !svc.Deleted || svc.ID.Incarnation < b.service.Incarnation {
+		b.tend(svc)
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.backlogs[b.service] == b {
+		b.close()
+		delete(q.backlogs, b.service)
+		_ = q.wal.Remove(b.service.String()) // a log that has failed is read again, and erased then
+	}
+}
+
+// maintainLog gives back disk, and recovers from a failed write by reading what the disk really has.
+func (q *Queue) maintainLog() {
+	q.mu.Lock()
+	log, neverOpened := q.wal, q.backlogs == nil
+	q.mu.Unlock()
+	switch {
+	case neverOpened:
+	case log == nil:
+		q.reopen()
+	case log.Err() != nil:
+		q.cfg.Logger.Error("the log of queued writes has failed, and is read again", "error", log.Err())
+		q.closeLog()
+		q.reopen()
+	default:
+		if err := log.Reclaim(); err != nil {
+			q.cfg.Logger.Warn("cannot reclaim the space of queued writes", "error", err)
+		}
+		q.measureDisk()
+	}
+}
+
+func (q *Queue) measureDisk() {
+	if free, err := q.cfg.FS.Free(q.cfg.Dir); err == nil {
+		q.freeBytes.Store(free - q.cfg.ReserveBytes)
+	}
+}
+
+// reopen reads the log, if there is one.
+func (q *Queue) reopen() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if disk.HasDir(q.cfg.FS, q.cfg.Dir) {
+		if err := q.open(); err != nil {
+			q.cfg.Logger.Error("this node can hold no queued writes", "error", err)
+		}
+	}
+}
+
+// open needs q.mu.
+func (q *Queue) open() error {
+	q.backlogs = map[id.Service]*backlog{}
+	log, err := wal.Open(q.cfg.FS, q.cfg.Dir, wal.Options{SegmentBytes: 4 << 20})
+	if err != nil {
+		return fmt.Errorf("open the log of queued writes: %w", err)
+	}
+	q.wal = log
+	q.measureDisk()
+	for _, name := range log.Names() {
+		if service, err := id.ParseService(name); err == nil {
+			q.backlogs[service] = loadBacklog(q, service)
+		}
+	}
+	return nil
+}
+
+func (q *Queue) closeLog() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, b := range q.backlogs {
+		b.close()
+	}
+	clear(q.backlogs)
+	if q.wal != nil {
+		_ = q.wal.Close() // whatever was confirmed has been synced
+		q.wal = nil
+	}
+}
+
+var errNoLog = errors.New("the node cannot write to its log of queued writes")
+
+// ensure returns a service's backlog, which it begins if there is none.
+func (q *Queue) ensure(service id.Service) (*backlog, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.backlogs == nil && q.ctx.Err() == nil {
+		if err := q.open(); err != nil {
+			return nil, err
+		}
+	}
+	if q.wal == nil {
+		return nil, errNoLog
+	}
+	if q.backlogs[service] == nil {
+		q.backlogs[service] = loadBacklog(q, service)
+		notify.Wake(q.wake)
+	}
+	return q.backlogs[service], nil
+}
+
+func (q *Queue) find(service id.Service) *backlog {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.backlogs[service]
+}
+
+func (q *Queue) all() []*backlog {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Collect(maps.Values(q.backlogs))
+}
+
+// named returns the backlogs of all of a service's incarnations.
+func (q *Queue) named(name string) []*backlog {
+	return slices.DeleteFunc(q.all(), func(b *backlog) bool { return b.service.Name != name })
+}
+
+// pauses notices when the process has not run for a while. A request that is read from the
+// network just afterwards may have waited there all that time, and is older than it says.
+type pauses struct {
+	mu            sync.Mutex
+	last          time.Duration
+	length, ended time.Duration // of the longest recent pause
+}
+
+// note returns the length of a pause that has just ended, which is next to nothing if there was none.
+func (p *pauses) note(now time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if gap := now - p.last - idleTick; gap > p.length || now-p.ended > callTimeout {
+		p.length, p.ended = max(gap, 0), now
+	}
+	p.last = max(p.last, now)
+	return p.length
+}

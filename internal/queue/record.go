@@ -1,0 +1,116 @@
+package queue
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// ID is the beginning of a request's fingerprint. A retry has the same one, and another request with the same key does not.
+type ID [16]byte
+
+// MarshalText writes the ID in hexadecimal.
+func (i ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, i[:]), nil }
+
+// UnmarshalText reverses [ID.MarshalText].
+func (i *ID) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(i)) {
+		return fmt.Errorf("%.40q is not the ID of a queued write", text)
+	}
+	_, err := hex.Decode(i[:], text)
+	return err
+}
+
+func (i *ID) code(c wire.Codec) {
+	if c.W != nil {
+		c.W.Raw(i[:])
+	} else {
+		copy(i[:], c.R.Raw(len(i)))
+	}
+}
+
+// State is how a request that a holder has stands. In every state but Waiting it has ended, and is kept for its owner to see.
+type State string
+
+// The states of a request.
+const (
+	Waiting State = "waiting"
+	// Expired means that it can no longer be delivered safely. Another holder may have delivered it, unheard.
+	Expired State = "expired"
+	// InDoubt and KeyReused are the ledger's last word.
+	InDoubt   = State(exchange.InDoubt)
+	KeyReused = State(exchange.KeyReused)
+)
+
+// final reports whether the state is the ledger's, and so the same for every holder.
+func (s State) final() bool { return s == InDoubt || s == KeyReused }
+
+// status is what a holder knows of a request, apart from its content.
+type status struct {
+	id    ID
+	state State
+	// holders lists the nodes that may have the request, in the order in which they are to deliver it.
+	holders []id.Node
+	// lifetime is the age at which it expires.
+	lifetime time.Duration
+	// since is when it was accepted, on this machine's boot clock. Unless dated is set, the
+	// machine has been off meanwhile, and it is only known to have been accepted before then.
+	since time.Duration
+	dated bool
+}
+
+// record is a request as it is stored, and as it is sent to another holder.
+type record struct {
+	status
+	// boot names the clock of since in a stored record.
+	boot    uint64
+	content []byte
+}
+
+func (r *record) code(c wire.Codec) {
+	r.id.code(c)
+	wire.Text(c, &r.state)
+	codeNodes(c, &r.holders)
+	wire.Signed(c, &r.lifetime)
+	wire.Signed(c, &r.since)
+	c.Flags(&r.dated)
+	wire.Number(c, &r.boot)
+	c.Bytes(&r.content)
+}
+
+func codeNodes(c wire.Codec, nodes *[]id.Node) {
+	wire.List(c, nodes, func(node *id.Node) { wire.Text(c, node) })
+}
+
+// content is all of a request that the app is given.
+type content struct {
+	exchange.Request
+	body []byte
+}
+
+func (r *content) code(c wire.Codec) {
+	wire.Text(c, &r.Key)
+	wire.Text(c, &r.Method)
+	wire.Text(c, &r.URI)
+	wire.Text(c, &r.Host)
+	exchange.CodeHeader(c, &r.Header)
+	c.Bytes(&r.body)
+}
+
+type coder interface{ code(wire.Codec) }
+
+func encode(value coder) []byte {
+	w := make(wire.Writer, 0, entryBytes)
+	value.code(wire.Codec{W: &w})
+	return w
+}
+
+func decode(data []byte, value coder) error {
+	r := wire.NewReader(data)
+	value.code(wire.Codec{R: r})
+	return r.Finish()
+}

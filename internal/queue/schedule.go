@@ -1,0 +1,132 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// takeOverAfter is how long a request's first holder may be silent before the others deliver it.
+	takeOverAfter = 3 * time.Second
+	// longWait is a wait at the primary which shows that live requests are waiting too.
+	longWait = 25 * time.Millisecond
+	// maxWindow is enough for 5,000 requests a second from the far side of the world.
+	maxWindow = 2048
+	// maxSendingBytes bounds the requests of one service that are in memory to be delivered, and likewise to be copied.
+	maxSendingBytes    = 2 * MaxBodyBytes
+	minPause, maxPause = 50 * time.Millisecond, time.Second
+)
+
+// schedule decides which of one service's requests a holder delivers, and when.
+//
+// Only a window of deliveries may be under way. It doubles with each round trip while the primary takes them
+// promptly, halves when they wait there, and falls to one at a failure. So they use only what live requests leave.
+type schedule struct {
+	self  id.Node
+	lines map[id.Node]*line // by the requests' first holder
+
+	sending      int
+	sendingBytes int64
+	window       float64
+	// ceiling is half the window that was last too large. Above it the window grows slowly.
+	ceiling float64
+	// shrunkAt is when the window last shrank. Deliveries that began before then say nothing of the new one.
+	shrunkAt time.Duration
+	backoff  notify.Backoff
+	resumeAt time.Duration
+}
+
+// line is the requests that have the same first holder, oldest first.
+type line struct {
+	entries []*entry
+	// heardAt is when that holder last reported deliveries, and reached is the acceptance of the newest among them.
+	heardAt, reached time.Duration
+}
+
+func newSchedule(self id.Node) schedule {
+	return schedule{self: self, lines: map[id.Node]*line{}, window: 1, ceiling: maxWindow}
+}
+
+// add puts a request in line, unless it is there or is being delivered.
+func (s *schedule) add(e *entry) {
+	if e.scheduled {
+		return
+	}
+	first := e.holders[0]
+	if s.lines[first] == nil {
+		s.lines[first] = &line{heardAt: -takeOverAfter, reached: e.since}
+	}
+	e.scheduled, s.lines[first].entries = true, append(s.lines[first].entries, e)
+}
+
+// heard notes that another holder has delivered a request.
+func (s *schedule) heard(from id.Node, e *entry, now time.Duration) {
+	if l := s.lines[from]; l != nil {
+		if l.heardAt = now; e != nil {
+			l.reached = max(l.reached, e.since)
+		}
+	}
+}
+
+// next returns a request to deliver now, if there is one. The caller must report to finished.
+func (s *schedule) next(now time.Duration) *entry {
+	mayBegin := s.sending < int(s.window) && s.sendingBytes < maxSendingBytes && now >= s.resumeAt
+	for first, l := range s.lines {
+		for len(l.entries) > 0 && !l.entries[0].needsPrimary() {
+			l.pop().scheduled = false
+		}
+		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) {
+			e := l.pop()
+			s.sending, s.sendingBytes = s.sending+1, s.sendingBytes+e.bytes
+			return e
+		}
+	}
+	return nil
+}
+
+func (l *line) pop() *entry {
+	e := l.entries[0]
+	l.entries[0], l.entries = nil, l.entries[1:]
+	return e
+}
+
+// due reports whether it is time for the oldest request. A first holder that has long since
+// passed it has either lost it, or delivered it without this holder's hearing of that.
+func (l *line) due(own bool, now time.Duration) bool {
+	e := l.entries[0]
+	waited := now-e.since >= takeOverAfter
+	if own {
+		return e.released || waited
+	}
+	return waited && (now-l.heardAt >= takeOverAfter || l.reached-e.since >= takeOverAfter)
+}
+
+// finished takes in the end of a delivery. A request that is not done with goes to the back, where it holds up no others.
+func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed bool) {
+	used := float64(s.sending) >= s.window/2
+	s.sending, s.sendingBytes, e.scheduled = s.sending-1, s.sendingBytes-e.bytes, false
+	if e.needsPrimary() {
+		s.add(e)
+	}
+	switch {
+	case began < s.shrunkAt:
+	case failed:
+		s.window, s.ceiling, s.shrunkAt = 1, max(s.window, s.ceiling)/2, now
+		s.resumeAt = now + s.backoff.Next(minPause, maxPause)
+	case waited > longWait:
+		s.window = max(s.window/2, 1)
+		s.ceiling, s.shrunkAt = s.window, now
+	case used && s.window < s.ceiling:
+		s.window++
+	case used:
+		s.window = min(s.window+max(1/s.window, slowGrowth), maxWindow)
+	}
+	if !failed {
+		s.backoff.Reset()
+	}
+}
+
+// slowGrowth is the share by which a window grows in a round trip, once it has been too large.
+const slowGrowth = 0.125
