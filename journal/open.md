@@ -133,7 +133,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
-- **WebSockets and endless streams, several `state` directories, sidecars, Compose files, `exec`, `stop_grace` and queued writes are not built.**
+- **WebSockets and endless streams, Compose files, `exec` and queued writes are not built.**
+- **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
+  also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
+  that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`
+  takes the whole `start_timeout` to fail. The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data.
 

@@ -32,7 +32,7 @@ func newReleasesCommand() *cobra.Command {
 func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {
 	var rollout admin.Rollout
 	cmd.Flags().BoolVar(&rollout.Unrehearsed, "skip-rehearsal", false, "do not first start the release on a private copy of the state")
-	cmd.Flags().BoolVar(&rollout.Force, "force", false, "let the release serve even if its app seems to ignore the existing state")
+	cmd.Flags().BoolVar(&rollout.Force, "force", false, "let the release serve even if its app seems to ignore the existing state, or its spec gives up a state directory")
 	return &rollout
 }
 

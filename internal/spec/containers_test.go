@@ -82,3 +82,24 @@ func TestMistakesInDirectoriesAndSidecars(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseMayNotHideDataUnlessItIsForced(t *testing.T) {
+	const db = "\nsidecars: {db: {image: a, state: /db}}"
+	for _, tc := range []struct {
+		old, next     string
+		plain, forced bool
+	}{
+		{"state: /a", "state: /b", true, true},
+		{"state: /a", "state: [/b, /a]" + db, true, true},
+		{"state: [/a, /b]", "state: [/b, /a]", true, true},
+		{"state: /a", "state: [/b, /c]", false, true},
+		{"state: /a" + db, db, false, true},
+		{db, strings.Replace(db, "db:", "sql:", 1), false, true},
+		{"state: /a" + db, "state: /a", false, false},
+	} {
+		old, next := parse(t, stateless+tc.old), parse(t, stateless+tc.next)
+		if plain, forced := old.CheckSuccessor(next, false), old.CheckSuccessor(next, true); (plain == nil) != tc.plain || (forced == nil) != tc.forced {
+			t.Errorf("from %q to %q: got %v, and with force %v", tc.old, tc.next, plain, forced)
+		}
+	}
+}

@@ -9,10 +9,14 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strconv"
 	"syscall"
 	"time"
 )
+
+// memory is what the probe holds on to.
+var memory []byte
 
 func check(err error) {
 	if err != nil {
@@ -51,8 +55,25 @@ func run(verb, arg string) {
 		bad := ^uintptr(0)
 		_, _, errno := syscall.Syscall(uintptr(number), bad, bad, bad)
 		fmt.Println(int(errno))
+	case "dial":
+		_, err := net.Dial("tcp", arg)
+		check(err)
+	case "deaf":
+		signal.Ignore(syscall.SIGTERM)
+	case "farewell": // after SIGTERM, and after the others' if they were all told at once
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGTERM)
+		go func() {
+			<-signals
+			time.Sleep(time.Duration(len(arg)) * 20 * time.Millisecond)
+			file, err := os.OpenFile("/data/farewells", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+			check(err)
+			_, err = file.WriteString(arg + " ")
+			check(err)
+			os.Exit(0)
+		}()
 	case "hog":
-		memory := make([]byte, number)
+		memory = make([]byte, number)
 		for i := range memory {
 			memory[i] = 1
 		}

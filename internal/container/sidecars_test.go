@@ -1,0 +1,126 @@
+package container
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// sidecar returns a probe that is ready when it listens on port, unless that is zero.
+func sidecar(name string, port int, args ...string) Sidecar {
+	config := probe(args...)
+	config.Name = name
+	return Sidecar{config, port}
+}
+
+func TestSidecarsStartInOrderInTheAppsNetworkAndSeeOnlyTheirOwnState(t *testing.T) {
+	for _, namespaced := range []bool{true, false} {
+		var sidecarSaid, appSaid bytes.Buffer
+		state := t.TempDir()
+		check(t, errors.Join(os.Mkdir(state+"/app", 0o755), os.Mkdir(state+"/db", 0o755), os.WriteFile(state+"/app/secret", nil, 0o644)))
+		db := sidecar("db", 7001, "read", "/data/secret", "read", "/data/../app/secret", "write", "/data/rows", "write", "/stray", "burn", "200", "echo", ":7001")
+		db.State, db.Output = []Directory{{Source: "db", Target: "/data"}}, &sidecarSaid
+		config := probe("dial", "the_cache:7002", "dial", "localhost:7001", "read", "/data/secret", "read", "/data/rows", "echo", ":8080")
+		config.StateSource, config.State, config.Output = state, []Directory{{Source: "app", Target: "/data"}}, &appSaid
+		config.Sidecars = []Sidecar{db, sidecar("the_cache", 7002, "dial", "db:7001", "burn", "200", "echo", ":7002")}
+		rt := newRuntime(t, t.TempDir())
+		rt.namespaced = rt.namespaced && namespaced
+		c, err := rt.Start(config)
+		check(t, err)
+		eventually(t, "the app listens or fails", func() bool { return c.accepts(8080) || c.Err() != nil })
+		check(t, errors.Join(c.Err(), c.Awaited()))
+		written, err := c.Written(func(string) bool { return false })
+		check(t, errors.Join(err, c.Close()))
+		if sidecarSaid.String() != "false\nfalse\n" || appSaid.String() != "true\nfalse\n" || written["db:/stray"].Size == 0 {
+			t.Errorf("the sidecar said %q and wrote %v, and the app said %q", &sidecarSaid, written, &appSaid)
+		}
+	}
+}
+
+func TestTheEndOfOneContainerEndsTheOthers(t *testing.T) {
+	waiting := sidecar("first", 0, "wait", "")
+	for _, c := range []struct {
+		app      Config
+		sidecars []Sidecar
+		want     ExitError
+	}{
+		{probe("exit", "3"), []Sidecar{waiting}, ExitError{Code: 3}},
+		{probe("wait", ""), []Sidecar{waiting, sidecar("db", 0, "burn", "200", "exit", "4")}, ExitError{Sidecar: "db", Code: 4}},
+		{probe("say", "ran"), []Sidecar{waiting, sidecar("db", 7001, "exit", "0")}, ExitError{Sidecar: "db"}},
+	} {
+		c.app.Sidecars = c.sidecars
+		if said, exit := run(t, c.app); exit != c.want || said != "" {
+			t.Errorf("got %v after %q, want %v", &exit, said, &c.want)
+		}
+	}
+}
+
+func TestASidecarThatCannotBeCreatedLeavesNothing(t *testing.T) {
+	config, broken := probe("wait", ""), sidecar("db", 0)
+	broken.Command = []string{"/missing"}
+	config.Sidecars = []Sidecar{sidecar("first", 0, "wait", ""), broken}
+	if _, err := newRuntime(t, t.TempDir()).Start(config); err == nil || !strings.Contains(err.Error(), "the sidecar db") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFreezeCoversSidecars(t *testing.T) {
+	config, counter := probe("wait", ""), sidecar("db", 0, "count", "/data/count")
+	counter.State = wholeAtData
+	config.StateSource, config.Sidecars = t.TempDir(), []Sidecar{counter}
+	c := start(t, config)
+	count := func() int {
+		content, _ := os.ReadFile(filepath.Join(config.StateSource, "count")) // it is missing at first
+		return len(content)
+	}
+	for range 50 {
+		before := count()
+		eventually(t, "the sidecar counts", func() bool { return count() > before })
+		check(t, c.Freeze())
+		frozen := count()
+		if pids, err := c.cgroup.Pids(); err != nil || len(pids) != 2 || count() != frozen {
+			t.Fatalf("frozen at %d, now at %d, with processes %v, %v", frozen, count(), pids, err)
+		}
+		check(t, c.Thaw())
+	}
+	check(t, errors.Join(c.Freeze(), c.Kill()))
+}
+
+func TestLimitsAreForAllContainersTogether(t *testing.T) {
+	// Either would fit alone.
+	config := probe("hog", "80000000", "wait", "")
+	config.Sidecars = []Sidecar{sidecar("db", 7001, "hog", "80000000", "echo", ":7001")}
+	config.Resources.MemoryBytes = 128 << 20
+	c := start(t, config)
+	eventually(t, "one of them is killed", func() bool { return c.Err() != nil })
+	if exit, _ := errors.AsType[*ExitError](c.Err()); exit == nil || !exit.OutOfMemory {
+		t.Errorf("got %v", c.Err())
+	}
+}
+
+func TestStopGoesFromTheAppToTheFirstSidecar(t *testing.T) {
+	config := probe("farewell", "app", "echo", ":8080")
+	config.StateSource, config.State = t.TempDir(), wholeAtData
+	config.Sidecars = []Sidecar{sidecar("a", 7001, "farewell", "a", "echo", ":7001"), sidecar("b", 7002, "farewell", "b", "echo", ":7002")}
+	config.Sidecars[0].State, config.Sidecars[1].State = wholeAtData, wholeAtData
+	c := start(t, config)
+	eventually(t, "the app listens", func() bool { return c.accepts(8080) })
+	check(t, c.Stop(t.Context(), time.Hour))
+	if order, err := os.ReadFile(filepath.Join(config.StateSource, "farewells")); string(order) != "app b a " {
+		t.Errorf("they stopped in the order %q (%v)", order, err)
+	}
+}
+
+func TestStopKillsAnAppThatOutlastsItsGrace(t *testing.T) {
+	c := start(t, probe("deaf", "", "echo", ":8080"))
+	eventually(t, "the app listens", func() bool { return c.accepts(8080) })
+	check(t, c.Stop(t.Context(), 10*time.Millisecond))
+	if exit, _ := errors.AsType[*ExitError](c.Err()); exit == nil || exit.Signal != syscall.SIGKILL {
+		t.Errorf("got %v", c.Err())
+	}
+}
