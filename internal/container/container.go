@@ -232,7 +232,9 @@ func (c *Container) wait() {
 		c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
 		_ = c.output.Close()
 	})
-	c.fate.blame(c.waitForExit())
+	if exit := c.waitForExit(); c.app == nil || !c.fate.stopping.Load() { // a sidecar that was told to end is not the cause
+		c.fate.blame(exit)
+	}
 	copying.Wait()
 	if close(c.exited); c.fate.ended() {
 		_ = c.killProcesses() // Close tries again and reports
@@ -277,6 +279,7 @@ func (c *Container) Kill() error {
 	if notify.Closed(c.fate.done) {
 		return nil
 	}
+	c.fate.stopping.Store(true)
 	if err := c.killProcesses(); err != nil {
 		return fmt.Errorf("kill container: %w", err)
 	}

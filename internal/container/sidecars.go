@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/opencontainers/runc/libcontainer/configs"
@@ -31,13 +32,13 @@ type Sidecar struct {
 // fate is what an app's container shares with its sidecars: they end together.
 type fate struct {
 	done chan struct{}
+	// stopping is set once they are being stopped or killed on purpose.
+	stopping atomic.Bool
 
 	mu      sync.Mutex
 	running int
 	// cause is why the first of them ended.
 	cause error
-	// stopping is set once they are being stopped one by one.
-	stopping bool
 	// awaited says which sidecar is not ready yet, if any.
 	awaited error
 }
@@ -135,15 +136,13 @@ func (f *fate) ended() (kill bool) {
 	if f.running--; f.running == 0 {
 		close(f.done)
 	}
-	return f.running > 0 && !f.stopping
+	return f.running > 0 && !f.stopping.Load()
 }
 
 // Stop sends SIGTERM to the app and then to each sidecar, last first. Each has grace to exit, and is
 // then killed. It returns nil once all are dead. If ctx ends first, those that are left are killed at once.
 func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
-	c.fate.mu.Lock()
-	c.fate.stopping = true
-	c.fate.mu.Unlock()
+	c.fate.stopping.Store(true)
 	for _, each := range c.all() {
 		if ctx.Err() != nil {
 			break

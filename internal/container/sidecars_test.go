@@ -89,6 +89,9 @@ func TestAFreezeCoversSidecars(t *testing.T) {
 		check(t, c.Thaw())
 	}
 	check(t, errors.Join(c.Freeze(), c.Kill()))
+	if exit, _ := errors.AsType[*ExitError](c.Err()); exit == nil || exit.Sidecar != "" {
+		t.Errorf("a kill was reported as: %v", c.Err())
+	}
 }
 
 func TestLimitsAreForAllContainersTogether(t *testing.T) {

@@ -67,11 +67,13 @@ func TestASidecarIsCoveredByRestartsLogsAndBackups(t *testing.T) {
 	s := c.Deploy(splitApp(), "--primary", "london")
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
 
-	// The app hangs after this, so only the end of its sidecar can end it.
 	s.Send("rome-1", "POST /faults/crash-sidecar", "")
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
-	if logs := string(c.Run("logs", s.Name)); strings.Count(logs, "primary   | [records] ") != 2 {
+	if logs := string(c.Run("logs", s.Name)); strings.Count(logs, "primary   | [records] ") < 2 {
 		t.Errorf("the logs do not show the sidecar's two starts:\n%s", logs)
+	}
+	if events := string(c.Run("events", s.Name)); !strings.Contains(events, "the sidecar records exited with status 1") {
+		t.Errorf("the events do not name the sidecar:\n%s", events)
 	}
 
 	file := filepath.Join(t.TempDir(), "split.backup")

@@ -167,6 +167,7 @@ type counter struct {
 	turn       chan struct{}
 	mu         sync.Mutex
 	dead       chan struct{}
+	closing    sync.Once
 }
 
 func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
@@ -218,10 +219,12 @@ func (c *counter) count(req *exchange.Request) (string, error) {
 	return name, err
 }
 
-func (c *counter) WaitHealthy(context.Context) error         { return nil }
-func (c *counter) Stop(context.Context, time.Duration) error { return c.Close() }
+func (c *counter) WaitHealthy(context.Context) error { return nil }
+func (c *counter) Responsive() bool                  { return true }
+func (c *counter) Done() <-chan struct{}             { return c.dead }
+func (c *counter) Err() error                        { return errors.New("dead") }
 
-func (c *counter) Responsive() bool      { return true }
-func (c *counter) Done() <-chan struct{} { return c.dead }
-func (c *counter) Err() error            { return errors.New("dead") }
-func (c *counter) Close() error          { close(c.dead); return nil }
+func (c *counter) Close() error {
+	c.closing.Do(func() { close(c.dead) })
+	return nil
+}

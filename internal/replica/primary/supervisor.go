@@ -146,7 +146,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	defer current.endStreams()
 	defer func() {
 		s.cleanUp(current)
-		err = withLimits(err, started.Err())
+		err = withEnd(err, started.Err())
 		if restarted := s.wasStopped(current); restarted != nil {
 			notify.Await(ctx, restarted)
 			err = errStoppedInOrder
@@ -172,10 +172,10 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	}
 }
 
-// withLimits adds how the container ended if it had reached a limit, since a write
+// withEnd adds how the container ended if it had reached a limit or lost a sidecar, since a write
 // that was running sees only its connection break.
-func withLimits(err, end error) error {
-	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses) && err != nil && !errors.Is(err, end) {
+func withEnd(err, end error) error {
+	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses || exit.Sidecar != "") && err != nil && !errors.Is(err, end) {
 		return fmt.Errorf("%w: %w", end, err)
 	}
 	return err
