@@ -161,6 +161,17 @@ In the runs that were traced, with Quaystall and the mapped app, no draining que
   over 1,000. For four seconds the primary now takes what would queue there. Quaystall collapsed in 2 of 7 failovers without that, and in 0 of 6 with it. That is few runs, and on the
   quickest machine it cost a second.
 
+## Reads that starved the writes
+
+The reopening app left 72 to 137 requests unanswered at a steady 80%, with no fault. `-overload-trace` showed a cycle of three seconds. Its capacity is reached
+with all reads at a copy 20 ms away. Once the primary's queue was short, gateways sent them back to the reader beside the primary, where they took the CPU that the writes needed.
+The gateways' one average of the queue did not show that. The reads themselves waited for 2 ms, and the writes, which waited for 300, came back in bunches that each counted as one sample.
+So the reads left again only when writes were refused.
+
+Writes now have an average of their own, for whose sake a read goes up to 50 ms further. The copy's own queue counts against that, but only while the writes wait for less than 50 ms.
+Without that last condition, an overloaded copy's reads came to the primary, and at four times capacity it answered a tenth of the writes.
+Reads still move back and forth, about once a second, and the p90 wait of half a second swings between 70 and 270 ms. Moving only a share of them was not built.
+
 ## Counting demand
 
 Counting only answers hid the part of a crowd that was refused, and put a request where its last attempt went. The primary cannot do better, since most refusals never reach it.

@@ -28,6 +28,7 @@ Questions are sent at most every 2 ms, and do not wait for the last reply. One a
 
 A copy is used if it is at the gateway's site, or nearer than the time that requests have lately spent in the primary's queue. The gateway
 sees that time in every answer, so the primary need not say that it is busy. Reads at the session levels count the queue in the same way.
+The writes' queue was later [counted apart](overload.md#reads-that-starved-the-writes).
 Snapshot readers are not used, since they cannot keep up with writes.
 
 The planner is not told. A copy saves a linearizable read no network time, and the one that matters, in the busy region, is there already for failover.

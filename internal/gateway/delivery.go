@@ -108,9 +108,7 @@ func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
 
 func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *problem) {
 	d.shown = a.Version
-	if !t.nearby {
-		d.route.noteQueueing(a.Timing.Queue)
-	}
+	d.route.noteQueueing(t, d.req.Write, a.Timing.Queue)
 	d.route.answered(t, d.req.Need, a.PrimaryNode, a.Version)
 	if a.Status >= http.StatusOK && a.Status <= 999 || a.Status == http.StatusSwitchingProtocols && a.Stream != nil {
 		return a, nil
@@ -199,7 +197,7 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		return nil
 	default:
 		if refused.Code == exchange.Overloaded && !t.nearby {
-			d.route.noteQueueing(holdFor)
+			d.route.noteQueueing(t, d.req.Write, holdFor)
 		}
 		// Trying again here would only add to the load.
 		return refusal(refused.Code, refused.Reason)

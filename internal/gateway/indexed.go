@@ -71,15 +71,14 @@ func (r *route) pickIndexed() (best indexedRoute, ok bool) {
 	if !r.primaryWorks() || r.relay != "" {
 		return best, false
 	}
-	queueing := r.queueing.current()
-	viaPrimary := r.peers.RTT(r.primary) + queueing
-	bestRTT := min(sameSite+queueing, viaPrimary-minSaving)
+	toPrimary, bestRTT := r.peers.RTT(r.primary), never
 	for node, m := range r.members {
 		if node == r.primary || !m.indexed.trusted() && time.Now().Before(m.indexed.nextTrial) {
 			continue
 		}
-		if rtt := r.peers.RTT(node); rtt < bestRTT && r.peers.Alive(node) {
-			best.copy.node, bestRTT = node, rtt
+		rtt, queueing := r.peers.RTT(node), r.extraQueueing(m)
+		if rtt < min(bestRTT, min(sameSite, toPrimary-minSaving)+queueing) && r.peers.Alive(node) {
+			best.copy.node, best.copy.maxWait, bestRTT = node, min(toPrimary+queueing, holdFor), rtt
 		}
 	}
 	if best.copy.node == "" {
@@ -89,7 +88,7 @@ func (r *route) pickIndexed() (best indexedRoute, ok bool) {
 	if best.trusted = m.trusted(); !best.trusted {
 		m.nextTrial = time.Now().Add(maxAvoid) // or when this trial has ended
 	}
-	best.primary, best.copy.nearby, best.copy.maxWait = r.primary, true, min(viaPrimary, holdFor)
+	best.primary, best.copy.nearby = r.primary, true
 	return best, true
 }
 

@@ -124,3 +124,42 @@ func TestReadsLeaveThePrimarysSiteOnlyWhileItIsBusy(t *testing.T) {
 		})
 	}
 }
+
+// The primary's reader answers at once, and the writes that it slows are answered in bunches, as cuts commit.
+func TestReadsMakeWayForThePrimarysWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		toCopy, atCopy, writes time.Duration
+		want                   string
+	}{
+		"a near copy":                              {20 * ms, 0, 40 * ms, "b"},
+		"a distant copy":                           {2 * maxCourtesy, 0, 150 * ms, "a"},
+		"a copy that is busier":                    {20 * ms, 250 * ms, 40 * ms, "a"},
+		"the same, when the writes are far behind": {20 * ms, 250 * ms, 150 * ms, "b"},
+	} {
+		for _, path := range []string{"/", "/session"} {
+			testIndexed(t, 0, test.toCopy, func(t *testing.T, w *indexedWorld) {
+				w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+					answer := &exchange.Answer{Status: 200, Version: 7, ServedBy: "a", PrimaryNode: "a"}
+					if req.Write {
+						answer.Timing.Queue = test.writes
+					}
+					return answer, nil
+				})
+				w.set("b", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+					return &exchange.Answer{Status: 200, Version: 7, ServedBy: "b", PrimaryNode: "a", Timing: exchange.Timing{Queue: test.atCopy}}, nil
+				})
+				wanted := 0
+				for range 100 {
+					for range 10 {
+						expect(t, w.do(request(http.MethodPost, "/", "")), 200, "")
+					}
+					servedBy, _ := w.read(t, path, 10, ocean)
+					wanted += servedBy[test.want]
+				}
+				if wanted < 600 {
+					t.Errorf("%s: %s served %d of 1,000 requests for %s", name, test.want, wanted, path)
+				}
+			})
+		}
+	}
+}

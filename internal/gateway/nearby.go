@@ -15,6 +15,8 @@ const (
 	// has refused. A copy that is behind or starting soon catches up; a witness never answers.
 	minAvoid = 100 * time.Millisecond
 	maxAvoid = 4 * time.Second
+	// never is longer than any round trip.
+	never = time.Duration(1 << 62)
 )
 
 // detour remembers that a member let a nearby read down, so that others do not
@@ -54,18 +56,19 @@ func (d *detour) succeeded(need consistency.Need) {
 // than the primary would, with its queue. The caller holds r.mu.
 func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	// With no primary to turn to, any member is worth a try, and often.
-	viaPrimary, avoidAtMost := time.Duration(1<<62), minAvoid
+	toPrimary, avoidAtMost := never, minAvoid
 	if primaryWorks {
-		viaPrimary, avoidAtMost = r.peers.RTT(r.primary)+r.queueing.current(), maxAvoid
+		toPrimary, avoidAtMost = r.peers.RTT(r.primary), maxAvoid
 	}
 	var best id.Node
-	bestRTT := viaPrimary - minSaving
+	bestRTT, saving := never, time.Duration(0)
 	for node, m := range r.members {
 		if primaryWorks && node == r.primary || m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
 			continue
 		}
-		if rtt := r.peers.RTT(node); rtt < bestRTT && c.allows(node) && r.peers.Alive(node) {
-			best, bestRTT = node, rtt
+		rtt, viaPrimary := r.peers.RTT(node), toPrimary+r.extraQueueing(m)
+		if rtt < min(bestRTT, viaPrimary-minSaving) && c.allows(node) && r.peers.Alive(node) {
+			best, bestRTT, saving = node, rtt, viaPrimary-rtt
 		}
 	}
 	if best == "" {
@@ -74,5 +77,5 @@ func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	if d := &r.members[best].detour; d.appliesTo(c.need) {
 		d.tried = time.Now()
 	}
-	return target{node: best, nearby: true, maxWait: min(viaPrimary-bestRTT, holdFor)}, true
+	return target{node: best, nearby: true, maxWait: min(saving, holdFor)}, true
 }

@@ -7,10 +7,11 @@ const (
 	queueingWindow = 500 * time.Millisecond
 	// maxSampleWeight keeps one slow request from counting for much at a quiet service.
 	maxSampleWeight = 1.0 / 16
+	// maxCourtesy is how much further a read goes for the sake of the primary's writes, for which it would not itself wait.
+	maxCourtesy = 50 * time.Millisecond
 )
 
-// queueing is a moving average of how long requests have waited in the primary's queue.
-// Reads count it as part of the primary's distance, so a busy primary is sent fewer.
+// queueing is a moving average of how long requests have waited in a member's queue.
 type queueing struct {
 	average time.Duration
 	sampled time.Time
@@ -30,9 +31,30 @@ func (q *queueing) current() time.Duration {
 	return q.average
 }
 
-// noteQueueing takes in how long the primary kept a request waiting.
-func (r *route) noteQueueing(wait time.Duration) {
+// primaryQueues has the primary's writes apart as well. Reads that are answered promptly beside the
+// primary can take the CPU that its writes need, and would hide that in one average.
+type primaryQueues struct{ all, writes queueing }
+
+// noteQueueing takes in how long a member kept a request waiting.
+func (r *route) noteQueueing(t target, write bool, wait time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.queueing.add(wait)
+	switch m := r.members[t.node]; {
+	case !t.nearby:
+		if r.queues.all.add(wait); write {
+			r.queues.writes.add(wait)
+		}
+	case m != nil:
+		m.queueing.add(wait)
+	}
+}
+
+// extraQueueing returns how much longer the primary's queues are than a copy's. Reads count it as
+// part of the primary's distance, so a busy primary is sent fewer. The caller holds r.mu.
+func (r *route) extraQueueing(than *member) time.Duration {
+	all, writes := r.queues.all.current(), r.queues.writes.current()
+	if writes > maxCourtesy { // A primary that is this far behind takes no copy's excess.
+		return max(all, maxCourtesy)
+	}
+	return max(max(all, writes)-than.queueing.current(), 0)
 }

@@ -51,15 +51,16 @@ type route struct {
 	namedMembers   []id.Node // by the latest refusal that named any
 	members        map[id.Node]*member
 	version        id.Version // the latest known to be committed
-	queueing       queueing   // at the primary
+	queues         primaryQueues
 }
 
 // member is what the gateway remembers of its dealings with one node.
 type member struct {
-	probed  time.Time
-	refused time.Time // zero once it has answered as the primary
-	detour  detour
-	indexed reliability
+	probed   time.Time
+	refused  time.Time // zero once it has answered as the primary
+	detour   detour
+	indexed  reliability
+	queueing queueing // of the reads that its copy has answered
 }
 
 // target is where an attempt goes, and what it tells the member there.
@@ -100,7 +101,7 @@ func (r *route) follow(svc Service) {
 
 func (r *route) setPrimary(node id.Node) {
 	if node != r.primary {
-		r.primary, r.primarySince, r.relay, r.queueing = node, time.Now(), "", queueing{}
+		r.primary, r.primarySince, r.relay, r.queues = node, time.Now(), "", primaryQueues{}
 	}
 	if node != "" && r.members[node] == nil {
 		r.listMembers()
