@@ -120,9 +120,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
-- **On a 70 s day the mean at `session` is a third worse than at ee1446f,** about 20 requests go unanswered where up to 4 did, and the run takes 8% more CPU
-  ([the runs](../docs/performance.md#against-ee1446f)). Not traced. To try first: count the moves and dropped copies of the new planner, and the writes in doubt at each fault.
-- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, 64 GB, and the baseline 610bb50.
+- **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](../docs/performance.md#against-earlier-versions)).
+  The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
+- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, 64 GB, and the comparison with earlier versions at `linearizable`.
 - **The worst of 200 generated days at session level is about 1.75 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
   One day in 50 is over it. They have few writes and more busy sites than copies, and the rule for swings delays the correction of a wrong guess.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
