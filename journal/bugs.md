@@ -624,3 +624,9 @@ cluster lets a killed node's flusher finish before it clears the control group. 
   The group was then not redundant until the copy was whole, so the planner took no step, and a crowd beside the distant copy waited 81 s for the primary.
 - **Found by** `BenchmarkFlashCrowd` on separate machines.
 - **Test:** `TestABackupKeepsItsVoteUntilANearerCopyIsWhole`.
+
+## group: with f = 0, a crash just after a removal needed an operator
+
+The leader told a node of its removal before its own disk knew that this had committed. The node erased its log, the leader's disk failed a sync, and its next run waited for ever
+for that voter's log. Found by one of 80,000 seeds of `TestFormerMembersNeverReviveTheGroup` (1016630243566). The notice now waits for the sync. That changes the seed's schedule, so the regression
+test is the script `removal_waits_for_sync.txt`.

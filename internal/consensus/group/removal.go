@@ -40,7 +40,8 @@ func (g *Group) advanceRemovalNotices() {
 	for _, d := range g.toNotify {
 		if g.alive(d.node) && g.retryDue(&d.resend, g.options.Peers.RTT(d.node)) {
 			d.told++
-			g.send(contact{node: d.node}, &removalNotice{configurationNotice{g.configuration}})
+			// It will erase its log. With f = 0, a member that forgot this configuration in a crash could not recover without that.
+			g.sendSynced(contact{node: d.node}, &removalNotice{configurationNotice{g.configuration}})
 		}
 	}
 }
