@@ -123,8 +123,7 @@ type Primary struct {
 	mu       sync.Mutex
 	pipeline *pipeline.Pipeline
 	// hold is the latest that streams have asked for.
-	hold      *sharedHold
-	pollPaths pollPaths
+	hold *sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
 	tick, task alarm
 	taskDue    chan struct{}
@@ -151,7 +150,7 @@ func Start(cfg Config) (*Primary, error) {
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
 		}),
-		taskDue: make(chan struct{}, 1), pollPaths: pollPaths{},
+		taskDue: make(chan struct{}, 1),
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}

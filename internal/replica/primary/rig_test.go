@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 const (
@@ -49,7 +51,10 @@ type rig struct {
 	deposed    atomic.Bool
 	launches   atomic.Int32
 	inApp      atomic.Int32
+	confirms   atomic.Int32
 	finishSlow chan struct{}
+	// appEnds has the app's end of each stream.
+	appEnds chan net.Conn
 
 	mu       sync.Mutex
 	holding  bool
@@ -61,7 +66,7 @@ func newRig(t *testing.T) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{})}
+	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{}), appEnds: make(chan net.Conn, 1)}
 	if r.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}); err != nil {
 		t.Fatal(err)
 	}
@@ -86,10 +91,10 @@ func (r *rig) failOver() {
 	s.Idempotency.Caller = r.callers[len(r.callers)-1]
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
-		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool,
+		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
 		Launch: func() (App, error) {
 			r.launches.Add(1)
-			return &counter{view: head, inApp: &r.inApp, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
+			return &counter{view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		Report: func(string, string) {},
@@ -139,7 +144,7 @@ func (r *rig) Propose(data []byte) error {
 }
 
 func (r *rig) Confirm(context.Context) error {
-	if r.deposed.Load() {
+	if r.confirms.Add(1); r.deposed.Load() {
 		return errors.New("deposed")
 	}
 	return nil
@@ -164,6 +169,7 @@ type counter struct {
 	view       *volume.View
 	inApp      *atomic.Int32
 	finishSlow <-chan struct{}
+	appEnds    chan<- net.Conn
 	turn       chan struct{}
 	mu         sync.Mutex
 	dead       chan struct{}
@@ -194,6 +200,10 @@ func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
 		}
 	case "/call-out":
 		<-time.After(100 * time.Millisecond)
+	case "/stream":
+		near, far := net.Pipe()
+		c.appEnds <- far
+		return &exchange.Answer{Status: http.StatusOK, Stream: appStream{near}}, nil
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":

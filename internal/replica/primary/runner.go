@@ -162,6 +162,12 @@ func (a *attempt) sealed() bool {
 	return a.Sealed()
 }
 
+func (a *attempt) isAside() bool {
+	a.p.mu.Lock()
+	defer a.p.mu.Unlock()
+	return a.IsAside()
+}
+
 // stamp gives a released answer its version and its times.
 func (a *attempt) stamp(answer *exchange.Answer) *exchange.Answer {
 	answer.Version = a.Version

@@ -35,7 +35,7 @@ func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.A
 func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	a, readers := p.newAttempt(), p.cfg.Spec.Readers
 	a.AnyCopy = readers == spec.ReadersLive || readers == spec.ReadersSnapshot && !req.Need.Linearizable
-	a.AnyCopy = a.AnyCopy && !req.Subscribes()
+	a.AnyCopy, a.PollPath = a.AnyCopy && !req.Subscribes(), pollPath(req)
 	if err := p.waitForApp(ctx, req); err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
 	a.began = p.now()
-	answer, err := p.open(current, a, req)
+	answer, err := p.open(current, req)
 	if err != nil {
 		a.turnBack()
 		return nil, p.readFailed(current, err)

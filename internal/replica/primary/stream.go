@@ -3,6 +3,8 @@ package primary
 import (
 	"context"
 	"math"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -71,10 +73,19 @@ func maxStreams(s spec.Spec) int64 {
 // Streams returns the number of open streams.
 func (p *Primary) Streams() int { return p.streams.Len() }
 
+// pollPath returns an attempt's [pipeline.Attempt.PollPath]. A write may be taken for a long poll only if its
+// method is GET, since a handover does not wait for one that is, and leaves it in doubt.
+func pollPath(req *exchange.Request) string {
+	if req.Write && req.Method != http.MethodGet {
+		return ""
+	}
+	path, _, _ := strings.Cut(req.URI, "?")
+	return path
+}
+
 // open gives the app a request that has been admitted. If the answer is a stream, the request is over
 // once its head has come, and the rest passes through the gate.
-func (p *Primary) open(current *run, a *attempt, req *exchange.Request) (*exchange.Answer, error) {
-	defer p.watchForPoll(a, req)()
+func (p *Primary) open(current *run, req *exchange.Request) (*exchange.Answer, error) {
 	answer, err := current.Open(req)
 	if err == nil && answer.Stream != nil {
 		// A file is sent to one client, so the app keeps no other waiting for it.

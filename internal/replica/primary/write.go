@@ -27,7 +27,7 @@ var (
 func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange.Answer, err error) {
 	a := p.newAttempt()
 	a.Write, a.Key = true, p.ledgerKey(req.Key)
-	a.Key.Client = req.Client()
+	a.Key.Client, a.PollPath = req.Client(), pollPath(req)
 	if a.Fingerprint, err = p.fingerprint(req); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
@@ -148,7 +148,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	}
 	a.began = p.now()
 	current.beginWrite()
-	answer, err := p.open(current, a, req)
+	answer, err := p.open(current, req)
 	current.endWrite()
 	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
@@ -159,7 +159,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 		}
 	case errors.Is(err, app.ErrNotSent):
 		return p.turnBack(a, exchange.Starting, err)
-	case a.IsAside() && errors.Is(err, app.ErrTimeout) && current.Responsive(): // A long poll may outlast any deadline.
+	case errors.Is(err, app.ErrTimeout) && a.isAside() && current.Responsive(): // A long poll may outlast any deadline.
 		record.State, fate = ledger.Running, exchange.InDoubt
 	case !errors.Is(err, app.ErrAnswerDropped):
 		if errors.Is(err, app.ErrTimeout) {

@@ -157,11 +157,14 @@ func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) { c.limit.fini
 // Withdraw ends an admitted request that says nothing of the app's speed.
 func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
 
-// WaitsAlone reports whether a request inside the app seems not to be in a queue there:
-// a much later one has overtaken it, or the app has finished none at all for so long.
-func (c *Controller[T]) WaitsAlone(now time.Duration, t *Ticket[T], long time.Duration) bool {
-	return t.AdmittedAt < c.limit.outliersBefore || now-max(c.limit.finishedAt, t.AdmittedAt) >= long
-}
+// FinishedAside notes that the app has answered a request which had been withdrawn, since it was a long poll.
+func (c *Controller[T]) FinishedAside(now time.Duration, t *Ticket[T]) { c.limit.passed(now, t) }
+
+// Overtaken reports whether a request is an outlier: a much later one has been answered before it.
+func (c *Controller[T]) Overtaken(t *Ticket[T]) bool { return t.AdmittedAt < c.limit.outliersBefore }
+
+// QuietFor returns for how long the app has answered nothing.
+func (c *Controller[T]) QuietFor(now time.Duration) time.Duration { return now - c.limit.finishedAt }
 
 // MissedDeadline notes that the app is being restarted because it was too slow.
 // The next run starts with one request at a time, or the same backlog would end it too.
@@ -173,8 +176,11 @@ func (c *Controller[T]) ExpectBacklog(now time.Duration) { c.trend.excuse(now) }
 
 // Backlogged reports whether requests are queued while a backlog is expected.
 func (c *Controller[T]) Backlogged(now time.Duration) bool {
-	return len(c.waiting) > 0 && now < c.trend.excusedUntil
+	return len(c.waiting) > 0 && c.BacklogExpected(now)
 }
+
+// BacklogExpected reports whether the last [Controller.ExpectBacklog] still holds.
+func (c *Controller[T]) BacklogExpected(now time.Duration) bool { return now < c.trend.excusedUntil }
 
 // Overloaded reports whether requests arrive faster than the app can ever serve them.
 func (c *Controller[T]) Overloaded(now time.Duration) bool {

@@ -56,7 +56,7 @@ type limit[T any] struct {
 	answers             int
 	// busySince is when the app last finished a request or was given its only one.
 	busySince time.Duration
-	// finishedAt is only the first of those.
+	// finishedAt is when it last finished any, counted or not.
 	finishedAt time.Duration
 
 	round, lastRound round
@@ -117,13 +117,21 @@ func (l *limit[T]) remove(t *Ticket[T]) {
 	l.running = slices.Delete(l.running, i, i+1)
 }
 
+// overtakenBy is how much later than an outlier the request that overtakes it was admitted.
+func (l *limit[T]) overtakenBy() time.Duration { return 4*l.usualTime + interval }
+
+// passed notes an answer, whether or not its request counted.
+func (l *limit[T]) passed(now time.Duration, t *Ticket[T]) {
+	l.finishedAt, l.outliersBefore = now, max(l.outliersBefore, t.AdmittedAt-l.overtakenBy())
+}
+
 func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
-	gap, beside, overtaken := now-l.busySince, l.counted(), 4*l.usualTime+interval
+	gap, beside, overtaken := now-l.busySince, l.counted(), l.overtakenBy()
 	l.remove(t)
-	l.answers, l.busySince, l.finishedAt = min(l.answers+1, roundAnswers), now, now
+	l.passed(now, t)
+	l.answers, l.busySince = min(l.answers+1, roundAnswers), now
 	l.usualTime += (min(now-t.AdmittedAt, 2*overtaken) - l.usualTime) / time.Duration(l.answers)
 	l.usualGap += (gap - l.usualGap) / leastSamples
-	l.outliersBefore = max(l.outliersBefore, t.AdmittedAt-overtaken)
 
 	r := &l.round
 	if r.fastest = min(cmp.Or(r.fastest, Never), now-t.AdmittedAt+1); r.settling > 0 {

@@ -75,6 +75,8 @@ type Attempt struct {
 	Fingerprint ledger.Fingerprint
 	// AnyCopy marks a read that a reader could answer. It gives way to writes in an overload.
 	AnyCopy bool
+	// PollPath is the path of a request that may be taken for a long poll, and otherwise empty.
+	PollPath string
 	// Tell is given each next step. It must not block or call the Pipeline.
 	Tell func(Step)
 
@@ -120,10 +122,9 @@ type Pipeline struct {
 	// queued, and left has those keys in the order of their leaving. A retry takes that place again.
 	places map[string]time.Duration
 	left   []string
-	// polls counts the attempts that are set aside.
-	polls int
 
 	cutter
+	polls
 	window
 }
 
@@ -133,6 +134,7 @@ func New(cfg Config) *Pipeline {
 		writes: admission.New[*Attempt](cfg.RequestTimeout), reads: admission.New[*Attempt](cfg.RequestTimeout),
 		claims: map[string][]*Attempt{}, places: map[string]time.Duration{},
 		cutter: cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
+		polls:  polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
 		window: window{committed: cfg.Committed},
 	}
 }
@@ -253,13 +255,14 @@ func (p *Pipeline) release(c *cut) {
 
 // Tick admits and refuses the requests whose time has come.
 func (p *Pipeline) Tick(now time.Duration) {
+	p.findPolls(now)
 	p.admit(now, p.writes, p.gateOpen(now))
 	p.admit(now, p.reads, true)
 }
 
 // TickAt returns when Tick must be called, if nothing else happens first.
 func (p *Pipeline) TickAt(now time.Duration) time.Duration {
-	at := min(p.writes.NextAt(p.gateOpen(now)), p.reads.NextAt(true))
+	at := min(p.writes.NextAt(p.gateOpen(now)), p.reads.NextAt(true), p.pollCheckAt)
 	if now < p.pausedUntil {
 		return min(at, p.pausedUntil)
 	}
@@ -275,6 +278,7 @@ func (p *Pipeline) admit(now time.Duration, lane *admission.Controller[*Attempt]
 		if t.Request.Write {
 			p.beganWrite(now)
 		}
+		p.watchForPoll(now, t.Request)
 		t.Request.tell(running, Run)
 	}
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/ledger"
@@ -8,46 +9,115 @@ import (
 
 // A long poll is a request that waits inside the app for something to happen. It is set aside: it
 // then holds no place in the app, and no cut or drain waits for it. Its answer is held like any other.
+//
+// A request that queues inside an overloaded app looks much the same, and to set all those aside
+// would switch admission off. So the number of polls grows only while the app shows no such queue.
 const (
-	// PollAfter is how long a request must have gone unanswered to be taken for one.
-	PollAfter = time.Second
+	// pollAfter is how long a request must have gone unanswered to be taken for a poll.
+	pollAfter = time.Second
+	// pollCheckInterval is how often the running requests are looked at.
+	pollCheckInterval = pollAfter / 4
 	// maxPolls bounds those that are set aside. More keep their places.
 	maxPolls = 12_000
 )
 
-// SeemsToPoll reports whether a running request has waited for long, and not in a queue inside the app.
-func (p *Pipeline) SeemsToPoll(now time.Duration, a *Attempt) bool {
-	return now-a.ticket.AdmittedAt >= PollAfter && p.lane(a).WaitsAlone(now, &a.ticket, PollAfter)
+// polls is the part of a [Pipeline] that follows long polls.
+type polls struct {
+	aside       int
+	pollPaths   map[string]*pollPath
+	pollCheckAt time.Duration
 }
 
-// SetAside takes a running request for a long poll, and reports whether there was room for it.
-// A write keeps its claim, and its ID goes into the next cut as if it were listed as running (I3).
-func (p *Pipeline) SetAside(now time.Duration, a *Attempt) bool {
-	if a.aside || p.polls >= maxPolls {
-		return false
+// pollPath is a path at which there are polls, or just were.
+type pollPath struct {
+	aside int
+	since time.Duration
+	// expected more are set aside as soon as they are admitted, until expectedUntil.
+	expected      int
+	expectedUntil time.Duration
+}
+
+// IsAside reports whether the attempt has been taken for a long poll.
+func (a *Attempt) IsAside() bool { return a.aside }
+
+// watchForPoll takes an attempt that has just been admitted.
+func (p *Pipeline) watchForPoll(now time.Duration, a *Attempt) {
+	if a.PollPath == "" {
+		return
+	}
+	if path := p.pollPaths[a.PollPath]; path != nil && path.expected > 0 && now < path.expectedUntil {
+		path.expected--
+		p.setAside(now, a)
+	}
+	p.pollCheckAt = min(p.pollCheckAt, now+pollCheckInterval)
+}
+
+// findPolls sets aside the running requests that have waited for long, and not in a queue.
+func (p *Pipeline) findPolls(now time.Duration) {
+	if now < p.pollCheckAt {
+		return
+	}
+	p.pollCheckAt = Never
+	for _, t := range slices.Concat(p.writes.Running(), p.reads.Running()) {
+		a, lane := t.Request, p.lane(t.Request)
+		if a.PollPath == "" {
+			continue
+		}
+		p.pollCheckAt = now + pollCheckInterval
+		quiet := lane.QuietFor(now) >= pollAfter && p.phase != stalled
+		blocksDrain := a.Write && p.drains > 0 // No other write would take its place.
+		if now-t.AdmittedAt < pollAfter || !quiet && !lane.Overtaken(t) && !blocksDrain {
+			continue
+		}
+		// Once the app has finished nothing for longer than a stall or a cold start explains, a crowd of polls may keep doubling.
+		if path := p.setAside(now, a); path != nil && quiet && now-path.since >= pollAfter && !lane.BacklogExpected(now) {
+			path.expected, path.expectedUntil = max(path.expected, path.aside), now+pollAfter
+		}
+	}
+	for text, path := range p.pollPaths {
+		if path.aside == 0 && now >= path.expectedUntil {
+			delete(p.pollPaths, text)
+		}
+	}
+}
+
+// setAside returns the poll's path, or nil if there is no room for it. A write keeps
+// its claim, and its ID goes into the next cut as if it were listed as running (I3).
+func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
+	if p.aside >= maxPolls {
+		return nil
 	}
 	p.lane(a).Withdraw(&a.ticket)
-	a.aside = true
-	p.polls++
 	if a.Write && a.recordedIn == nil {
 		p.results = append(p.results, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		a.recordedIn = p.next
 	}
-	p.Tick(now)
-	return true
+	path := p.pollPaths[a.PollPath]
+	if path == nil {
+		path = &pollPath{since: now}
+		p.pollPaths[a.PollPath] = path
+	}
+	a.aside, p.aside, path.aside = true, p.aside+1, path.aside+1
+	return path
 }
-
-// IsAside reports whether the attempt has been set aside.
-func (a *Attempt) IsAside() bool { return a.aside }
 
 // leaveApp ends an admitted attempt's time in the app. Only one that was answered says something of the app's speed.
 func (p *Pipeline) leaveApp(now time.Duration, a *Attempt, answered bool) {
-	switch {
+	switch lane := p.lane(a); {
 	case a.aside:
-		p.polls--
+		path := p.pollPaths[a.PollPath]
+		p.aside, path.aside = p.aside-1, path.aside-1
+		if now >= path.expectedUntil {
+			path.expected = 0
+		}
+		if now-a.ticket.AdmittedAt >= pollAfter && !lane.Overloaded(now) { // Its client will ask again.
+			path.expected, path.expectedUntil = path.expected+1, now+pollAfter
+		}
+		lane.FinishedAside(now, &a.ticket)
+		p.pollCheckAt = min(p.pollCheckAt, now+pollAfter)
 	case answered:
-		p.lane(a).Finished(now, &a.ticket)
+		lane.Finished(now, &a.ticket)
 	default:
-		p.lane(a).Withdraw(&a.ticket)
+		lane.Withdraw(&a.ticket)
 	}
 }

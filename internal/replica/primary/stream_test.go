@@ -1,0 +1,219 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// appStream is the app's connection for an answer to /stream.
+type appStream struct{ net.Conn }
+
+func (appStream) CloseWrite() error { return nil }
+
+// subscriber is the two ends of a stream.
+type subscriber struct {
+	r        *rig
+	app      net.Conn
+	messages chan string
+}
+
+func (r *rig) subscribe(c *call) *subscriber {
+	r.t.Helper()
+	r.expect(c, "")
+	s := &subscriber{r: r, app: <-r.appEnds, messages: make(chan string, 16)}
+	go func() {
+		defer c.answer.Close()
+		for text := make([]byte, 64); ; {
+			n, err := c.answer.Stream.Read(text)
+			if errors.Is(err, io.EOF) {
+				s.messages <- "end"
+			} else if err != nil {
+				s.messages <- "interrupted"
+			} else {
+				s.messages <- string(text[:n])
+				continue
+			}
+			return
+		}
+	}()
+	return s
+}
+
+func (r *rig) getAt(uri string) *call {
+	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: uri})
+}
+
+func (s *subscriber) say(text string) { testkit.Must(io.WriteString(s.app, text)) }
+
+func (s *subscriber) expect(want string) {
+	s.r.t.Helper()
+	got := "held"
+	select {
+	case got = <-s.messages:
+	case <-time.After(time.Second):
+	}
+	if got != want {
+		s.r.t.Fatalf("the stream gave %q, want %q", got, want)
+	}
+}
+
+func TestNoByteOfAStreamLeavesBeforeItsCutCommits(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.holdCommits()
+		r.expect(r.post("a", "/"), "held")
+		head := r.getAt("/stream")
+		r.expect(head, "held")
+		r.releaseCommits()
+		s := r.subscribe(head)
+
+		r.holdCommits()
+		r.expect(r.post("b", "/"), "held")
+		s.say("saved")
+		testkit.Check(r.t, s.app.Close())
+		s.expect("held")
+		r.releaseCommits()
+		s.expect("saved")
+		s.expect("end")
+	})
+}
+
+func TestAStreamNeverShowsWhatIsRolledBack(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.getAt("/stream"))
+		r.holdCommits()
+		r.expect(r.post("a", "/"), "held")
+		s.say("lost")
+		s.expect("held")
+		r.failOver()
+		s.expect("interrupted")
+	})
+}
+
+func TestADeposedPrimarySendsNothingOnAStream(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.getAt("/stream"))
+		r.deposed.Store(true)
+		s.say("stale")
+		s.expect("interrupted")
+	})
+}
+
+func TestWhatHasCommittedIsSentAfterThePrimaryHasStopped(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := r.getAt("/stream")
+		r.expect(c, "")
+		defer c.answer.Close()
+		app := <-r.appEnds
+		testkit.Must(io.WriteString(app, "saved"))
+		r.expect(r.post("a", "/"), "1")
+		testkit.Must(r.primary.Drain(r.t.Context()))
+		testkit.Must(io.WriteString(app, "too late"))
+		r.primary.Stop()
+		if got, err := io.ReadAll(c.answer.Stream); string(got) != "saved" || err == nil {
+			r.t.Errorf("the stream gave %q and %v", got, err)
+		}
+	})
+}
+
+func TestStreamsShareAWaitAndHoldNoPlace(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var all []*subscriber
+		for i := range 3 * usualLimit {
+			all = append(all, r.subscribe(r.post(fmt.Sprint(i), "/stream")))
+		}
+		r.expect(r.post("0", "/stream"), "answer-gone")
+		before, confirmed := r.primary.Stats(), r.confirms.Load()
+		for _, s := range all {
+			s.say("tick")
+		}
+		for _, s := range all {
+			s.expect("tick")
+		}
+		if after, confirms := r.primary.Stats(), r.confirms.Load()-confirmed; after.Cuts != before.Cuts || after.UnquietCuts > 0 || confirms > 2 {
+			r.t.Errorf("the messages took %d confirmations, and the figures went from %+v to %+v", confirms, before, after)
+		}
+		testkit.Must(r.primary.Drain(r.t.Context()))
+		r.failOver()
+		r.expect(r.post("0", "/stream"), "answer-gone")
+	})
+}
+
+func (r *rig) poll(key string) *call {
+	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/slow", Write: key != "", Key: key})
+}
+
+func TestALongPollOnAWriteRouteBlocksNoDrainAndRunsOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		first := r.poll("a")
+		r.expect(first, "held")
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
+		defer cancel()
+		testkit.Must(r.primary.Drain(ctx))
+		r.failOver()
+		r.expect(first, "unknown")
+		r.expect(r.poll("a"), "in-doubt")
+	})
+}
+
+func TestLongPollsHoldNoPlaces(t *testing.T) {
+	const polls = 2000 // twice as many as may ever run
+	for _, keyed := range []bool{false, true} {
+		withRig(t, func(r *rig) {
+			// Each client asks again after an answer or a refusal.
+			ctx, stop := context.WithCancel(r.t.Context())
+			defer stop()
+			for client := range polls {
+				go func() {
+					for round := 0; ctx.Err() == nil; round++ {
+						key := ""
+						if keyed {
+							key = fmt.Sprint(client, "-", round)
+						}
+						c := r.poll(key)
+						if <-c.done; c.err != nil {
+							<-time.After(time.Second / 2)
+						}
+					}
+				}()
+			}
+			testkit.Polling{Every: time.Second, For: 20 * time.Second}.Await(r.t, "all to be polling", func() bool { return r.inApp.Load() == polls })
+			<-time.After(2 * time.Second)
+			for range polls {
+				r.finishSlow <- struct{}{}
+			}
+			testkit.Polling{Every: time.Second / 10, For: time.Second / 2}.Await(r.t, "all to poll again", func() bool { return r.inApp.Load() == polls })
+			stop()
+			r.primary.Stop()
+			<-time.After(time.Second)
+		})
+	}
+}
+
+func TestAStallDoesNotMakePollsOfAnOverload(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const stall = 3 * time.Second / 2
+		<-time.After(time.Minute) // The app is no longer new.
+		turn := r.primary.app.current().App.(*counter).turn
+		turn <- struct{}{}
+		time.AfterFunc(stall, func() { <-turn })
+		var most int32
+		for range 6000 {
+			r.getAt("/turn")
+			<-time.After(turnTime / 15)
+			most = max(most, r.inApp.Load())
+		}
+		if last := r.inApp.Load(); most > 3*usualLimit || last > usualLimit {
+			r.t.Errorf("up to %d reads queued in the app, and %d still do", most, last)
+		}
+		<-time.After(time.Minute)
+	})
+}
