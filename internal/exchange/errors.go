@@ -48,8 +48,8 @@ const (
 	Full Code = "full"
 	// AppFailed means that the app gave a read no usable answer.
 	AppFailed Code = "app-failed"
-	// Endless means that the app answers the read with a stream. Only a primary serves one, and only
-	// to a request with [TakesStream], so the gateway goes on to the primary if this comes from a reader.
+	// Endless means that the app answers the read with a stream. Only the primary's container serves one,
+	// and only to a request with [TakesStream]. The gateway tries again with [SkipsReader], unless it had that.
 	Endless Code = "endless"
 	// NoRecord answers a [Request.Recall] of a key that the ledger does not have.
 	NoRecord Code = "no-record"
@@ -91,6 +91,12 @@ func (e *Refused) Error() string { return "refused (" + string(e.Code) + "): " +
 func IsOverloaded(err error) bool {
 	refused, ok := errors.AsType[*Refused](err)
 	return ok && refused.Code == Overloaded
+}
+
+// IsEndless reports whether err is a refusal with the code [Endless].
+func IsEndless(err error) bool {
+	refused, ok := errors.AsType[*Refused](err)
+	return ok && refused.Code == Endless
 }
 
 // Unknown reports that this attempt may have taken effect, or may yet.

@@ -18,6 +18,8 @@ type Flag string
 const (
 	// TakesStream is on the requests of a gateway that can relay an [Answer.Stream].
 	TakesStream Flag = "Driftwell-Takes-Stream"
+	// SkipsReader is on a read that is likely to be a stream or a long poll, so that the primary does not try its own reader.
+	SkipsReader Flag = "Driftwell-Skips-Reader"
 	// AsksForStreams is on a linearizable request whose answer is to have [NoStreams] if that is true.
 	AsksForStreams Flag = "Driftwell-Asks-Streams"
 	// NoStreams says that the primary had no stream open when the request arrived.

@@ -43,6 +43,8 @@ type delivery struct {
 	readFailures int
 	ownKey       bool
 	mintedAt     time.Duration // on the boot clock (I9)
+	// endless is set for a read at a path that has lately had streams or long polls.
+	endless bool
 	// unknown is set once an attempt at a write may have taken effect with its present key.
 	unknown bool
 	// obstacle is what last kept the request from an answer.
@@ -59,12 +61,22 @@ func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req 
 		obstacle: "no working primary was found",
 	}
 	d.route.follow(svc)
+	if !req.Write && d.route.endless.has(req) {
+		d.skipReaders()
+	}
 	if d.ownKey = req.Write && req.Key == ""; d.ownKey {
 		d.mintKey()
 	} else if req.Write {
 		req.Header.Set(headerKey, req.Key) // even if Connection named it
 	}
 	return d
+}
+
+// skipReaders sends a read to the primary's own container. Should there be no primary, a copy is still worth a try.
+func (d *delivery) skipReaders() {
+	d.endless, d.choice.detoured = true, true
+	d.req.Header = d.req.Header.Clone() // a member may still hold the old one
+	exchange.SkipsReader.Set(d.req.Header)
 }
 
 func (d *delivery) mintKey() {
@@ -86,6 +98,9 @@ func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
 		return d.accept(o.target, o.answer)
 	} else if exchange.IsOverloaded(o.err) {
 		return nil, d.judge(client, o.target, o.err)
+	} else if exchange.IsEndless(o.err) {
+		d.route.endless.add(d.req)
+		d.skipReaders()
 	}
 	ctx, abandonPending := context.WithCancel(parent)
 	defer abandonPending()
@@ -107,7 +122,9 @@ func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
 }
 
 func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *problem) {
-	d.shown = a.Version
+	if d.shown = a.Version; d.endless {
+		d.route.endless.answered(d.req, a)
+	}
 	d.route.noteQueueing(t, d.req.Write, a.Timing.Queue)
 	d.route.answered(t, d.req.Need, a.PrimaryNode, a.Version)
 	if a.Status >= http.StatusOK && a.Status <= 999 || a.Status == http.StatusSwitchingProtocols && a.Stream != nil {
@@ -135,7 +152,9 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 	if isRefusal && refused.Code == exchange.Outdated {
 		return d.catchUp(refused)
 	}
-	if t.nearby && isEndless(err) {
+	if exchange.IsEndless(err) && (t.nearby || !d.endless) {
+		d.route.endless.add(d.req)
+		d.skipReaders()
 		d.choice.anyCopy = false // That is no fault of the copy's.
 		return nil
 	}

@@ -97,18 +97,13 @@ func (r *route) noteIndexed(via indexedRoute, err error) {
 	defer r.mu.Unlock()
 	switch m := r.members[via.copy.node]; {
 	case m == nil, exchange.IsOverloaded(err) && via.trusted: // It answers all that it can.
-	case err == nil, isEndless(err):
+	case err == nil, exchange.IsEndless(err):
 		m.indexed.succeeded()
 	case errors.Is(err, errNoIndex):
 		m.indexed.nextTrial = time.Now().Add(minAvoid)
 	default:
 		m.indexed.failed(via.trusted)
 	}
-}
-
-func isEndless(err error) bool {
-	refused, ok := errors.AsType[*exchange.Refused](err)
-	return ok && refused.Code == exchange.Endless
 }
 
 var (
@@ -120,7 +115,7 @@ var (
 // must go to the primary. A copy that is on trial gets a duplicate in the background, which starts its
 // reader and keeps no client waiting.
 func (d *delivery) readIndexed(ctx context.Context) outcome {
-	if d.req.Write || !d.req.Need.Linearizable || d.req.Subscribes() || d.svc.Spec.Readers != spec.ReadersLive {
+	if d.req.Write || !d.req.Need.Linearizable || d.req.Subscribes() || d.endless || d.svc.Spec.Readers != spec.ReadersLive {
 		return outcome{}
 	}
 	via, ok := d.route.pickIndexed()

@@ -34,8 +34,9 @@ const (
 // If instead a probe comes back with word that its member still hears the old
 // primary, only this node's link has failed, and requests go through that member.
 type route struct {
-	peers Peers
-	index *readindex.Batcher
+	peers   Peers
+	index   *readindex.Batcher
+	endless endlessPaths
 	// line admits one waiting request at a time to watch for news, so that a
 	// long line costs no more wake-ups than a short one.
 	line chan struct{}

@@ -141,11 +141,19 @@ func TestAReadThatAReaderAnswersWithAStreamGoesToThePrimary(t *testing.T) {
 		w.rtt["a"], w.rtt["c"] = 100*ms, 200*ms
 		w.set("a", primaryAt("a", 1))
 		w.set("b", inTurn(refusing(exchange.Endless), primaryAt("a", 1)))
-		for _, want := range []string{"b a", "b"} {
-			if expect(t, w.do(request("GET", "/eventual", "")), 200, ""); w.path() != want {
-				t.Errorf("the read did not go to %s", want)
+		read := func(path, want string) {
+			t.Helper()
+			expect(t, w.do(request("GET", path, "")), 200, "")
+			if got := w.path(); got != want {
+				t.Errorf("%s went to %s, want %s", path, got, want)
 			}
 		}
+		read("/eventual?1", "b a")
+		read("/session", "b")
+		for range forgetAfter - 1 {
+			read("/eventual?2", "a")
+		}
+		read("/eventual?3", "b")
 		if w.do(request("GET", "/eventual", "", "Accept", "text/event-stream")); w.path() != "a" {
 			t.Error("a subscription was tried at a reader")
 		}

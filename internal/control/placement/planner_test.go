@@ -219,6 +219,19 @@ func TestAMoveIsPricedAtWhatTheLastOneCost(t *testing.T) {
 	}
 }
 
+func TestOpenStreamsMakeAMoveDearer(t *testing.T) {
+	moveAfter := func(streams int) time.Duration {
+		w := newWorld(t, "a1", "b1")
+		w.MaxCopies, w.Streams = 2, streams
+		began := w.Now
+		w.expect(strongCrowd, placement.Move, "b1")
+		return w.Now.Sub(began)
+	}
+	if none, many := moveAfter(0), moveAfter(15_000); many < none+10*time.Second {
+		t.Errorf("the move came after %v without streams, and after %v with many", none, many)
+	}
+}
+
 func TestChanceAloneMovesNoPrimary(t *testing.T) {
 	const seed = 1
 	w, random := newWorld(t, "a1", "b1"), rand.New(rand.NewPCG(seed, seed))

@@ -48,6 +48,7 @@ type MemberStats struct {
 	BytesWritten uint64             `json:"bytes_written"`
 	BytesShipped uint64             `json:"bytes_shipped"`
 	Cuts         uint64             `json:"cuts"`
+	Streams      int                `json:"streams,omitempty"`
 	UnquietCuts  uint64             `json:"unquiet_cuts"`
 	Queued       int                `json:"queued_requests"`
 	LedgerBytes  int64              `json:"ledger_bytes"`

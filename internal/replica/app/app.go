@@ -28,6 +28,9 @@ const (
 	firstProbeInterval = 2 * time.Millisecond
 	maxProbeInterval   = 100 * time.Millisecond
 	probeTimeout       = 5 * time.Second
+
+	// A reader is given one part in copyPatienceShare of the request timeout, and at least minCopyPatience.
+	minCopyPatience, copyPatienceShare = 5 * time.Second, 6
 )
 
 // Launcher starts containers of one service.
@@ -85,6 +88,21 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 // [ErrAnswerDropped], the app may still be working on the request.
 func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
 	return a.client.do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+}
+
+// DoAtCopy is Do for a reader. A long poll would wait there in vain, since no write reaches that
+// container. So a read that gets no answer for long fails with [ErrEndless] too, if it may go to the primary.
+func (a *App) DoAtCopy(req *exchange.Request) (*exchange.Answer, error) {
+	timeout := a.spec.Limits.RequestTimeout
+	patience := max(minCopyPatience, timeout/copyPatienceShare)
+	if patience >= timeout || !exchange.TakesStream.In(req.Header) {
+		return a.Do(req)
+	}
+	answer, err := a.client.do(req, time.Now().Add(patience))
+	if errors.Is(err, ErrTimeout) {
+		err = fmt.Errorf("%w, and may be waiting for a write: %w", err, ErrEndless)
+	}
+	return answer, err
 }
 
 // Open is Do, but if req has [exchange.TakesStream], it returns an answer that is a stream

@@ -73,6 +73,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	stats := p.Stats()
+	r.Streams = p.Streams()
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy
 	if err := v.run.space.ForWrite(0); err != nil {

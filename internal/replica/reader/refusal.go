@@ -27,7 +27,7 @@ const (
 	RefusedBusy = "busy"
 	// RefusedChangedFiles: the answer was dropped, because the app had changed its files.
 	RefusedChangedFiles = "changed-files"
-	// RefusedStream: the answer was a stream, which only the primary serves.
+	// RefusedStream: the answer was a stream or seemed to be a long poll, which only the primary serves.
 	RefusedStream = "stream"
 	// RefusedFailed: the container gave no answer.
 	RefusedFailed = "failed"

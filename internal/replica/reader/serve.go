@@ -62,7 +62,7 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	if err != nil {
 		return nil, err
 	}
-	answer, err := rd.in.app.Do(req)
+	answer, err := rd.in.app.DoAtCopy(req)
 	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
 	verdict := cmp.Or(rd.in.watch.Compare(rd.in.app, req, answer), rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived)))
