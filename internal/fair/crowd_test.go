@@ -48,3 +48,20 @@ func TestANewcomerAndAnUploadOutlastClientsThatOnlyShookHands(t *testing.T) {
 		crowd.Shed()
 	})
 }
+
+func TestAnIdleStreamIsNotTakenForAStall(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var crowd Crowd
+		var shed []string
+		join := func(client, name string) *Place { return crowd.Join(client, func() { shed = append(shed, name) }) }
+		join("a", "listening").BeginStreaming()
+		time.Sleep(time.Hour)
+		join("b", "greedy").BeginStreaming()
+		join("b", "greedy").BeginStreaming()
+		join("c", "silent")
+		time.Sleep(2 * stalledAfter)
+		if crowd.ShedOver(2); !slices.Equal(shed, []string{"silent", "greedy"}) {
+			t.Errorf("%v were shed", shed)
+		}
+	})
+}

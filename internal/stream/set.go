@@ -42,12 +42,11 @@ func (s *Set) Len() int { return int(s.open.Load()) }
 // hung up on, and the client is still given all that has passed the gate. patient is as in [Options].
 func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Conn {
 	holder := s.Holder()
-	c := &gatedConn{Conn: app, output: NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: holder})}
+	c := &gatedConn{Conn: app, output: NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: holder}), leave: func() {}}
 	s.clients.ShedOver(s.Limit - 1)
 	for !s.Room.streams.Take(holder, 1) {
 		if !s.clients.Shed() {
-			c.leave = func() {}
-			_ = c.Close()
+			_ = c.output.Close()
 			return c
 		}
 	}
@@ -61,6 +60,7 @@ func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Co
 	place := s.clients.Join(client, func() { _ = c.output.Close(); giveBack() })
 	place.BeginStreaming()
 	c.leave = func() { place.Leave(); giveBack() }
+	context.AfterFunc(c.output.ctx, c.leave) // A client that is too slow may not close its end for long.
 	return c
 }
 

@@ -12,6 +12,7 @@
 //	ANY  /echo          the request's method, URI, host, headers and body size, as JSON; ?log=TEXT prints that
 //	ANY  /events        server-sent events without end, or ?count=N of them; ?type= disguises and ?pad= lengthens them
 //	GET  /live/events   each new booking as a server-sent event; ?every=N sends one in N, and ?padded lengthens some
+//	GET  /live/poll     the next booking, once there is one
 //	GET  /live/socket   the same on a WebSocket, which also takes bookings and replies to them
 //	GET  /release       which release is running, on the state of which; see [EnvSchema]
 //	GET  /tick          what a background writer has saved; see [EnvTicker]

@@ -72,6 +72,7 @@ func newHandler(m *market, t *ticker, dir string) http.Handler {
 		"POST /stalls/{stall}/bookings":         h.book,
 		"POST /{route}/stalls/{stall}/bookings": h.book,
 		"GET /live/events":                      h.liveEvents,
+		"GET /live/poll":                        h.livePoll,
 		"GET /live/socket":                      h.liveSocket,
 		"GET /bookings":                         h.bookings,
 		"GET /audit":                            h.audit,

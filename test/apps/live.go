@@ -118,6 +118,20 @@ func (h *handler) liveEvents(w http.ResponseWriter, r *http.Request) (any, error
 	return nil, nil
 }
 
+func (h *handler) livePoll(_ http.ResponseWriter, r *http.Request) (any, error) {
+	ctx, s, err := h.market.audience.join(r)
+	if err != nil {
+		return nil, err
+	}
+	defer s.drop()
+	select {
+	case m := <-s.unsent:
+		return m.Booking, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (h *handler) liveSocket(w http.ResponseWriter, r *http.Request) (any, error) {
 	ctx, s, err := h.market.audience.join(r)
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/coder/websocket"
+
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -104,6 +106,46 @@ func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 	for _, e := range c.Events(s.Name) {
 		if e.Kind == "app-failed" {
 			t.Errorf("a stream cost the app its life: %s", e.Message)
+		}
+	}
+	clients.Writes(200)
+	clients.Check(check.Options{})
+}
+
+func TestAStreamKeepsItsServiceAwakeAndAStalledOneIsEnded(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("journal").With(drowsy), "--primary", "london")
+	socket, _, err := websocket.Dial(t.Context(), c.Gateway("rome-1")+"/live/socket", &websocket.DialOptions{Host: s.Name})
+	c.Must(err)
+	stalled := subscribe(t, s, "rome-1", "GET /events?pad="+strings.Repeat("x", 32<<10))
+	c.Eventually("the stalled stream to be ended", func() error {
+		if open := c.Metrics("london-1").Sum("driftwell_streams"); open != 1 {
+			return fmt.Errorf("%v streams are open", open)
+		}
+		return nil
+	})
+	stalled.awaitInterruption()
+
+	// A service that is deployed later, and has no stream, falls asleep first.
+	awaitShelved(c, c.Deploy(rig.Hostile("mmap").With(drowsy)).Name)
+	c.Must(socket.Write(t.Context(), websocket.MessageText, []byte(`{"stall": 1, "order": `+aBooking+`}`)))
+	if _, reply, err := socket.Read(t.Context()); err != nil || !strings.Contains(string(reply), `"booking"`) {
+		t.Fatalf("the idle socket gave %q: %v", reply, err)
+	}
+	c.Must(socket.CloseNow())
+	awaitShelved(c, s.Name)
+}
+
+func TestALongPollOnAReadersRouteSeesWrites(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := deployEverywhere(c, rig.Hostile("journal").With(rig.Spec{"consistency": "session", "readers": "live"}))
+	awaitLocalRead(s, "rome-1", "", 0)
+	clients := s.Load(load.Config{Rate: 300})
+	for range 3 {
+		if got := s.Expect("200", "rome-1", "GET /live/poll", ""); got.Header.Get("Driftwell-Served-By") != got.Header.Get("Driftwell-Primary") {
+			t.Errorf("the poll was answered with %v", got.Header)
 		}
 	}
 	clients.Writes(200)
