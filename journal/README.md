@@ -10,6 +10,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
+| [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |

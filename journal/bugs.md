@@ -164,7 +164,7 @@ failure also had a cause that is no bug: see [real-apps.md](real-apps.md). Regre
 ## gateway: a subscription to server-sent events held a place in the app until its deadline
 
 It would have ended the reader that took it, and then held one of the primary's 256 places for reads. Found by reading,
-with PocketBase's realtime API in mind. It gets 501 now, which `internal/gateway/http_test.go` checks.
+with PocketBase's realtime API in mind. It got 501 for a time, and is now [a stream](streams.md).
 
 ## container: a process that had given up root could not open /dev/stdout
 

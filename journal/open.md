@@ -133,11 +133,15 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
-- **WebSockets and endless streams, Compose files, `exec` and queued writes are not built.**
+- **Compose files, `exec` and queued writes are not built.**
 - **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
   also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
   that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`
   takes the whole `start_timeout` to fail. The alarm for a wrong `state` stays silent once any container's writes reach the volume.
+- **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
+  its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
+- **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
+- A client that takes 128 KiB a second can slow an app that writes to its sockets in turn. Streams between nodes share connections with full copies.
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data.
 
