@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/queue"
 )
 
 const (
@@ -62,6 +63,8 @@ type ServiceOverview struct {
 	Members     int               `json:"members"`
 	MembersDown int               `json:"members_down"`
 	Traffic     Traffic           `json:"traffic"`
+	// Queue has the nodes that hold queued writes.
+	Queue []queue.Depth `json:"queue,omitempty"`
 }
 
 // SiteOverview is one site, with its share of the selected services.
@@ -109,6 +112,8 @@ type trafficReport struct {
 	Site  id.Site                   `json:"site"`
 	Sum   traffic.Counts            `json:"sum"`
 	Apart map[string]traffic.Counts `json:"apart"`
+	// Queued is what the node holds of those services.
+	Queued map[string]queue.Depth `json:"queued,omitempty"`
 }
 
 func (q trafficQuery) selects(service catalog.Brief) bool {
@@ -145,6 +150,8 @@ func (s *Server) reportTraffic(_ context.Context, _ id.Node, q trafficQuery) (tr
 			report.Apart[name] = counts
 		}
 	})
+	report.Queued = s.Queue.Depths()
+	maps.DeleteFunc(report.Queued, func(name string, _ queue.Depth) bool { return !slices.Contains(q.Apart, name) })
 	return report, nil
 }
 
@@ -254,6 +261,12 @@ func (o *Overview) addTraffic(reports []trafficReport) {
 	o.Traffic = sum(func(r trafficReport) traffic.Counts { return r.Sum })
 	for i, service := range o.Services {
 		o.Services[i].Traffic = sum(func(r trafficReport) traffic.Counts { return r.Apart[service.Name] })
+		for _, report := range reports {
+			if depth, ok := report.Queued[service.Name]; ok {
+				depth.Site = report.Site
+				o.Services[i].Queue = append(o.Services[i].Queue, depth)
+			}
+		}
 	}
 	for i, site := range o.Sites {
 		o.Sites[i].Traffic = sum(func(r trafficReport) traffic.Counts {

@@ -15,7 +15,7 @@ const maxClearedAtOnce = 10_000
 
 // Queue knows what all nodes hold of queued writes. It is a *[queue.Queue].
 type Queue interface {
-	List(ctx context.Context, name string, after queue.ID) queue.Listing
+	List(ctx context.Context, name string, after queue.ID) (queue.Listing, error)
 	Clear(ctx context.Context, name string, requests []queue.ID) (unreachable []id.Node)
 	Depths() map[string]queue.Depth
 	DepthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error)
@@ -32,7 +32,7 @@ func (s *Server) listQueue(r *http.Request) (listing queue.Listing, err error) {
 			return listing, errorf(Invalid, "%v", err)
 		}
 	}
-	return s.Queue.List(r.Context(), service.ID.Name, after), nil
+	return s.Queue.List(r.Context(), service.ID.Name, after)
 }
 
 func (s *Server) clearQueue(r *http.Request) (unreachable []id.Node, err error) {

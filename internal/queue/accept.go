@@ -17,7 +17,12 @@ import (
 // That takes one round trip, so a holder cannot know whether the others have confirmed, and must deliver
 // what it has if this node dies. The write can therefore be refused only once every holder has given it back.
 func (q *Queue) Accept(svc Service, req *exchange.Request) (ID, error) {
-	r, err := q.newRecord(svc, req)
+	var r record
+	giveBack, err := q.reserve(svc.owner(svc.ID.Name), req.Body.Len())
+	if err == nil {
+		defer giveBack()
+		r, err = q.newRecord(svc, req)
+	}
 	if err != nil {
 		return r.id, &exchange.Refused{Code: exchange.Overloaded, Reason: err.Error()}
 	}

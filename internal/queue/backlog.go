@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // The kinds of entry in a backlog's log.
@@ -19,6 +20,8 @@ const (
 	kindPut byte = iota + 1
 	// kindDrop is the ID of a request that is no longer held.
 	kindDrop
+	// kindExpire is the ID of a request that has expired.
+	kindExpire
 )
 
 var errFull = errors.New("the queue is full")
@@ -33,8 +36,9 @@ type entry struct {
 	// private is set while nothing has come of the request but this copy, so that its gateway may still take it back.
 	private bool
 	// released is set once its gateway has said that it will not.
-	released  bool
-	scheduled bool
+	released bool
+	// scheduled is set while it is in line or being delivered, and sending only for the latter.
+	scheduled, sending bool
 	// recalled is set once the ledger has been asked about a request that may not be delivered.
 	recalled bool
 	gone     bool
@@ -74,7 +78,7 @@ type backlog struct {
 func loadBacklog(q *Queue, service id.Service) *backlog {
 	b := &backlog{
 		q: q, service: service, wal: q.wal, log: q.wal.Log(service.String()),
-		owner:   fair.Holder{Tenant: string(q.cfg.Service(service.Name).Tenant), Service: service.Name},
+		owner:   q.cfg.Service(service.Name).owner(service.Name),
 		entries: map[ID]*entry{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
 	}
 	now := q.cfg.Clock()
@@ -87,6 +91,10 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 		case stored[0].Type == kindDrop:
 			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
 				b.forget(b.entries[r.id])
+			}
+		case stored[0].Type == kindExpire:
+			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
+				b.entries[r.id].state = Expired
 			}
 		case decode(stored[0].Data, &r) == nil && len(r.holders) > 0:
 			if r.boot != q.cfg.Boot || r.since > now {
@@ -146,8 +154,17 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	b.pooledBytes += bytes
 	e := b.remember(r, index)
 	e.private, e.stamp = fresh, stamp
-	b.schedule.add(e)
+	if b.schedule.add(e); len(b.entries) == 1 {
+		notify.Wake(b.q.wake)
+	}
 	return nil
+}
+
+// idle reports whether the backlog has nothing to do until it is given a request.
+func (b *backlog) idle() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.records) == 0 && len(b.unreported) == 0
 }
 
 // merge returns what a holder knows of a request once it has been sent it again.
@@ -323,7 +340,7 @@ func (b *backlog) depth() (d Depth) {
 			d.Waiting, oldest = d.Waiting+1, min(oldest, e.since)
 		}
 	}
-	d.Ended, d.Bytes = len(b.entries)-d.Waiting, b.bytes
+	d.Node, d.Ended, d.Bytes = b.q.self, len(b.entries)-d.Waiting, b.bytes
 	if d.Waiting > 0 {
 		d.OldestSeconds = (b.q.cfg.Clock() - oldest).Seconds()
 	}

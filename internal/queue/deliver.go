@@ -43,6 +43,11 @@ func (b *backlog) pump() {
 
 // deliver gives a request to the primary. If that is no longer safe, it only asks whether another holder has done so.
 func (b *backlog) deliver(e *entry) (waited time.Duration, recalled bool, err error) {
+	giveBack, err := b.q.reserve(b.owner, e.bytes)
+	if err != nil {
+		return 0, false, err
+	}
+	defer giveBack()
 	var c content
 	r, err := b.read(e)
 	if err == nil {
@@ -118,7 +123,7 @@ func (b *backlog) noteDelivered(e *entry) {
 // sendReports needs b.mu.
 func (b *backlog) sendReports() {
 	for node, r := range b.unreported {
-		if r.sending || len(r.ids) == 0 || !b.q.cfg.Peers.Answers(node) {
+		if r.sending || !b.q.cfg.Peers.Answers(node) {
 			continue
 		}
 		m := &message{service: b.service, ids: slices.Clone(r.ids)}
@@ -129,6 +134,9 @@ func (b *backlog) sendReports() {
 			defer b.mu.Unlock()
 			if r.sending = false; err == nil || isUnhandled(err) {
 				r.ids = r.ids[len(m.ids):]
+			}
+			if len(r.ids) == 0 {
+				delete(b.unreported, node)
 			}
 		})
 	}

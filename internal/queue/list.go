@@ -17,18 +17,26 @@ const (
 	maxListedWaiting = 1000
 	// pageBytes is how much JSON a holder puts in each list of a page. One more request of the largest size must still fit in a call.
 	pageBytes = 1 << 20
+	// maxListings is how many pages a node gathers at once.
+	maxListings = 4
 )
 
 // Depth is how much one node holds for a service.
 type Depth struct {
-	Node    id.Node `json:"node"`
-	Site    id.Site `json:"site"`
+	Node    id.Node `json:"node,omitempty"`
+	Site    id.Site `json:"site,omitempty"`
 	Waiting int     `json:"waiting"`
 	Ended   int     `json:"ended"`
 	// Bytes is what counts against the bounds.
 	Bytes int64 `json:"bytes"`
 	// OldestSeconds is the age of the oldest request that waits.
 	OldestSeconds float64 `json:"oldest_seconds"`
+}
+
+func (d Depth) plus(more Depth) Depth {
+	d.Waiting, d.Ended, d.Bytes = d.Waiting+more.Waiting, d.Ended+more.Ended, d.Bytes+more.Bytes
+	d.OldestSeconds = max(d.OldestSeconds, more.OldestSeconds)
+	return d
 }
 
 // Listed describes one request to the service's owner.
@@ -114,7 +122,11 @@ func (q *Queue) state(_ context.Context, _ id.Node, m *message) (string, error) 
 }
 
 // List returns a page of what all nodes hold for a service. The first page is that after the zero ID.
-func (q *Queue) List(ctx context.Context, name string, after ID) Listing {
+func (q *Queue) List(ctx context.Context, name string, after ID) (Listing, error) {
+	if err := q.listing.Acquire(ctx, 1); err != nil {
+		return Listing{}, err
+	}
+	defer q.listing.Release(1)
 	replies, unreachable := q.askAll(ctx, listMethod, &message{service: id.Service{Name: name}, ids: []ID{after}})
 	all := Listing{Holders: []Depth{}, Unreachable: unreachable, Waiting: []Listed{}, Ended: []Listed{}}
 	requests := map[ID]Listed{}
@@ -149,19 +161,22 @@ func (q *Queue) List(ctx context.Context, name string, after ID) Listing {
 	}
 	slices.SortFunc(all.Waiting, func(a, b Listed) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) })
 	slices.SortFunc(all.Ended, func(a, b Listed) int { return compareIDs(a.ID, b.ID) })
-	return all
+	return all, nil
 }
 
 func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 
+// held is a request, with the backlog that it is in.
+type held struct {
+	*backlog
+	*entry
+}
+
 // list returns this node's part of a page.
 func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
-	type held struct {
-		*backlog
-		*entry
-	}
 	var page Listing
 	var waiting, ended []held
+	var depth Depth
 	after := cmp.Or(m.ids...)
 	for _, b := range q.named(m.service.Name) {
 		b.mu.Lock()
@@ -173,28 +188,31 @@ func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
 			}
 		}
 		b.mu.Unlock()
+		depth = depth.plus(b.depth())
 	}
-	if d, ok := q.Depths()[m.service.Name]; ok {
-		page.Holders = []Depth{d}
+	if depth.Bytes > 0 {
+		page.Holders = []Depth{depth}
 	}
 	slices.SortFunc(ended, func(a, b held) int { return compareIDs(a.id, b.id) })
-	describe := func(requests []held) (listed []Listed, next ID) {
-		size := 0
-		for i, h := range requests {
-			if size > pageBytes {
-				return listed, requests[i-1].id
-			}
-			if r, ok := h.describe(h.entry); ok {
-				text, _ := json.Marshal(r)
-				listed, size = append(listed, r), size+len(text)
-			}
-		}
-		return listed, ID{}
-	}
-	page.Waiting, _ = describe(waiting)
-	page.Ended, page.Next = describe(ended)
+	page.Waiting, _ = describeSome(waiting)
+	page.Ended, page.Next = describeSome(ended)
 	text, err := json.Marshal(page)
 	return string(text), err
+}
+
+// describeSome stops when a page is full, and then returns the last ID that it came to.
+func describeSome(requests []held) (listed []Listed, last ID) {
+	size := 0
+	for i, h := range requests {
+		if size > pageBytes {
+			return listed, requests[i-1].id
+		}
+		if r, ok := h.describe(h.entry); ok {
+			text, _ := json.Marshal(r) // nothing in it can fail
+			listed, size = append(listed, r), size+len(text)
+		}
+	}
+	return listed, ID{}
 }
 
 func (b *backlog) describe(e *entry) (Listed, bool) {
@@ -237,11 +255,8 @@ func (q *Queue) clear(_ context.Context, _ id.Node, m *message) (reply string, e
 func (q *Queue) Depths() map[string]Depth {
 	depths := map[string]Depth{}
 	for _, b := range q.all() {
-		if d, sum := b.depth(), depths[b.service.Name]; d.Bytes > 0 {
-			depths[b.service.Name] = Depth{
-				Node: q.self, Waiting: sum.Waiting + d.Waiting, Ended: sum.Ended + d.Ended, Bytes: sum.Bytes + d.Bytes,
-				OldestSeconds: max(sum.OldestSeconds, d.OldestSeconds),
-			}
+		if d := b.depth(); d.Bytes > 0 {
+			depths[b.service.Name] = d.plus(depths[b.service.Name])
 		}
 	}
 	return depths

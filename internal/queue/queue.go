@@ -30,6 +30,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -46,6 +48,8 @@ const (
 	maxServiceBytes, maxNodeBytes = 1 << 30, 4 << 30
 	// entryBytes is counted for each request beside its own size, so that those bounds limit memory too.
 	entryBytes = 512
+	// maxMemoryBytes bounds the requests of over smallBytes that are in memory, as they are accepted, delivered or copied.
+	maxMemoryBytes, smallBytes = 256 << 20, 16 << 10
 
 	busyTick, idleTick = 100 * time.Millisecond, time.Second
 )
@@ -76,6 +80,10 @@ type Service struct {
 	Spec    *spec.Spec
 }
 
+func (s Service) owner(name string) fair.Holder {
+	return fair.Holder{Tenant: string(s.Tenant), Service: name}
+}
+
 // Config joins a queue to its node.
 type Config struct {
 	FS  disk.FS
@@ -99,7 +107,9 @@ type Config struct {
 type Queue struct {
 	cfg  Config
 	self id.Node
-	room *fair.Pool
+	// room is what the node holds, and memory the large requests that it is working on.
+	room, memory *fair.Pool
+	listing      *semaphore.Weighted
 	// freeBytes is how much more the disk can spare.
 	freeBytes atomic.Int64
 	running   atomic.Bool
@@ -119,7 +129,8 @@ type Queue struct {
 // New returns a queue that answers its peers at once.
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), room: fair.NewPool(maxNodeBytes), wake: make(chan struct{}, 1)}
+	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1)}
+	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
 	q.pauses.last = cfg.Clock()
 	q.reopen()
@@ -140,8 +151,10 @@ func (q *Queue) Run(ctx context.Context) {
 		q.pauses.note(q.cfg.Clock())
 		pause := idleTick
 		for _, b := range q.all() {
-			pause = busyTick
-			q.tend(b)
+			if !b.idle() {
+				pause = busyTick
+				q.tend(b)
+			}
 		}
 		select {
 		case <-time.After(pause):
@@ -189,6 +202,14 @@ func (q *Queue) maintainLog() {
 			q.cfg.Logger.Warn("cannot reclaim the space of queued writes", "error", err)
 		}
 		q.measureDisk()
+		q.forgetIdle()
+	}
+}
+
+// forgetIdle looks at one idle backlog, so that those of deleted services do not stay for ever.
+func (q *Queue) forgetIdle() {
+	if all := q.all(); len(all) > 0 && all[0].idle() { // in no fixed order
+		q.tend(all[0])
 	}
 }
 
@@ -239,7 +260,20 @@ func (q *Queue) closeLog() {
 	}
 }
 
-var errNoLog = errors.New("the node cannot write to its log of queued writes")
+var (
+	errNoLog    = errors.New("the node cannot write to its log of queued writes")
+	errNoMemory = errors.New("this node is working on too many large queued writes")
+)
+
+// reserve takes the memory for a request, until giveBack is called.
+func (q *Queue) reserve(owner fair.Holder, bytes int64) (giveBack func(), err error) {
+	if bytes <= smallBytes {
+		return func() {}, nil
+	} else if !q.memory.Take(owner, bytes) {
+		return nil, errNoMemory
+	}
+	return func() { q.memory.Give(owner, bytes) }, nil
+}
 
 // ensure returns a service's backlog, which it begins if there is none.
 func (q *Queue) ensure(service id.Service) (*backlog, error) {
@@ -255,7 +289,6 @@ func (q *Queue) ensure(service id.Service) (*backlog, error) {
 	}
 	if q.backlogs[service] == nil {
 		q.backlogs[service] = loadBacklog(q, service)
-		notify.Wake(q.wake)
 	}
 	return q.backlogs[service], nil
 }

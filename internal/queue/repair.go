@@ -55,15 +55,15 @@ type copying struct {
 }
 
 // sweep expires requests, and finds those that some holder may lack. It needs b.mu.
-// Expiry is not written down, because it follows again from what is.
 func (b *backlog) sweep(svc Service, now time.Duration) {
 	v := b.q.view(svc)
 	var known []*destination
 	var work []copying
 	for e := range b.inOrder {
 		// A later incarnation has another history, in which the request may have no place.
-		if e.state == Waiting && (now-e.since >= lifetime(e.status, svc) || svc.ID != b.service) {
+		if e.state == Waiting && !e.sending && (now-e.since >= lifetime(e.status, svc) || svc.ID != b.service) {
 			e.state, e.recalled = Expired, false
+			_, _ = b.append(kindExpire, &e.id)
 			b.schedule.add(e)
 		}
 		if b.repairing || e.private && now-e.since < takeOverAfter {
@@ -111,6 +111,11 @@ func (b *backlog) repair(work []copying) {
 
 // copy sends one request to the nodes that should have it, and returns those that have not confirmed it.
 func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
+	giveBack, err := b.q.reserve(b.owner, e.bytes)
+	if err != nil {
+		return nil
+	}
+	defer giveBack()
 	r, err := b.read(e)
 	if err != nil {
 		return nil

@@ -12,6 +12,8 @@ const (
 	takeOverAfter = 3 * time.Second
 	// longWait is a wait at the primary which shows that live requests are waiting too.
 	longWait = 25 * time.Millisecond
+	// Each delivery changes the window by one of these, so it is steady when a third of them wait for long.
+	perAnswer, perLongWait = 0.25, -0.5
 	// maxWindow is enough for 5,000 requests a second from the far side of the world.
 	maxWindow = 2048
 	// maxSendingBytes bounds the requests of one service that are in memory to be delivered, and likewise to be copied.
@@ -21,8 +23,8 @@ const (
 
 // schedule decides which of one service's requests a holder delivers, and when.
 //
-// Only a window of deliveries may be under way. It doubles with each round trip while the primary takes them
-// promptly, halves when they wait there, and falls to one at a failure. So they use only what live requests leave.
+// Only a window of deliveries may be under way. It grows by a quarter in each round trip while the primary takes
+// them promptly, halves when they wait there, and falls to one at a failure. So they use only what live requests leave.
 type schedule struct {
 	self  id.Node
 	lines map[id.Node]*line // by the requests' first holder
@@ -30,12 +32,8 @@ type schedule struct {
 	sending      int
 	sendingBytes int64
 	window       float64
-	// ceiling is half the window that was last too large. Above it the window grows slowly.
-	ceiling float64
-	// shrunkAt is when the window last shrank. Deliveries that began before then say nothing of the new one.
-	shrunkAt time.Duration
-	backoff  notify.Backoff
-	resumeAt time.Duration
+	backoff      notify.Backoff
+	resumeAt     time.Duration
 }
 
 // line is the requests that have the same first holder, oldest first.
@@ -46,7 +44,7 @@ type line struct {
 }
 
 func newSchedule(self id.Node) schedule {
-	return schedule{self: self, lines: map[id.Node]*line{}, window: 1, ceiling: maxWindow}
+	return schedule{self: self, lines: map[id.Node]*line{}, window: 1}
 }
 
 // add puts a request in line, unless it is there or is being delivered.
@@ -79,7 +77,7 @@ func (s *schedule) next(now time.Duration) *entry {
 		}
 		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) {
 			e := l.pop()
-			s.sending, s.sendingBytes = s.sending+1, s.sendingBytes+e.bytes
+			s.sending, s.sendingBytes, e.sending = s.sending+1, s.sendingBytes+e.bytes, true
 			return e
 		}
 	}
@@ -106,27 +104,20 @@ func (l *line) due(own bool, now time.Duration) bool {
 // finished takes in the end of a delivery. A request that is not done with goes to the back, where it holds up no others.
 func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed bool) {
 	used := float64(s.sending) >= s.window/2
-	s.sending, s.sendingBytes, e.scheduled = s.sending-1, s.sendingBytes-e.bytes, false
+	s.sending, s.sendingBytes, e.scheduled, e.sending = s.sending-1, s.sendingBytes-e.bytes, false, false
 	if e.needsPrimary() {
 		s.add(e)
 	}
 	switch {
-	case began < s.shrunkAt:
+	case failed && began >= s.resumeAt: // The others that were under way have met the same trouble.
+		s.window, s.resumeAt = 1, now+s.backoff.Next(minPause, maxPause)
 	case failed:
-		s.window, s.ceiling, s.shrunkAt = 1, max(s.window, s.ceiling)/2, now
-		s.resumeAt = now + s.backoff.Next(minPause, maxPause)
 	case waited > longWait:
-		s.window = max(s.window/2, 1)
-		s.ceiling, s.shrunkAt = s.window, now
-	case used && s.window < s.ceiling:
-		s.window++
+		s.window = max(s.window+perLongWait, 1)
 	case used:
-		s.window = min(s.window+max(1/s.window, slowGrowth), maxWindow)
+		s.window = min(s.window+perAnswer, maxWindow)
 	}
 	if !failed {
 		s.backoff.Reset()
 	}
 }
-
-// slowGrowth is the share by which a window grows in a round trip, once it has been too large.
-const slowGrowth = 0.125

@@ -32,6 +32,25 @@ groups:
         annotations:
           summary: "{{ $labels.member }} is {{ $value }} entries behind the primary of {{ $labels.service }}"
 
+      - alert: DriftwellQueueLate
+        expr: max by (service) (driftwell_queue_oldest_seconds) > 300
+        labels: {severity: ticket}
+        annotations:
+          summary: "A queued write of {{ $labels.service }} has waited for {{ $value | humanizeDuration }}"
+
+      - alert: DriftwellQueueFilling
+        expr: max by (service) (driftwell_queue_bytes) > 2^29
+        labels: {severity: page}
+        annotations:
+          summary: "A node holds over half of the queued writes that it may for {{ $labels.service }}"
+
+      - alert: DriftwellQueuedWritesEnded
+        expr: max by (service) (driftwell_queue_ended) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some queued writes of {{ $labels.service }} expired, ended in doubt, or reused a key"
+
   - name: driftwell-nodes
     rules:
       - alert: DriftwellNodeDown

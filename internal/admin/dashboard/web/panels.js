@@ -50,8 +50,11 @@ function trafficCells(traffic) {
   return [rate(traffic) > 0 ? count(rate(traffic)) : muted("0"), waits(traffic.reads), waits(traffic.writes)];
 }
 
+// A queued write that has waited for this long is worth a warning.
+const lateSeconds = 10;
+
 export function drawListing(seen) {
-  render(byID("listing"), seen.service ? members(seen.status?.members ?? []) : services(seen));
+  render(byID("listing"), seen.service ? [members(seen.status?.members ?? []), queued(seen.overview.services[0]?.queue ?? [])] : services(seen));
 }
 
 function services({ overview: { services, selected }, search }) {
@@ -61,8 +64,18 @@ function services({ overview: { services, selected }, search }) {
     s.state !== "ready" ? pill("warn", s.state)
     : s.members_down > 0 ? pill("bad", `${s.members_down} of ${s.members} down`)
     : s.traffic.failed_per_s > 0 ? pill("warn", `${count(s.traffic.failed_per_s)}/s fail`)
+    : s.queue?.some((d) => d.ended > 0) ? pill("warn", "queued writes ended")
+    : s.queue?.some((d) => d.oldest_seconds > lateSeconds) ? pill("warn", "queued writes wait")
     : muted(plural(s.members, "member"));
   return [heading, table(["Name", "Primary", "State", ...trafficTitles], services.map((s) => [link(s.name), s.primary.site, state(s), ...trafficCells(s.traffic)]))];
+}
+
+function queued(holders) {
+  if (holders.length === 0) return [];
+  const oldest = (d) => d.oldest_seconds > lateSeconds ? pill("warn", `${count(d.oldest_seconds)} s`) : `${count(d.oldest_seconds)} s`;
+  const rows = holders.toSorted((a, b) => a.node.localeCompare(b.node)).map((d) =>
+    [d.node, count(d.waiting), oldest(d), d.ended > 0 ? pill("warn", count(d.ended)) : muted("0"), bytes(d.bytes)]);
+  return [html("h2", {}, "Queued writes"), table(["Holder", "#Waiting", "#Oldest", "#Ended", "#Size"], rows)];
 }
 
 function members(list) {

@@ -1,0 +1,278 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// cluster is some queues on a fake clock, with a network, disks and a primary in memory.
+// Its nodes are named by letters, each is a site, and they lie along a line.
+type cluster struct {
+	t     *testing.T
+	began time.Time
+
+	mu       sync.Mutex
+	machines map[id.Node]*machine
+	service  Service
+	// primaryUp lets deliveries through. The ledger forgets a key as soon as it may.
+	primaryUp  bool
+	ledger     map[string]ledgerRecord
+	runs       map[string]int
+	deliveries int
+	// intercept, if set, wraps each call between nodes.
+	intercept func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error)
+}
+
+type ledgerRecord struct {
+	request ID
+	at      time.Time
+	inDoubt bool
+}
+
+// machine is a node's end of the network, and what outlasts its process.
+type machine struct {
+	c    *cluster
+	name id.Node
+	disk *crashdisk.Disk
+
+	queue            *Queue
+	stop             func()
+	handlers         map[string]func(context.Context, id.Node, []byte) ([]byte, error)
+	up, draining     bool
+	process, machine uint64
+	booted           time.Time
+}
+
+func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*cluster)) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s := spec.Default()
+		if change != nil {
+			change(&s)
+		}
+		c := &cluster{
+			t: t, began: time.Now(), machines: map[id.Node]*machine{}, ledger: map[string]ledgerRecord{}, runs: map[string]int{},
+			service: Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s},
+		}
+		for _, letter := range names {
+			name := id.Node(letter)
+			c.machines[name] = &machine{c: c, name: name, disk: crashdisk.New(uint64(letter)), machine: 1, booted: c.began}
+		}
+		for name := range c.machines {
+			c.start(name)
+		}
+		test(c)
+	})
+}
+
+func (c *cluster) change(edit func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit()
+}
+
+func (c *cluster) currentService(string) Service {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.service
+}
+
+func (c *cluster) start(name id.Node) {
+	m := c.machines[name]
+	c.change(func() { m.handlers = map[string]func(context.Context, id.Node, []byte) ([]byte, error){} })
+	booted := m.booted
+	q := New(Config{
+		FS: m.disk, Dir: "queue", Peers: m, Service: c.currentService, Deliver: m.deliver,
+		Boot: m.machine, Clock: func() time.Duration { return time.Since(booted) },
+		Nodes: func() (nodes []Node) {
+			c.change(func() {
+				for _, m := range c.machines {
+					nodes = append(nodes, Node{Name: m.name, Site: id.Site(m.name), Draining: m.draining})
+				}
+			})
+			return nodes
+		},
+	})
+	c.change(func() { m.queue, m.up, m.process = q, true, rand.Uint64() })
+	m.stop = testkit.Run(c.t, q.Run)
+}
+
+// crash loses what a node has not synced, though its machine's clock runs on.
+func (c *cluster) crash(name id.Node) {
+	m := c.machines[name]
+	c.change(func() { m.up = false })
+	m.disk.SetFault(func(crashdisk.Op, string) error { return errors.New("the power is off") })
+	m.stop()
+	m.disk.Crash()
+}
+
+func (c *cluster) destroy(name id.Node) {
+	c.crash(name)
+	c.machines[name].disk = crashdisk.New(0)
+}
+
+// boot starts a machine with a new clock.
+func (c *cluster) boot(name id.Node) {
+	m := c.machines[name]
+	m.machine, m.booted = m.machine+1, time.Now()
+	c.start(name)
+}
+
+func (m *machine) Self() id.Node { return m.name }
+
+func (m *machine) Answers(other id.Node) (answers bool) {
+	m.c.change(func() { answers = other == m.name || m.up && m.c.machines[other].up })
+	return answers
+}
+
+func (m *machine) RTT(other id.Node) time.Duration {
+	return (10 * time.Millisecond * (time.Duration(other[0]) - time.Duration(m.name[0]))).Abs()
+}
+
+func (m *machine) Boot(other id.Node) (process uint64) {
+	m.c.change(func() { process = m.c.machines[other].process })
+	return process
+}
+
+func (m *machine) Handle(method string, fn func(context.Context, id.Node, []byte) ([]byte, error)) {
+	m.c.change(func() { m.handlers[method] = fn })
+}
+
+func (m *machine) ShareBy(string, func([]byte) string) {}
+
+func (m *machine) Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error) {
+	if !m.Answers(to) {
+		return nil, peer.ErrNotSent
+	}
+	time.Sleep(m.RTT(to) / 2)
+	m.c.mu.Lock()
+	handle, intercept := m.c.machines[to].handlers[method], m.c.intercept
+	m.c.mu.Unlock()
+	if handle == nil {
+		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, peer.ErrUnhandled)
+	}
+	call := func() ([]byte, error) { return handle(ctx, m.name, req) }
+	if plain := call; intercept != nil {
+		call = func() ([]byte, error) { return intercept(to, method, plain) }
+	}
+	reply, err := call()
+	if time.Sleep(m.RTT(to) / 2); !m.Answers(to) {
+		return nil, errors.New("the node went down")
+	}
+	return reply, err
+}
+
+func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Duration) (time.Duration, error) {
+	c := m.c
+	defer time.Sleep(20 * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.primaryUp || !m.up {
+		return 0, &exchange.Refused{Code: exchange.Unreachable}
+	} else if req.Service != c.service.ID {
+		return 0, &exchange.Refused{Code: exchange.Deleted}
+	}
+	sum := testkit.Must(exchange.BindingOf(c.service.Spec).Fingerprint(req, c.service.Spec))
+	if req.Recall {
+		copy(sum[:], testkit.Must(req.Body.Bytes()))
+	}
+	c.deliveries++
+	switch r, known := c.ledger[req.Key]; {
+	case (!known || time.Since(r.at) >= c.service.Spec.Idempotency.Keys) && req.Recall:
+		return 0, &exchange.Refused{Code: exchange.NoRecord}
+	case !known || time.Since(r.at) >= c.service.Spec.Idempotency.Keys:
+		c.ledger[req.Key] = ledgerRecord{request: ID(sum[:]), at: time.Now()}
+		c.runs[req.Key]++
+	case r.inDoubt:
+		return 0, &exchange.Final{Code: exchange.InDoubt}
+	case r.request != ID(sum[:]):
+		return 0, &exchange.Final{Code: exchange.KeyReused}
+	}
+	return 0, nil
+}
+
+// send returns the status that a client would get.
+func (c *cluster) send(at id.Node, key, body string) int {
+	c.mu.Lock()
+	q, svc := c.machines[at].queue, c.service
+	c.mu.Unlock()
+	_, err := q.Accept(svc, &exchange.Request{
+		Service: svc.ID, Method: "POST", URI: "/events", Write: true, Key: key, Body: exchange.NewBody([]byte(body)),
+		Header: http.Header{"Authorization": {"secret"}},
+	})
+	if _, refused := errors.AsType[*exchange.Refused](err); refused {
+		return http.StatusServiceUnavailable
+	} else if err != nil {
+		return http.StatusGatewayTimeout
+	}
+	return http.StatusAccepted
+}
+
+func (c *cluster) expect(status int, at id.Node, key, body string) {
+	c.t.Helper()
+	if got := c.send(at, key, body); got != status {
+		c.t.Fatalf("the write %s at %s got %d, want %d", key, at, got, status)
+	}
+}
+
+// settle lets enough time pass for any repair, takeover or retry.
+func (c *cluster) settle() { time.Sleep(15 * time.Second) }
+
+// heal lets the primary be reached, and then settles.
+func (c *cluster) heal() {
+	c.change(func() { c.primaryUp = true })
+	c.settle()
+}
+
+// expectHolders compares the running nodes that hold anything.
+func (c *cluster) expectHolders(want string) {
+	c.t.Helper()
+	var holders []byte
+	for name, m := range c.machines {
+		if m.up && len(m.queue.Depths()) > 0 {
+			holders = append(holders, name[0])
+		}
+	}
+	if slices.Sort(holders); string(holders) != want {
+		c.t.Fatalf("the holders are %q, want %q", holders, want)
+	}
+}
+
+func (c *cluster) expectRuns(key string, want int) {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.runs[key] != want {
+		c.t.Fatalf("the write %s ran %d times, want %d", key, c.runs[key], want)
+	}
+}
+
+// ended reads all pages of the listing.
+func (c *cluster) ended(at id.Node) (all []Listed) {
+	for after := (ID{}); ; {
+		page := testkit.Must(c.machines[at].queue.List(c.t.Context(), "shop", after))
+		if all, after = append(all, page.Ended...), page.Next; after == (ID{}) {
+			return all
+		}
+	}
+}
+
+func (c *cluster) expectEnded(at id.Node, state State, body string) {
+	c.t.Helper()
+	if e := c.ended(at); len(e) != 1 || e[0].State != state || string(e[0].Body) != body || e[0].Header.Get("Authorization") != "" {
+		c.t.Fatalf("the writes that ended are %+v, want one that is %s with the body %q and no credentials", e, state, body)
+	}
+}

@@ -1,0 +1,437 @@
+package queue
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func shortKeys(s *spec.Spec) { s.Idempotency.Keys = 2 * time.Minute }
+
+func TestAWriteTakesOneRoundTripAndOneDelivery(t *testing.T) {
+	inCluster(t, "abcd", nil, func(c *cluster) {
+		c.heal()
+		began := time.Now()
+		if c.expect(202, "a", "one", "x"); time.Since(began) != c.machines["a"].RTT("b") {
+			c.t.Errorf("it took %v", time.Since(began))
+		}
+		c.settle()
+		c.expectRuns("one", 1)
+		c.expectHolders("")
+		if c.deliveries != 1 {
+			c.t.Errorf("it was delivered %d times", c.deliveries)
+		}
+		if files := c.machines["c"].disk.Files(); len(files) > 0 {
+			c.t.Errorf("a node that held nothing has the files %v", files)
+		}
+	})
+}
+
+func TestHoldersAreTheNearestThatMayHold(t *testing.T) {
+	for name, test := range map[string]struct {
+		spec    func(*spec.Spec)
+		prepare func(*cluster)
+		want    string
+	}{
+		"f=0":         {func(s *spec.Spec) { s.F = 0 }, func(*cluster) {}, "a"},
+		"f=2":         {func(s *spec.Spec) { s.F = 2 }, func(*cluster) {}, "abc"},
+		"sites":       {func(s *spec.Spec) { s.Sites = []id.Site{"b", "d", "e"} }, func(*cluster) {}, "bd"},
+		"down":        {nil, func(c *cluster) { c.crash("b") }, "ac"},
+		"draining":    {nil, func(c *cluster) { c.change(func() { c.machines["a"].draining = true }) }, "bc"},
+		"old program": {nil, func(c *cluster) { c.change(func() { clear(c.machines["b"].handlers) }) }, "ac"},
+		"full disk":   {nil, func(c *cluster) { c.machines["b"].disk.SetCapacity(0) }, "ac"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abcde", test.spec, func(c *cluster) {
+				test.prepare(c)
+				c.expect(202, "a", "one", "x")
+				c.settle()
+				c.expectHolders(test.want)
+				c.heal()
+				c.expectRuns("one", 1)
+				c.expectHolders("")
+			})
+		})
+	}
+}
+
+func TestTwoNodesAtOneSiteAreOneCopy(t *testing.T) {
+	v := newView(2, []candidate{{name: "a1", site: "a", answers: true}, {name: "b1", site: "b", answers: true, rtt: 9}, {name: "a2", site: "a", answers: true, rtt: 1}})
+	if chosen := v.choose(nil, nil); !slices.Equal(chosen, []id.Node{"a1", "b1"}) {
+		t.Errorf("it chose %v", chosen)
+	}
+}
+
+func TestAWriteOutlivesOneHolderAndThePowerOfTheOther(t *testing.T) {
+	for _, lost := range []id.Node{"a", "b"} {
+		inCluster(t, "ab", nil, func(c *cluster) {
+			c.expect(202, "a", "one", "x")
+			c.crash("a")
+			c.crash("b")
+			c.machines[lost].disk = crashdisk.New(0)
+			c.start("a")
+			c.start("b")
+			c.heal()
+			c.expectRuns("one", 1)
+		})
+	}
+}
+
+func TestLostCopiesAreRestored(t *testing.T) {
+	inCluster(t, "abcd", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.destroy("a")
+		c.settle()
+		c.expectHolders("bc")
+		c.destroy("c") // and back before it is missed
+		c.start("c")
+		c.settle()
+		c.expectHolders("bc")
+		c.destroy("b")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestAHolderHandsOnWhatItMayNotKeep(t *testing.T) {
+	inCluster(t, "abcd", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.crash("c")
+		c.crash("d")
+		c.change(func() { c.machines["a"].draining = true })
+		c.settle()
+		c.expectHolders("ab") // There is nowhere to go yet.
+		c.start("c")
+		c.start("d")
+		c.settle()
+		c.expectHolders("bc")
+		next := *c.service.Spec
+		next.Sites = []id.Site{"a", "c", "d"}
+		c.change(func() { c.service.Spec = &next })
+		c.settle()
+		c.expectHolders("cd")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestARefusedWriteNeverRuns(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.machines["b"].disk.SetCapacity(0)
+		c.heal()
+		c.expect(503, "a", "taken back", "x")
+		c.crash("a")
+		c.start("a")
+		c.crash("b")
+		c.expect(503, "a", "alone", "x")
+		c.start("b")
+		c.settle()
+		c.expectRuns("taken back", 0)
+		c.expectRuns("alone", 0)
+	})
+}
+
+func TestAWriteThatAHolderMayHaveIsNotRefused(t *testing.T) {
+	for name, prepare := range map[string]func(*cluster){
+		"its reply is lost": func(c *cluster) {
+			c.intercept = func(_ id.Node, _ string, call func() ([]byte, error)) ([]byte, error) {
+				_, _ = call()
+				return nil, errors.New("lost")
+			}
+		},
+		"it was delivered while another was slow to refuse": func(c *cluster) {
+			c.intercept = func(id.Node, string, func() ([]byte, error)) ([]byte, error) {
+				time.Sleep(2 * takeOverAfter)
+				return []byte(errFull.Error()), nil
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "ab", nil, func(c *cluster) {
+				c.heal()
+				c.change(func() { prepare(c) })
+				c.expect(504, "a", "one", "x")
+				c.change(func() { c.intercept = nil })
+				c.settle()
+				c.expectRuns("one", 1)
+			})
+		})
+	}
+}
+
+func TestAFailedSyncIsNotACopy(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.expect(202, "a", "before", "x")
+		c.machines["b"].disk.SetFault(func(op crashdisk.Op, _ string) error {
+			if op == crashdisk.Sync {
+				return errors.New("the disk has failed")
+			}
+			return nil
+		})
+		c.expect(504, "a", "during", "x")
+		c.settle()
+		c.machines["b"].disk.SetFault(nil)
+		c.settle()
+		c.expect(202, "a", "after", "x")
+		c.destroy("a")
+		c.heal()
+		c.expectRuns("before", 1)
+		c.expectRuns("after", 1)
+	})
+}
+
+func TestAFullQueueLosesNothing(t *testing.T) {
+	inCluster(t, "ab", func(s *spec.Spec) { s.Resources.DiskBytes = 1 << 20 }, func(c *cluster) {
+		body, accepted := strings.Repeat("x", 100<<10), 0
+		for accepted < 20 && c.send("a", fmt.Sprint(accepted), body) == 202 {
+			accepted++
+		}
+		c.expect(503, "b", "more", body)
+		c.heal()
+		for i := range 10 {
+			c.expectRuns(fmt.Sprint(i), 1)
+		}
+		c.expectRuns("10", 0)
+		c.expectRuns("more", 0)
+		c.expect(202, "b", "more", body)
+		c.settle()
+	})
+}
+
+func TestAHolderThatWasAwayForTooLongDoesNotDeliver(t *testing.T) {
+	for name, comeBack := range map[string]func(*cluster, id.Node){"its process": (*cluster).start, "its machine": (*cluster).boot} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "ab", shortKeys, func(c *cluster) {
+				c.expect(202, "a", "one", "x")
+				c.crash("b")
+				c.heal()
+				c.crash("a") // so it forgets that b has yet to hear
+				time.Sleep(3 * time.Minute)
+				comeBack(c, "b")
+				time.Sleep(2 * time.Minute)
+				c.expectRuns("one", 1)
+				c.expectEnded("b", Expired, "x")
+			})
+		})
+	}
+}
+
+func TestAMachineThatWasOffLearnsTheAgeFromAnotherHolder(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.crash("b")
+		c.boot("b")
+		c.settle()
+		c.destroy("a")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestAnOfferThatWaitedThroughALongPauseIsRefused(t *testing.T) {
+	var p pauses
+	for _, step := range []struct{ now, want time.Duration }{
+		{time.Second, 0}, {time.Hour + 2*time.Second, time.Hour}, {time.Hour + 3*time.Second, time.Hour}, {time.Hour + 12*time.Second, time.Hour}, {time.Hour + 13*time.Second, 0},
+	} {
+		if got := p.note(step.now); got != step.want {
+			t.Errorf("at %v the pause is %v, want %v", step.now, got, step.want)
+		}
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		p := &c.machines["b"].queue.pauses
+		p.mu.Lock()
+		p.length = time.Hour
+		p.mu.Unlock()
+		c.expect(503, "a", "one", "x")
+	})
+}
+
+func TestAnExpiredWriteStaysSoUntilItsClientRetries(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		time.Sleep(61 * time.Second)
+		c.expect(202, "a", "synced", "y")
+		c.heal()
+		c.expectRuns("one", 0)
+		c.crash("a")
+		c.boot("a")
+		c.expectEnded("a", Expired, "x")
+		c.expect(202, "b", "one", "x")
+		c.settle()
+		c.expectRuns("one", 1)
+		c.expectHolders("")
+	})
+}
+
+func TestWritesThatEndAreKeptByEveryHolderUntilCleared(t *testing.T) {
+	for state, record := range map[State]ledgerRecord{InDoubt: {inDoubt: true}, KeyReused: {}} {
+		inCluster(t, "ab", nil, func(c *cluster) {
+			record.at = time.Now()
+			c.change(func() { c.ledger["one"] = record })
+			c.expect(202, "a", "one", "x")
+			c.heal()
+			c.change(func() { c.primaryUp = false })
+			c.destroy("a")
+			c.crash("b")
+			c.start("b")
+			c.expectEnded("b", state, "x")
+
+			c.start("a")
+			c.expect(202, "a", "waits", "y")
+			c.settle()
+			page := testkit.Must(c.machines["a"].queue.List(c.t.Context(), "shop", ID{}))
+			c.machines["a"].queue.Clear(c.t.Context(), "shop", []ID{page.Ended[0].ID, page.Waiting[0].ID})
+			c.heal()
+			c.expectRuns("waits", 1)
+			c.expectHolders("")
+		})
+	}
+}
+
+func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		const body = "a body that is easy to find"
+		c.expect(202, "a", "one", body)
+		c.change(func() { c.service.ID.Incarnation++ })
+		c.heal()
+		c.expectRuns("one", 0)
+		c.expectEnded("a", Expired, body)
+		c.change(func() { c.service.Deleted = true })
+		c.settle()
+		c.expectHolders("")
+		disk := c.machines["b"].disk
+		for _, path := range disk.Files() {
+			file := testkit.Must(disk.Open(path))
+			content := make([]byte, testkit.Must(file.Size()))
+			if _, _ = file.ReadAt(content, 0); bytes.Contains(content, []byte(body)) {
+				c.t.Errorf("%s still has the body", path)
+			}
+		}
+	})
+}
+
+func TestWritesThatAreKeptDoNotKeepTheLog(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.heal()
+		const kept = 30
+		body := strings.Repeat("x", 100<<10)
+		for i := range 400 {
+			if i < kept {
+				c.change(func() { c.ledger[fmt.Sprint(i)] = ledgerRecord{at: time.Now(), inDoubt: true} })
+			}
+			c.expect(202, "a", fmt.Sprint(i), body)
+		}
+		c.settle()
+		if used := c.machines["a"].disk.Used(); used > 25<<20 {
+			c.t.Errorf("the log takes %d MiB", used>>20)
+		}
+		c.crash("a")
+		c.start("a")
+		c.destroy("b")
+		if ended := c.ended("a"); len(ended) != kept {
+			c.t.Errorf("the pages list %d writes, want %d", len(ended), kept)
+		}
+	})
+}
+
+// Faults come one at a time, with time between them for the repair that f=1 counts on.
+func TestEveryAcceptedWriteRunsOnceUnderCrashes(t *testing.T) {
+	random := testkit.NewRand(t)
+	inCluster(t, "abcd", nil, func(c *cluster) {
+		var statuses sync.Map
+		var stopped atomic.Bool
+		var clients sync.WaitGroup
+		for name := range c.machines {
+			clients.Go(func() {
+				for i := 0; !stopped.Load(); i++ {
+					key := fmt.Sprint(name, i)
+					statuses.Store(key, c.send(name, key, "x"))
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		for range 12 {
+			name, up := id.Node(rune('a'+random.IntN(4))), random.IntN(3) == 0
+			c.change(func() { c.primaryUp = up })
+			[]func(id.Node){c.crash, c.destroy}[random.IntN(2)](name)
+			time.Sleep(time.Duration(random.Int64N(int64(2 * lostAfter))))
+			[]func(id.Node){c.start, c.boot}[random.IntN(2)](name)
+			time.Sleep(3*time.Second + time.Duration(random.Int64N(int64(time.Second))))
+		}
+		stopped.Store(true)
+		clients.Wait()
+		c.heal()
+		c.settle()
+		for key, status := range statuses.Range {
+			if want, ok := map[any]int{202: 1, 503: 0}[status]; ok {
+				c.expectRuns(key.(string), want)
+			}
+		}
+	})
+}
+
+func TestDeliveriesMakeWayForLiveRequests(t *testing.T) {
+	s, now := newSchedule("a"), time.Duration(0)
+	for range 100_000 {
+		s.add(&entry{status: status{state: Waiting, dated: true, holders: []id.Node{"a"}}, released: true})
+	}
+	roundTrips := func(count int, waited time.Duration, failed bool) (sent int) {
+		for range count {
+			var sending []*entry
+			for e := s.next(now); e != nil; e = s.next(now) {
+				sending = append(sending, e)
+			}
+			now, sent = now+maxPause, len(sending)
+			for _, e := range sending {
+				e.gone = !failed
+				s.finished(e, now-maxPause, now, waited, failed)
+			}
+		}
+		return sent
+	}
+	if sent := roundTrips(50, 0, false); sent < 200 {
+		t.Errorf("an idle primary is sent %d at once", sent)
+	}
+	if sent := roundTrips(12, 2*longWait, false); sent != 1 {
+		t.Errorf("a busy primary is sent %d at once", sent)
+	}
+	roundTrips(30, 0, false)
+	if sent := roundTrips(3, 0, true); sent > 1 {
+		t.Errorf("a primary that refuses is sent %d at once", sent)
+	}
+}
+
+func TestAnotherHolderLeavesDeliveryToAFirstThatIsAtWork(t *testing.T) {
+	s, now := newSchedule("b"), time.Minute
+	missed := &entry{status: status{state: Waiting, dated: true, holders: []id.Node{"a", "b"}}}
+	s.add(missed)
+	if s.heard("a", &entry{status: status{since: time.Second}}, now); s.next(now) != nil {
+		t.Error("it delivered beside the first holder")
+	}
+	if s.heard("a", &entry{status: status{since: now}}, now); s.next(now) != missed {
+		t.Error("it left a request that the first holder has long passed")
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add(encode(&message{record: record{content: encode(new(content))}, ids: []ID{{1}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 200*len(data)}.Bound(t, func() {
+			var m message
+			if decode(data, &m) == nil {
+				_ = decode(m.record.content, new(content))
+			}
+		})
+	})
+}
