@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -97,7 +98,9 @@ func (v *clientRequest) serveLocation() *problem {
 		v.sayWaiting(t, v.r.URL.Path)
 	default:
 		// The app took this for the answer to a write, which no cache would have shown to another caller.
-		answer.Header = answer.Header.Clone()
+		saved := answer.Header
+		answer.Header = http.Header{}
+		maps.Copy(answer.Header, saved)
 		answer.Header.Set("Cache-Control", "no-store")
 		v.respond(answer, time.Since(start))
 	}

@@ -170,6 +170,31 @@ func TestAWriteThatAHolderMayHaveIsNotRefused(t *testing.T) {
 	}
 }
 
+func TestARetryThatFailsDoesNotTakeBackAnAcceptedWrite(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.destroy("b")
+		c.machines["b"].disk.SetCapacity(0)
+		c.start("b")
+		c.expect(504, "a", "one", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestAWriteIsNotDeliveredLateEvenBeforeItIsMarkedAsExpired(t *testing.T) {
+	inCluster(t, "a", func(s *spec.Spec) { shortKeys(s); s.F = 0 }, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		b := c.machines["a"].queue.all()[0]
+		b.mu.Lock()
+		b.sweepAt = time.Hour
+		b.mu.Unlock()
+		time.Sleep(time.Minute)
+		c.heal()
+		c.expectRuns("one", 0)
+	})
+}
+
 func TestAFailedSyncIsNotACopy(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "before", "x")

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/queue"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// fakeQueue gives the outcomes that it is set to.
+type fakeQueue struct {
+	err      error
+	state    queue.State
+	complete bool
+	keys     []string // of the writes that it was given
+}
+
+func (q *fakeQueue) Accept(_ queue.Service, req *exchange.Request) (queue.ID, error) {
+	q.keys = append(q.keys, req.Key)
+	return queue.ID{7}, q.err
+}
+
+func (q *fakeQueue) Find(context.Context, id.Service, queue.ID) (queue.State, bool) {
+	return q.state, q.complete
+}
+
+func queueingWorld(t testing.TB, q *fakeQueue) *world {
+	w := newWorld(t, func(cfg *Config) { cfg.Queue = q })
+	*w.svc.Spec = testkit.Must(spec.Parse("shop.yaml", []byte(shopSpec+`
+writes:
+  - {match: POST /always, consistency: eventual, queue: always}
+  - {match: POST /fallback, consistency: eventual, queue: fallback}
+`)))
+	w.svc.Router = testkit.Must(w.svc.Spec.Router())
+	return w
+}
+
+func TestOutcomesOfQueuedWrites(t *testing.T) {
+	full, alone, unsure := &exchange.Refused{Code: exchange.Full}, &exchange.Refused{Code: exchange.NoQuorum}, &exchange.Unknown{}
+	for name, test := range map[string]struct {
+		path   string
+		member memberFunc
+		queue  error
+		status int
+		code   exchange.Code
+	}{
+		"always":                    {"/always", primaryAt("a", 1), nil, 202, ""},
+		"full":                      {"/always", nil, full, 503, exchange.Full},
+		"too few sites":             {"/always", nil, alone, 503, codeUnavailable},
+		"a holder may have it":      {"/always", nil, unsure, 504, codeOutcomeUnknown},
+		"the primary answers":       {"/fallback", primaryAt("a", 1), nil, 200, ""},
+		"the primary is overloaded": {"/fallback", refusing(exchange.Overloaded), nil, 503, exchange.Overloaded},
+		"no primary":                {"/fallback", refusing(exchange.NoQuorum), nil, 202, ""},
+		"no primary, and full":      {"/fallback", refusing(exchange.NoQuorum), full, 503, exchange.Full},
+		"it may have run":           {"/fallback", failing(unsure), nil, 202, ""},
+		"it may have run, and full": {"/fallback", failing(unsure), full, 504, codeOutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				q := &fakeQueue{err: test.queue}
+				w := queueingWorld(t, q)
+				w.set("a", test.member)
+				resp := w.do(request("POST", test.path, "x"))
+				expect(t, resp, test.status, test.code)
+				if resp.Header.Get(headerSession) == "" {
+					t.Error("the answer has no token")
+				}
+				if test.status != 202 {
+					return
+				}
+				key := resp.Header.Get(headerKey)
+				if _, _, shortLived := exchange.ParseOwnKey(key); shortLived || key == "" || len(q.keys) != 1 || q.keys[0] != key {
+					t.Errorf("the client was told the key %q, and the queue %q", key, q.keys)
+				}
+				for _, a := range w.attempts {
+					if a.req.Key != key || test.path == "/always" {
+						t.Errorf("there was an attempt with the key %q", a.req.Key)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestFallbackWaitsOnlyOnceForAPrimaryThatIsOutOfReach(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := queueingWorld(t, new(fakeQueue))
+		w.set("a", primaryAt("a", 1))
+		w.down = map[id.Node]bool{"a": true, "b": true, "c": true}
+		began := time.Now()
+		for range 3 {
+			expect(t, w.do(request("POST", "/fallback", "x")), 202, "")
+		}
+		if took := time.Since(began); took != fallbackAfter {
+			t.Errorf("three writes took %v", took)
+		}
+		w.locked(func() { clear(w.down) })
+		expect(t, w.do(request("POST", "/fallback", "x")), 200, "")
+	})
+}
+
+func TestALocationTellsItsCallerAlone(t *testing.T) {
+	none, down := refusing(exchange.NoRecord), refusing(exchange.NoQuorum)
+	for name, test := range map[string]struct {
+		ledger  memberFunc
+		holders fakeQueue
+		status  int
+		code    exchange.Code
+	}{
+		"answered":                {primaryAt("a", 1), fakeQueue{state: queue.Waiting}, 200, ""},
+		"answered meanwhile":      {inTurn(none, primaryAt("a", 1)), fakeQueue{complete: true}, 200, ""},
+		"waiting":                 {none, fakeQueue{state: queue.Waiting}, 202, ""},
+		"waiting, cut off":        {down, fakeQueue{state: queue.Waiting}, 202, ""},
+		"its holders are cut off": {none, fakeQueue{}, 202, ""},
+		"all are cut off":         {down, fakeQueue{}, 503, codeUnavailable},
+		"expired":                 {none, fakeQueue{state: queue.Expired}, 409, codeExpired},
+		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{}, 409, exchange.KeyReused},
+		"forgotten":               {none, fakeQueue{complete: true}, 409, exchange.InDoubt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				w := queueingWorld(t, &test.holders)
+				w.set("a", test.ledger)
+				location := w.do(request("POST", "/always", "x", "Cookie", "user=ada")).Header.Get("Location")
+				expect(t, w.do(request("GET", location, "")), 404, codeUnknownRequest)
+				expect(t, w.do(request("GET", location, "", "Cookie", "user=eve")), 404, codeUnknownRequest)
+				if path := w.path(); path != "" {
+					t.Errorf("strangers reached %s", path)
+				}
+				resp := w.do(request("GET", location, "", "Cookie", "user=ada; "+cookiePrefix+".2.0="+w.token(2, 0)))
+				if expect(t, resp, test.status, test.code); resp.Header.Get("Cache-Control") != "no-store" {
+					t.Error("a cache may keep the answer")
+				}
+				for _, a := range w.attempts {
+					if !a.req.Recall {
+						t.Error("an attempt could have run")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAQueuedBodyHasItsOwnLimit(t *testing.T) {
+	w := queueingWorld(t, new(fakeQueue))
+	w.set("a", primaryAt("a", 1))
+	body := strings.Repeat("x", queue.MaxBodyBytes+1)
+	expect(t, w.do(request("POST", "/always", body)), 413, codeBodyTooLarge)
+	expect(t, w.do(request("POST", "/fallback", body)), 200, "")
+}
+
+func FuzzLocation(f *testing.F) {
+	svc, issued := queueingWorld(f, nil).svc, ticket{1, queue.ID{2}, "key"}
+	f.Add(issued.seal(svc, http.Header{}))
+	f.Fuzz(func(t *testing.T, location string) {
+		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 10*len(location)}.Bound(t, func() {
+			if opened, ok := openTicket(svc, http.Header{}, location); ok && opened != issued {
+				t.Errorf("%q is taken for %+v", location, opened)
+			}
+		})
+	})
+}
