@@ -630,3 +630,10 @@ cluster lets a killed node's flusher finish before it clears the control group. 
 The leader told a node of its removal before its own disk knew that this had committed. The node erased its log, the leader's disk failed a sync, and its next run waited for ever
 for that voter's log. Found by one of 80,000 seeds of `TestFormerMembersNeverReviveTheGroup` (1016630243566). The notice now waits for the sync. That changes the seed's schedule, so the regression
 test is the script `removal_waits_for_sync.txt`.
+
+## gateway: a queued write could be delivered to a reader, and so lost
+
+- **What.** A holder's delivery and a recall left `Need` at its zero value, which is the weakest. With readers, the gateway sent them to a nearby copy, and the holder took that
+  answer for the primary's. Every delivery now makes a write linearizable, and a member gives its reader no write.
+- **Found by** the checker, with a continent cut off, minutes after queued writes were written. Their own tests had no readers.
+- **Test:** `TestDeliveriesAndRecallsNeverGoToAReader`.

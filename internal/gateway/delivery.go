@@ -54,6 +54,7 @@ type delivery struct {
 }
 
 func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req *exchange.Request) *delivery {
+	req.Need.Linearizable = req.Need.Linearizable || req.Write // whoever made the request
 	d := &delivery{
 		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need) && !req.Subscribes()},

@@ -148,6 +148,21 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 	}
 }
 
+func TestDeliveriesAndRecallsNeverGoToAReader(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := queueingWorld(t, new(fakeQueue))
+		w.rtt = map[id.Node]time.Duration{"a": 200 * ms, "b": ms, "c": 200 * ms}
+		w.set("a", primaryAt("a", 1))
+		w.set("b", primaryAt("a", 1))
+		write := &exchange.Request{Service: w.svc.ID, Write: true, Key: "key", Header: http.Header{}}
+		for _, req := range []*exchange.Request{write, queue.Recall(w.svc.ID, "key", queue.ID{})} {
+			if _, err := w.DeliverQueued(t.Context(), req, time.Second); err != nil || w.path() != "a" || !req.Need.Linearizable {
+				t.Errorf("%+v went to a copy, or could have (%v)", req, err)
+			}
+		}
+	})
+}
+
 func TestAQueuedBodyHasItsOwnLimit(t *testing.T) {
 	w := queueingWorld(t, new(fakeQueue))
 	w.set("a", primaryAt("a", 1))

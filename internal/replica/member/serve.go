@@ -192,7 +192,7 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	if v.run != nil && v.store == nil && v.run.copyIsNearlyWhole() {
 		return nil, errNearlyWhole
 	}
-	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable {
+	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable || req.Write {
 		return nil, errNoReader
 	}
 	atLeast := req.Need.MinVersion
