@@ -76,18 +76,23 @@ func readTicksUntilThreeReadersAreCaught(g *rig) {
 	})
 }
 
-// No two starts write the same, so the reader has a twin.
+// If no two starts write the same, the reader has a twin.
 func TestASnapshotMayRecoverUntilItWritesThereAgain(t *testing.T) {
-	g := startSQL(t, spec.ReadersSnapshot, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (random())")
-	g.wantRead(count, g.write("/sql", insert), "1")
-	if _, _, err := g.read(query("SELECT random()"), 0, patience); err != nil {
-		t.Errorf("an answer that differs every time was held against the reader: %v", err)
+	t.Parallel()
+	for _, written := range []string{"1", "random()"} {
+		t.Run(written, func(t *testing.T) {
+			g := startSQL(t, spec.ReadersSnapshot, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES ("+written+")")
+			g.wantRead(count, g.write("/sql", insert), "1")
+			if _, _, err := g.read(query("SELECT random()"), 0, patience); err != nil {
+				t.Errorf("an answer that differs every time was held against the reader: %v", err)
+			}
+			g.wantRefusal(sneakyWrite, 0, patience)
+			eventually(t, "the next reader is turned down as it starts", func() bool {
+				g.wantRefusal(count, 0, briefly)
+				return g.Stats().Restarts >= 2
+			})
+		})
 	}
-	g.wantRefusal(sneakyWrite, 0, patience)
-	eventually(t, "the next reader is turned down as it starts", func() bool {
-		g.wantRefusal(count, 0, briefly)
-		return g.Stats().Restarts >= 2
-	})
 }
 
 // LMDB does not truncate its lock file, so nothing shows that it holds no data.
