@@ -212,7 +212,7 @@ func (m moveRun) reportHandovers(all span) {
 	}
 }
 
-// reportReads judges the reads of each site that answers its own, through a change of primary.
+// reportReads judges, through a change of primary, the reads of each site that answers its own before or after it.
 // It leaves out those of clients that have changed site faster than the data which they had seen could follow.
 func (m moveRun) reportReads(change string, during span) {
 	if *moveLevel != "session" {
@@ -222,11 +222,17 @@ func (m moveRun) reportReads(change string, during span) {
 		there := func(s span) requests {
 			return m.requests.those(func(r request) bool { return s.holds(r.Due) && r.Site == site.Name && r.possibleRead() })
 		}
-		after := there(span{during.to, during.to + time.Second})
+		mostlyHere := func(reads requests, of func(request) string) bool {
+			return len(reads.those(func(r request) bool { return of(r) == site.Name })) > len(reads)/2
+		}
+		server, primary := func(r request) string { return r.ServedBy }, func(r request) string { return r.Primary }
+		before, after := there(span{during.from - 2*time.Second, during.from - time.Second}), there(span{during.to, during.to + time.Second})
 		switch name, p99 := fmt.Sprintf("%s: p99 excess of reads through %s", site.Name, change), there(during).worstP99Millis(); {
-		case len(after.those(func(r request) bool { return r.ServedBy == site.Name })) <= len(after)/2:
-		case after[len(after)-1].Primary == site.Name:
+		case !mostlyHere(before, server) && !mostlyHere(after, server):
+		case mostlyHere(after, primary):
 			m.table.Notef(name, "%.0f ms, beside the new primary", p99)
+		case mostlyHere(before, primary) && !mostlyHere(after, server):
+			m.table.Notef(name, "%.0f ms, where the old primary was", p99)
 		default:
 			m.table.AtMost(name, "%.0f ms", p99, 50)
 		}
@@ -315,22 +321,39 @@ func (s span) firstWrite(waits []check.Wait) time.Duration {
 	return first
 }
 
-// backlogEnd is how long it took for a backlog to be answered. It looks at the p99 of each half second's
-// requests, because on a long route a few impatient clients abandon an attempt and wait twice at any time.
+// backlogEnd is how long it took for the last request of a backlog to be answered. On a long route a few impatient
+// clients abandon an attempt and wait twice at any time, so requests join a backlog only until the last half second whose p99 is slow.
 func (s span) backlogEnd(waits []check.Wait) (end time.Duration) {
 	const step = 500 * time.Millisecond
-	steps := make([][]time.Duration, s.length()/step+1)
+	steps, latest := make([][]time.Duration, s.length()/step+1), make([]time.Duration, s.length()/step+1)
 	for _, w := range waits {
-		if s.holds(w.Due) && w.Wait != check.Forever {
-			steps[(w.Due-s.from)/step] = append(steps[(w.Due-s.from)/step], w.Wait)
+		if i := (w.Due - s.from) / step; s.holds(w.Due) && w.Wait != check.Forever {
+			steps[i], latest[i] = append(steps[i], w.Wait), max(latest[i], w.Due+w.Wait-s.from)
 		}
 	}
 	for i, durations := range steps {
-		if p99 := check.NewSpread(durations).P99; len(durations) > 0 && p99 > backlogWait {
-			end = max(end, time.Duration(i+1)*step+p99)
+		if len(durations) > 0 && check.NewSpread(durations).P99 > backlogWait {
+			end = slices.Max(latest[:i+1])
 		}
 	}
 	return end
+}
+
+func TestABacklogLastsUntilItsSlowestAnswer(t *testing.T) {
+	var waits []check.Wait
+	for due := time.Duration(0); due < 10*time.Second; due += time.Millisecond {
+		w := check.Wait{Due: due, Wait: oceanRTT}
+		switch {
+		case due == time.Second: // one straggler, which no p99 shows
+			w.Wait = 4 * time.Second
+		case due < 2*time.Second, due == 8*time.Second: // the backlog, and a lone retry long after it
+			w.Wait = time.Second
+		}
+		waits = append(waits, w)
+	}
+	if end := (span{0, 10 * time.Second}).backlogEnd(waits); end != 5*time.Second {
+		t.Errorf("it ended after %v", end)
+	}
 }
 
 // printFailedAttempts counts the attempts of a span that did not get the app's answer, by how they ended.

@@ -226,8 +226,10 @@ but only the second has the last of them. **In the second the hosts withheld 4 t
 | Unanswered for any other reason | 0 | 0 | 0 |
 
 - **The measure of a backlog changed between the runs.** It was the last answer that took over 550 ms. On a route of 250 ms an impatient client's retry takes that long at any time,
-  so the first run gave 2.9 to 5.4 s for the moves and 7.6 to 10.5 s for the power losses. It is now the end of the last half second whose p99 is that slow, plus that p99. By its timelines,
+  so the first run gave 2.9 to 5.4 s for the moves and 7.6 to 10.5 s for the power losses. The second took the end of the last half second whose p99 is that slow, plus that p99. By its timelines,
   the first run's waits were normal 2.0, 1.0 and 1.2 s after the handovers.
+- **The second measure is too kind.** It leaves out the backlog's slowest hundredth: one read took 3.9 s, so it was answered after the backlog was "gone" at 3.6 s.
+  The benchmark now takes the last answer to any request that was due by the end of that half second. It has not been run on separate machines since.
 - **So most of "reads are slow for 10 s after a continent loses its copy" was that measure.** No read took over 3.9 s in the second run, and none was refused. The slowest are probably
   those that waited a second at the lost gateway, and then timed out twice in the backlog.
 - **What is slow after a move is the new primary's reader.** It takes 4,300 reads a second on a new mount, and they queue for up to 2 s, with a fifth of the CPU idle. That points to
