@@ -67,7 +67,7 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: test-examples upgrade moves soak soak-deploys soak-former soak-disks large-bodies fuzz placesim placesim-days
+.PHONY: test-examples upgrade moves soak soak-deploys soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 ## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
 test-examples: example-images
@@ -106,6 +106,19 @@ soak-disks: can-run
 soak-former: can-run
 	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithFormerMembers -rounds 16 -faults 12
 
+## soak-streams: the same storms, with clients that hold WebSockets and server-sent events open
+soak-streams: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithStreams -rounds 16 -faults 15
+
+## soak-queue: the same storms, with queued writes
+soak-queue: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithQueuedWrites -rounds 16 -faults 15
+
+## soak-continent: two sites take queued writes while they are cut off for CUT_OFF, and one of their nodes is destroyed
+CUT_OFF ?= 10m
+soak-continent: can-run
+	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestAContinentIsCutOff -cut-off $(CUT_OFF)
+
 ## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
 large-bodies: can-run
 	$(GO_TEST) -v -timeout 30m ./test/e2e -run TestBoundsHoldThroughALargeBodyEachWay -full-size
@@ -125,7 +138,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-against bench-large bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated
+.PHONY: bench-against bench-large bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -192,6 +205,14 @@ bench-failover: can-run
 ## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
 bench-releases: can-run
 	$(BENCH) -timeout 1h -bench 'Releases$$' -state-mib 2048 $(BENCHFLAGS)
+
+## bench-streams: a message's wait beyond a write's floor, with 1,000 streams open (2 minutes)
+bench-streams: can-run
+	$(BENCH) -bench 'Streams$$' $(BENCHFLAGS)
+
+## bench-queue: the wait for a 202 beyond the round trip to the nearest other site, at 2,000 requests/s (2 minutes)
+bench-queue: can-run
+	$(BENCH) -bench 'Queue$$' $(BENCHFLAGS)
 
 ## bench-neighbour: a service's waits while a hostile tenant shares its nodes (about 4 minutes)
 bench-neighbour: can-run

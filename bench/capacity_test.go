@@ -23,7 +23,7 @@ var (
 	peakWrites  = flag.Float64("peak-writes", bookingsPerSecond, "writes a second in BenchmarkPeak: with -cold, even the bare app may manage fewer")
 	cold        = flag.Bool("cold", false, "empty the whole machine's page cache before those benchmarks, and leave out no warm-up")
 	fresh       = flag.Bool("fresh", false, "start those benchmarks the moment that the service is deployed, and leave out no warm-up")
-	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity and BenchmarkPeak, and compare")
+	withBare    = flag.Bool("bare", true, "run the bare app too in BenchmarkCapacity, BenchmarkPeak and BenchmarkStreams, and compare")
 )
 
 const (

@@ -79,11 +79,53 @@ counter in another file, with the stall's head in a third following one booking 
 start-up, so a reader writes nothing, and a copy that takes one of those files two bookings early is reported as torn.
 Each app, Quaystall too, passes the checker through 40 kills under load (`go test ./test/apps`).
 
+## Streams
+
+The clients and rules for streams and for queued writes were written from the promises alone, before the code that they judge.
+
+The test apps announce each booking on every stream, from memory, the moment that it is in their files. They number the
+messages of each stream, and take bookings over the WebSocket too. One message in 128 is 80 KiB in three frames, so that a
+stream can end within it. A booking sent over a socket is recorded as an ordinary write without a key, so the old rules apply
+to it. A separate record and checker would have had to state them again.
+
+| Promise | Test |
+|---|---|
+| no message shows what is rolled back | each message's booking is in the final history |
+| none is doubled or out of order, and nothing reconnects in silence | the app's numbers come as 1, 2, 3, … |
+| a reply means saved; a client's bytes arrive at most once | the rules for writes; and what ran of a socket's bookings is a prefix of what was sent, in order |
+| 1012, between frames | the WebSocket library saw that close frame, unless the gateway itself died |
+| a failover closes a stream | at the end, every stream that is still open shows the closing write |
+| a read reflects a message | at any site, with the token from the stream's head, while the stream is open and after it has ended |
+
+A killed gateway can send no close frame, so the checker has to know whether it lived. The health probe cannot say, since a node
+may restart between two probes. Each stream therefore keeps a second, idle connection to its gateway. If that still answers afterwards,
+the process is the same. Clients do not abandon a silent stream, because a paused primary that wakes is the one most likely to send what it should not.
+
+## Queued writes
+
+A queued write, its retries and the inquiries at its `Location` share one number in the record. A run ends by waiting
+for `driftwell queue` to empty, asking at every `Location`, and saving what is listed. Listings are matched by their bodies, which tests that those are kept.
+
+| Promise | Test |
+|---|---|
+| every 202 ends as one run, or is listed | it is in the final history once, or its `Location` gives the app's refusal, or it is listed |
+| a 503 has no effect | a write that was only ever refused has not run, is not listed, and has cost no other request its key; a fifth are never retried |
+| `Location` is true | an answer there matches the history, a 409 matches the listing, and it is never 404, nor 202 at the end |
+| it tells another caller nothing | strangers, with another `Authorization` or none, get one and the same refusal whatever the write's state |
+| a reused key runs once | one keyed write in twenty has a rival with its key, sent at the same moment to any site; at most one runs, and the other is listed |
+
+A service that listed everything as in doubt would satisfy the first rule. So a run needs a least number of writes that ran, and
+the test of a cut-off continent, whose primary meets no fault, allows none in doubt.
+
+`TestPlantedBugsInStreams` and `TestPlantedBugsInQueuedWrites` make 17 and 22 changes to two short records, each of which must break its rule.
+
 ## What the checker cannot see
 
 - Bookings from before the run are not listed. Reads must only agree about them, and a read from before the run's
   opening write is checked for order but not for content.
 - An effect that comes after the closing listing.
 - One run has one level and one clock. Runs on several machines may share a service, but each is checked alone.
+- Whether a slow client stalls others, and how a stream treats bad frames: all of these clients are quick and well behaved.
+- A queued write's 503 that took effect, if a retry of it was then accepted.
 - How long IDs are remembered, beyond the length of the run; and whether weak levels *keep serving* in a partition,
   which shows in the reported waits but is not a rule.
