@@ -26,9 +26,13 @@ const starterText = `# Written by "driftwell init". "driftwell check" tries it o
 name: %s
 image: %s
 port: %d
-state: %s # the one directory that is replicated
+state: %s # the directory that is replicated, or a list of them
 %s
+` + readsText + `
+# health: /healthz # a path that succeeds once the app is ready
+`
 
+const readsText = `
 # Whatever matches no read is a write, and goes to the primary. If no GET changes
 # anything, uncomment these lines, and copies near your users will answer them.
 # "driftwell check" says which kind of reader is right for the app.
@@ -36,8 +40,6 @@ state: %s # the one directory that is replicated
 # readers: snapshot
 # reads:
 #   - GET /
-
-# health: /healthz # a path that succeeds once the app is ready
 `
 
 var (
@@ -55,40 +57,45 @@ type starter struct {
 
 func newInitCommand() *cobra.Command {
 	var d starter
+	var from composeSource
 	cmd := &cobra.Command{
-		Use:   "init IMAGE [-- COMMAND...]",
-		Short: "Write a spec for an image",
+		Use:   "init IMAGE [-- COMMAND...] | init --compose FILE",
+		Short: "Write a spec for an image, or from a Compose file",
 		Long: "Write a spec for an image: a `docker save` archive, an OCI layout or a registry reference.\n" +
-			"The port, the state directory and the command are the image's own, if it declares one of each.",
-		Example: "  driftwell init ./shop.tar\n  driftwell init ./pocketbase.tar --port 8090 --state /data -- /pocketbase serve --dir /data",
+			"The port, the state directory and the command are the image's own, if it declares one of each.\n\n" +
+			"With --compose, the file's web service becomes the app and the others its sidecars. What cannot\n" +
+			"be carried over is listed, here and at the top of the spec.",
+		Example: "  driftwell init ./shop.tar\n  driftwell init ./pocketbase.tar --port 8090 --state /data -- /pocketbase serve --dir /data\n" +
+			"  driftwell init --compose compose.yaml --image web=./shop.tar",
 		Args: func(cmd *cobra.Command, args []string) error {
+			if from.file != "" {
+				return exactArgs()(cmd, args)
+			}
+			if from.web != "" || len(from.images) > 0 {
+				return usageError{errors.New("--web and --image go with --compose")}
+			}
 			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 				args = args[:dash]
 			}
 			return exactArgs("IMAGE")(cmd, args)
 		},
 	}
-	cmd.Flags().StringVar(&d.name, "name", "", "the service's `name` (default: the image's)")
+	cmd.Flags().StringVar(&d.name, "name", "", "the service's `name` (default: the image's, or the Compose project's)")
 	cmd.Flags().IntVar(&d.port, "port", 0, "the `port` on which the app speaks HTTP")
 	cmd.Flags().StringVar(&d.state, "state", "", "the `directory` in which the app keeps its data")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		declared, err := image.Inspect(cmd.Context(), args[0])
+	cmd.Flags().StringVar(&from.file, "compose", "", "a Compose `file` to convert")
+	cmd.Flags().StringVar(&from.web, "web", "", "the Compose `service` that clients reach (default: the one that publishes a port)")
+	cmd.Flags().StringToStringVar(&from.images, "image", nil, "the image to use for a Compose service, as `SERVICE=IMAGE`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var text string
+		if from.file != "" {
+			text, err = from.draft(cmd, d, *output)
+		} else {
+			text, err = d.draft(cmd, args, *output)
+		}
 		if err != nil {
 			return err
-		}
-		d.name, d.image, d.command = cmp.Or(d.name, nameOfImage(args[0])), imageFrom(filepath.Dir(*output), args[0]), args[1:]
-		if err := d.complete(declared); err != nil {
-			return usageError{err}
-		}
-		text := d.text(declared)
-		if _, err := spec.Parse(*output, []byte(text)); err != nil {
-			return err
-		}
-		for _, volume := range declared.Volumes {
-			if !strings.HasPrefix(path.Clean(volume)+"/", path.Clean(d.state)+"/") {
-				note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.", printable(volume), printable(d.state))
-			}
 		}
 		if *output == "-" {
 			_, err := io.WriteString(cmd.OutOrStdout(), text)
@@ -103,6 +110,28 @@ func newInitCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// draft returns the text of a valid spec for the image and command in args.
+func (d starter) draft(cmd *cobra.Command, args []string, output string) (string, error) {
+	declared, err := image.Inspect(cmd.Context(), args[0])
+	if err != nil {
+		return "", err
+	}
+	d.name, d.image, d.command = cmp.Or(d.name, nameOfImage(args[0])), imageFrom(filepath.Dir(output), args[0]), args[1:]
+	if err := d.complete(declared); err != nil {
+		return "", usageError{err}
+	}
+	text := d.text(declared)
+	if _, err := spec.Parse(output, []byte(text)); err != nil {
+		return "", err
+	}
+	for _, volume := range declared.Volumes {
+		if !strings.HasPrefix(path.Clean(volume)+"/", path.Clean(d.state)+"/") {
+			note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.", printable(volume), printable(d.state))
+		}
+	}
+	return text, nil
 }
 
 // complete guesses nothing: a wrong directory would look fine until its data was lost.

@@ -16,8 +16,8 @@ const (
 	// maxDirectories is for all of a service's containers together. Each directory is a mount.
 	maxDirectories = 32
 	maxPathBytes   = 1024
-	// maxStopGrace bounds how long a service can delay a node's drain.
-	maxStopGrace = time.Minute
+	// MaxStopGrace bounds how long a service can delay a node's drain.
+	MaxStopGrace = time.Minute
 )
 
 // Sidecar is a container that starts before the app, and shares its network and its volume.
@@ -247,8 +247,8 @@ func (s *Spec) readScratch(v value) {
 
 func parseStopGrace(text string) (time.Duration, error) {
 	grace, err := parseDuration(text)
-	if err == nil && grace > maxStopGrace {
-		err = fmt.Errorf("it may be at most %v", maxStopGrace)
+	if err == nil && grace > MaxStopGrace {
+		err = fmt.Errorf("it may be at most %v", MaxStopGrace)
 	}
 	return grace, err
 }

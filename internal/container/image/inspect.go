@@ -20,6 +20,8 @@ type Declared struct {
 	Volumes []string
 	// Command is the entrypoint and then the command.
 	Command []string
+	// Entrypoint is the beginning of Command.
+	Entrypoint []string
 }
 
 // Inspect reads the configuration of an image that [Pack] could read. It fetches
@@ -31,7 +33,7 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 			return err
 		}
 		config := file.Config
-		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd)}
+		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd), Entrypoint: config.Entrypoint}
 		for exposed := range config.ExposedPorts {
 			if port, err := strconv.Atoi(strings.TrimSuffix(exposed, "/tcp")); err == nil {
 				declared.Ports = append(declared.Ports, port)

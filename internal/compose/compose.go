@@ -1,0 +1,233 @@
+// Package compose drafts a spec from a Compose file.
+//
+// One of the file's services becomes the app, and the others its sidecars. Whatever in the file
+// would make a difference, and has no equivalent in a spec, is named in the draft's notes.
+// The package reads the file and those that it refers to, and has no goroutines.
+package compose
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Options overrule what the file says, or settle what it does not. Only Inspect is required.
+type Options struct {
+	// Web names the service that becomes the app, and Port is where that speaks HTTP.
+	Web  string
+	Port int
+	// State is one more directory of the app's to replicate.
+	State string
+	// Images replaces the images of some services, by their names.
+	Images map[string]string
+	// Environ holds the variables that the file may use, as NAME=value. They override those in .env.
+	Environ []string
+	// Inspect reads an image's configuration. If it fails, the draft does without, and says so.
+	Inspect func(ctx context.Context, ref string) (image.Declared, error)
+}
+
+// Draft holds the parts of a spec that a Compose file can give.
+type Draft struct {
+	// Project is the Compose project's name, which need not be valid as a service's.
+	Project  string
+	App      Container
+	Sidecars []Container
+	Health   string
+	// StopGrace, CPUs and MemoryBytes are zero if the file does not settle them.
+	StopGrace   time.Duration
+	CPUs        float64
+	MemoryBytes int64
+	// Notes are sentences on what was not carried over, and on what was chosen. They may quote any text of the file's.
+	Notes []string
+}
+
+// Container is what became of one of the file's services. The app's has no name.
+type Container = spec.Sidecar
+
+// service is one of the file's services, with what its image declares.
+type service struct {
+	types.ServiceConfig
+	// declared is nil if the image could not be read.
+	declared *image.Declared
+	// needs holds the services that it depends on or refers to, in the order of their names.
+	needs []*service
+	// addresses are those by which the other services refer to it.
+	addresses []address
+}
+
+// conversion gathers a draft.
+type conversion struct {
+	Draft
+	options Options
+	project *types.Project
+	// services are in the order of their names.
+	services []*service
+	web      *service
+}
+
+func (c *conversion) notef(s *service, format string, args ...any) {
+	c.Notes = append(c.Notes, s.Name+": "+fmt.Sprintf(format, args...))
+}
+
+// Convert reads a Compose file, with the .env beside it. An image that is a file beside it is named by its absolute path.
+func Convert(ctx context.Context, file string, options Options) (Draft, error) {
+	project, warnings, err := load(ctx, file, options.Environ)
+	if err != nil {
+		return Draft{}, err
+	}
+	c := &conversion{Draft: Draft{Project: project.Name, Notes: warnings}, options: options, project: project}
+	for _, name := range slices.Sorted(maps.Keys(project.DisabledServices)) {
+		c.Notes = append(c.Notes, name+": It is left out, because none of its profiles is in COMPOSE_PROFILES.")
+	}
+	if err := c.findServices(); err != nil {
+		return Draft{}, err
+	}
+	if err := c.chooseWeb(); err != nil {
+		return Draft{}, err
+	}
+	if err := c.convertServices(ctx); err != nil {
+		return Draft{}, err
+	}
+	return c.Draft, nil
+}
+
+func (c *conversion) convertServices(ctx context.Context) (err error) {
+	if err := c.inspect(ctx, c.web); err != nil {
+		return err
+	}
+	port, err := c.webPort()
+	if err != nil {
+		return err
+	}
+	c.App = c.container(c.web, "", port)
+	c.Health = c.health(port)
+
+	kept, listeners := []*service{c.web}, map[int]*service{port: c.web}
+	for _, s := range c.startOrder() {
+		if c.runsOnce(s) {
+			c.notef(s, "It is left out, because it runs to its end, and a sidecar that exits restarts the whole service. Run it from the app's command, or with `driftwell exec`.")
+			continue
+		}
+		if err := c.inspect(ctx, s); err != nil {
+			return err
+		}
+		port := sidecarPort(s)
+		if other, taken := listeners[port]; taken {
+			c.notef(s, "It is left out, because %s uses port %d too, and all the containers share one network. Give one of them another port.", other.Name, port)
+			continue
+		} else if port != 0 {
+			listeners[port] = s
+		}
+		c.Sidecars = append(c.Sidecars, c.container(s, c.sidecarName(s), c.awaitedPort(s, port)))
+		kept = append(kept, s)
+	}
+	if len(c.Sidecars) > spec.MaxSidecars {
+		return fmt.Errorf("the app would have %d sidecars, and may have %d", len(c.Sidecars), spec.MaxSidecars)
+	}
+	if len(c.App.State) == 0 && !slices.ContainsFunc(c.Sidecars, func(s Container) bool { return len(s.State) > 0 }) {
+		return errors.New("no service has a volume, so there is nothing to replicate: say with --state which directory holds the app's data")
+	}
+	c.noteSharedVolumes(kept)
+	c.combineStopGrace(kept)
+	c.combineLimits(kept)
+	c.noteCommonDifferences()
+	return nil
+}
+
+func (c *conversion) inspect(ctx context.Context, s *service) error {
+	switch ref := c.options.Images[s.Name]; {
+	case ref != "":
+		s.Image = ref
+	case s.Build != nil:
+		s.Image = cmp.Or(c.localImage(s.Image), c.project.Name+"-"+s.Name)
+		c.notef(s, "build is not carried over. Build the image, save it with `docker save`, and give the file with --image %s=FILE.", s.Name)
+		return nil
+	case s.Image == "":
+		return fmt.Errorf("the service %s has no image", s.Name)
+	default:
+		s.Image = c.localImage(s.Image)
+	}
+	if declared, err := c.options.Inspect(ctx, s.Image); err != nil {
+		c.notef(s, "Its image could not be read, so any port, volume or entrypoint that only the image declares is missing (%v).", err)
+	} else {
+		s.declared = &declared
+	}
+	return nil
+}
+
+func (c *conversion) container(s *service, name string, port int) Container {
+	env := map[string]string{}
+	for key, value := range s.Environment {
+		if value != nil { // Compose leaves out a variable that it was to pass on, if that is not set
+			env[key] = *value
+		}
+	}
+	converted := Container{Name: name, Image: s.Image, Port: port, Env: env, Command: c.command(s), State: c.state(s)}
+	c.noteOtherKeys(s)
+	return converted
+}
+
+// command joins the entrypoint and the command, because a spec's command replaces both.
+func (c *conversion) command(s *service) []string {
+	switch {
+	case s.Entrypoint != nil: // this also discards the image's command
+		if len(s.Entrypoint)+len(s.Command) == 0 {
+			c.notef(s, "An empty entrypoint with no command is not carried over, so the image's own will run.")
+		}
+		return slices.Concat(s.Entrypoint, s.Command)
+	case s.Command == nil:
+		return nil
+	case s.declared == nil:
+		c.notef(s, "A spec's command replaces the image's entrypoint too. If the image has one, put it at the front of the command.")
+		return s.Command
+	}
+	return slices.Concat(s.declared.Entrypoint, s.Command)
+}
+
+func (c *conversion) combineStopGrace(kept []*service) {
+	for _, s := range kept {
+		if s.StopGracePeriod == nil {
+			continue
+		}
+		grace := time.Duration(*s.StopGracePeriod)
+		if grace > spec.MaxStopGrace {
+			c.notef(s, "stop_grace_period is cut from %v to %v, which is the most that a spec allows.", grace, spec.MaxStopGrace)
+		}
+		c.StopGrace = max(c.StopGrace, min(grace, spec.MaxStopGrace))
+	}
+}
+
+// combineLimits adds up the containers' limits, because a spec's are for all of them together.
+func (c *conversion) combineLimits(kept []*service) {
+	sum := func(what string, of func(*service, types.Resource) float64) (total float64) {
+		var unlimited []string
+		for _, s := range kept {
+			var limits types.Resource
+			if s.Deploy != nil && s.Deploy.Resources.Limits != nil {
+				limits = *s.Deploy.Resources.Limits
+			}
+			if limit := of(s, limits); limit > 0 {
+				total += limit
+			} else {
+				unlimited = append(unlimited, s.Name)
+			}
+		}
+		if total > 0 && len(unlimited) > 0 {
+			c.Notes = append(c.Notes, fmt.Sprintf("The limits on %s are not carried over. A spec has one for all its containers together, and the file has none for %s.", what, strings.Join(unlimited, ", ")))
+			return 0
+		}
+		return total
+	}
+	c.CPUs = sum("CPUs", func(s *service, r types.Resource) float64 { return float64(cmp.Or(s.CPUS, r.NanoCPUs.Value())) })
+	c.MemoryBytes = int64(sum("memory", func(s *service, r types.Resource) float64 { return float64(cmp.Or(s.MemLimit, r.MemoryBytes)) }))
+}

@@ -1,0 +1,128 @@
+package compose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/compose-spec/compose-go/v2/cli"
+	"github.com/compose-spec/compose-go/v2/loader"
+	"github.com/compose-spec/compose-go/v2/template"
+	"github.com/compose-spec/compose-go/v2/tree"
+	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/sirupsen/logrus"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// maxTextBytes bounds the file, and all of its values with their aliases written out. More would not fit in a spec.
+	maxTextBytes = spec.MaxFileBytes
+	// maxVariablesInValue bounds the cost of substitution, which grows faster than their number.
+	maxVariablesInValue = 64
+)
+
+var (
+	errTooLarge = fmt.Errorf("with its aliases written out, a Compose file may not be larger than %s", spec.FormatSize(maxTextBytes))
+	portRange   = regexp.MustCompile(`(\d+)-\d+`)
+)
+
+// load reads a project as Docker Compose would, and returns the library's warnings with it.
+func load(ctx context.Context, file string, environ []string) (project *types.Project, warnings []string, err error) {
+	if info, err := os.Stat(file); err != nil {
+		return nil, nil, err
+	} else if info.Size() > maxTextBytes {
+		return nil, nil, errTooLarge
+	}
+	defer func() {
+		if failure := recover(); failure != nil { // the library asserts the types of some values before it validates them
+			err = fmt.Errorf("%s is not a valid Compose file: %v", file, failure)
+		}
+	}()
+	defer collectWarnings(&warnings)()
+	options, err := cli.NewProjectOptions([]string{file}, cli.WithEnv(environ), cli.WithEnvFiles(), cli.WithDotEnv,
+		cli.WithDefaultProfiles(), cli.WithLoadOptions(boundCost))
+	if err != nil {
+		return nil, nil, err
+	}
+	if override := strings.TrimSuffix(file, filepath.Ext(file)) + ".override" + filepath.Ext(file); disk.Exists(override) {
+		warnings = append(warnings, override+" is not read. To include it, convert the output of `docker compose config`.")
+	}
+	project, err = options.LoadProject(ctx)
+	return project, warnings, err
+}
+
+// boundCost turns off what a short file could make expensive.
+func boundCost(o *loader.Options) {
+	if o.Interpolate == nil { // the library also applies its options while it only looks for the file
+		return
+	}
+	o.SkipConsistencyCheck = true // its search for cycles takes exponential time
+	budget := maxTextBytes
+	o.Interpolate.Substitute = func(text string, variables template.Mapping) (string, error) {
+		if budget -= len(text); budget < 0 {
+			return "", errTooLarge
+		}
+		if strings.Count(text, "${") > maxVariablesInValue {
+			return "", errors.New("one value has too many variables")
+		}
+		return template.Substitute(text, variables)
+	}
+	// The library would make an entry for every port of a range. The first can stand for them all.
+	o.Interpolate.TypeCastMapping = maps.Clone(o.Interpolate.TypeCastMapping)
+	o.Interpolate.TypeCastMapping[tree.NewPath(tree.PathMatchAll, tree.PathMatchAll, "ports", tree.PathMatchList)] = func(text string) (any, error) {
+		return portRange.ReplaceAllString(text, "$1"), nil
+	}
+}
+
+// logrusInUse is held while the process's one logrus logger writes to a [warningHook].
+var logrusInUse sync.Mutex
+
+// collectWarnings takes what the library logs, such as the names of variables that are not set, until stop is called.
+func collectWarnings(into *[]string) (stop func()) {
+	logrusInUse.Lock()
+	logger := logrus.StandardLogger()
+	output, hooks := logger.Out, logger.ReplaceHooks(logrus.LevelHooks{})
+	logger.AddHook(warningHook{into})
+	logger.SetOutput(io.Discard)
+	return func() {
+		logger.SetOutput(output)
+		logger.ReplaceHooks(hooks)
+		logrusInUse.Unlock()
+		slices.Sort(*into)
+		*into = slices.Compact(*into)
+	}
+}
+
+type warningHook struct{ into *[]string }
+
+func (warningHook) Levels() []logrus.Level { return []logrus.Level{logrus.WarnLevel} }
+
+func (h warningHook) Fire(entry *logrus.Entry) error {
+	if !strings.Contains(entry.Message, "`version` is obsolete") { // that makes no difference to the spec
+		*h.into = append(*h.into, entry.Message)
+	}
+	return nil
+}
+
+// localImage returns the path of an image that is a file or an OCI layout, and any other reference as it is.
+func (c *conversion) localImage(ref string) string {
+	path := ref
+	if !filepath.IsAbs(ref) {
+		path = filepath.Join(c.project.WorkingDir, ref)
+	}
+	// A directory that is named after an image is more often that service's data.
+	if info, err := os.Stat(path); err == nil && (info.Mode().IsRegular() || disk.Exists(filepath.Join(path, "oci-layout"))) {
+		return path
+	}
+	return ref
+}

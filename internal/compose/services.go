@@ -1,0 +1,297 @@
+package compose
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/types"
+)
+
+// maxServices bounds the work of relating each service to every other.
+const maxServices = 64
+
+// address is a host and perhaps a port, as found in a service's variables or command.
+type address struct {
+	host string
+	port int
+}
+
+var (
+	// addressPatterns find a host, and any port: in a URL, after a name such as DB_HOST, and wherever a port follows it.
+	addressPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?://(?:[^@/\s]*@)?|@)([\w.-]+)(?::(\d{1,5}))?`),
+		regexp.MustCompile(`(?i:host(?:name)?|server|addr(?:ess)?)=([\w.-]+)(?::(\d{1,5}))?`),
+		regexp.MustCompile(`(?:^|[\s=,(])([\w.-]+):(\d{1,5})(?:$|[\s,/)])`),
+	}
+	// localURL finds the port and the path that a health check requests.
+	localURL  = regexp.MustCompile(`(?:^|\s|["']|http://)(?:localhost|127\.0\.0\.1|0\.0\.0\.0|\[::1\])(?::(\d+))?(/[^\s"'|;&)]*)?`)
+	notInHost = regexp.MustCompile(`[^a-z0-9_-]+`)
+)
+
+// findServices lists the services, and finds out which needs which. Many files have no depends_on,
+// and only give one service the address of another.
+func (c *conversion) findServices() error {
+	if n := len(c.project.Services); n == 0 || n > maxServices {
+		return fmt.Errorf("the file has %d services, and must have from 1 to %d", n, maxServices)
+	}
+	byHost := map[string]*service{}
+	for _, name := range c.project.ServiceNames() {
+		s := &service{ServiceConfig: c.project.Services[name]}
+		s.Name = name
+		c.services = append(c.services, s)
+		for _, alias := range s.aliases() {
+			byHost[alias] = s
+		}
+	}
+	for _, s := range c.services {
+		byHost[s.Name] = s
+	}
+	for name := range c.options.Images {
+		if _, err := c.named(name); err != nil {
+			return err
+		}
+	}
+	for _, s := range c.services {
+		referred := map[*service]bool{}
+		for _, found := range s.findAddresses() {
+			if other := byHost[found.host]; other != nil && other != s {
+				other.addresses, referred[other] = append(other.addresses, found), true
+			}
+		}
+		for _, other := range c.services {
+			if _, depends := s.DependsOn[other.Name]; other != s && (depends || referred[other]) {
+				s.needs = append(s.needs, other)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *conversion) named(name string) (*service, error) {
+	if i := slices.IndexFunc(c.services, func(s *service) bool { return s.Name == name }); i >= 0 {
+		return c.services[i], nil
+	}
+	return nil, fmt.Errorf("the file has no service %s, only %s", name, strings.Join(c.project.ServiceNames(), ", "))
+}
+
+func (s *service) aliases() []string {
+	names := []string{s.ContainerName, s.Hostname}
+	for _, network := range s.Networks {
+		if network != nil {
+			names = append(names, network.Aliases...)
+		}
+	}
+	return names
+}
+
+func (s *service) findAddresses() (found []address) {
+	texts := slices.Concat(s.Entrypoint, s.Command)
+	for _, key := range slices.Sorted(maps.Keys(s.Environment)) {
+		if value := s.Environment[key]; value != nil {
+			texts = append(texts, key+"="+*value)
+		}
+	}
+	text := strings.Join(texts, " ")
+	for _, pattern := range addressPatterns {
+		for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+			port, _ := strconv.Atoi(match[2]) // zero if there is none
+			found = append(found, address{match[1], port})
+		}
+	}
+	return found
+}
+
+// chooseWeb prefers a service that publishes a port, and that no other needs: a database may publish one too.
+func (c *conversion) chooseWeb() (err error) {
+	if c.options.Web != "" {
+		c.web, err = c.named(c.options.Web)
+		return err
+	}
+	c.web = best(c.services,
+		func(s *service) bool { return !c.runsOnce(s) },
+		func(s *service) bool { return len(s.published()) > 0 },
+		func(s *service) bool { return !c.needed(s) },
+		func(s *service) bool { return len(s.needs) > 0 },
+		func(s *service) bool { return s.Name == c.project.Name },
+		func(s *service) bool { return len(s.Volumes) > 0 })
+	return nil
+}
+
+// best narrows the candidates by each preference that any of them meets, and returns the first that is left.
+func best[T any](candidates []T, preferences ...func(T) bool) T {
+	for _, preferred := range preferences {
+		if left := slices.DeleteFunc(slices.Clone(candidates), func(c T) bool { return !preferred(c) }); len(left) > 0 {
+			candidates = left
+		}
+	}
+	return candidates[0]
+}
+
+// needed reports whether another service needs s. If s publishes a port, only those that do too count, so a worker does not.
+func (c *conversion) needed(s *service) bool {
+	return slices.ContainsFunc(c.services, func(other *service) bool {
+		return slices.Contains(other.needs, s) && (len(other.published()) > 0 || len(s.published()) == 0)
+	})
+}
+
+func (c *conversion) runsOnce(s *service) bool {
+	return slices.ContainsFunc(c.services, func(other *service) bool {
+		return other.DependsOn[s.Name].Condition == types.ServiceConditionCompletedSuccessfully
+	})
+}
+
+// startOrder returns all but the web service, each after those that it needs.
+func (c *conversion) startOrder() (order []*service) {
+	seen := map[*service]bool{}
+	var visit func(*service)
+	visit = func(s *service) {
+		if seen[s] {
+			return
+		}
+		seen[s] = true
+		for _, other := range s.needs {
+			// Where two services refer to each other, depends_on decides.
+			if _, opposite := other.DependsOn[s.Name]; !opposite {
+				visit(other)
+			}
+		}
+		if s != c.web {
+			order = append(order, s)
+		}
+	}
+	visit(c.web)
+	for _, s := range c.services {
+		visit(s)
+	}
+	return order
+}
+
+// published returns the container's TCP ports that the file opens to clients.
+func (s *service) published() (ports []int) {
+	for _, port := range s.Ports {
+		if cmp.Or(port.Protocol, "tcp") == "tcp" && port.Target != 0 {
+			ports = append(ports, int(port.Target))
+		}
+	}
+	return ports
+}
+
+// ports returns the TCP ports that the file gives the container, or else those that its image does.
+func (s *service) ports() []int {
+	ports := s.published()
+	for _, text := range s.Expose {
+		if port, err := strconv.Atoi(strings.TrimSuffix(text, "/tcp")); err == nil {
+			ports = append(ports, port)
+		}
+	}
+	if len(ports) == 0 && s.declared != nil {
+		return s.declared.Ports
+	}
+	return ports
+}
+
+func (c *conversion) webPort() (int, error) {
+	checked, _ := c.web.healthURL()
+	ports := c.web.ports()
+	if len(ports) == 0 && cmp.Or(c.options.Port, checked) == 0 {
+		return 0, errors.New("neither the file nor the image gives " + c.web.Name + " a TCP port: say with --port where it speaks HTTP")
+	}
+	port := c.options.Port
+	if port == 0 && len(ports) == 0 {
+		port = checked
+	} else if port == 0 {
+		const ssh, http, https = 22, 80, 443
+		port = best(ports,
+			func(p int) bool { return p == checked },
+			func(p int) bool { return p == http },
+			func(p int) bool { return p != ssh && p != https })
+	}
+	var others []string
+	for _, p := range c.web.Ports {
+		if int(p.Target) != port || p.Protocol == "udp" {
+			others = append(others, fmt.Sprintf("%d/%s", p.Target, p.Protocol))
+		}
+	}
+	if len(others) > 0 {
+		c.notef(c.web, "Clients reach only port %d, which must speak plain HTTP, and not %s. Choose another with --port.", port, strings.Join(others, ", "))
+	}
+	if len(c.web.addresses) > 0 {
+		c.notef(c.web, "Another service refers to it as %s. Change that to localhost, which is where sidecars reach the app.", c.web.addresses[0].host)
+	}
+	return port, nil
+}
+
+// healthURL returns the port and path that the service's health check requests, if it requests any.
+func (s *service) healthURL() (port int, path string) {
+	if !s.hasHealthCheck() {
+		return 0, ""
+	}
+	match := localURL.FindStringSubmatch(strings.Join(s.HealthCheck.Test, " "))
+	if match == nil || match[1]+match[2] == "" && !strings.HasPrefix(match[0], "http") {
+		return 0, ""
+	}
+	port, _ = strconv.Atoi(cmp.Or(match[1], "80"))
+	return port, cmp.Or(match[2], "/")
+}
+
+func (s *service) hasHealthCheck() bool {
+	check := s.HealthCheck
+	return check != nil && !check.Disable && len(check.Test) > 0 && check.Test[0] != "NONE"
+}
+
+func (c *conversion) health(port int) string {
+	checked, path := c.web.healthURL()
+	if checked == port {
+		return path
+	}
+	if c.web.hasHealthCheck() {
+		c.notef(c.web, "Its health check is not carried over, because it is not an HTTP request to port %d. The app counts as ready once that port is open, unless you add a path as `health`.", port)
+	}
+	return ""
+}
+
+// sidecarPort prefers a port that another service is told to connect to.
+func sidecarPort(s *service) int {
+	var ports []int
+	for _, found := range s.addresses {
+		ports = append(ports, found.port)
+	}
+	return cmp.Or(append(ports, s.ports()...)...)
+}
+
+// awaitedPort returns the port that must be open before the next container starts, or zero.
+func (c *conversion) awaitedPort(s *service, port int) int {
+	if len(s.Ports) > 0 {
+		c.notef(s, "Its ports are not published. Clients reach only one service, which is %s. Choose another with --web.", c.web.Name)
+	}
+	_, followsWeb := s.DependsOn[c.web.Name]
+	switch {
+	case followsWeb:
+		c.notef(s, "It depends on %s, but sidecars start before the app. It must wait for the app by itself, without exiting.", c.web.Name)
+		return 0
+	case port == 0 && (s.hasHealthCheck() || slices.Contains(c.web.needs, s)):
+		c.notef(s, "No port of its is known, so the next container does not wait for it. If it has one, add that as `port`.")
+	case s.hasHealthCheck():
+		c.notef(s, "Its health check is not carried over. It counts as ready once port %d is open.", port)
+	}
+	return port
+}
+
+// sidecarName prefers the name that the others use, because a sidecar has only one.
+func (c *conversion) sidecarName(s *service) string {
+	name := s.Name
+	if len(s.addresses) > 0 {
+		name = s.addresses[0].host
+	}
+	name = cmp.Or(strings.Trim(notInHost.ReplaceAllString(strings.ToLower(name), "-"), "-_"), "sidecar")
+	if i := slices.IndexFunc(s.addresses, func(a address) bool { return !strings.EqualFold(a.host, name) }); i >= 0 {
+		c.notef(s, "Another service refers to it as %s. Change that to %s, which is the sidecar's only name.", s.addresses[i].host, name)
+	}
+	return name
+}

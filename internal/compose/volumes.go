@@ -1,0 +1,97 @@
+package compose
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/types"
+)
+
+// state returns the directories that Docker would have kept for the container: its volumes, those
+// that its image declares, and the host's directories to which it can write.
+func (c *conversion) state(s *service) (state []string) {
+	var dirs []string
+	mounted := slices.Clone([]string(s.Tmpfs))
+	for _, v := range s.Volumes {
+		mounted = append(mounted, path.Clean(v.Target))
+		if c.keeps(s, v) {
+			dirs = append(dirs, path.Clean(v.Target))
+		}
+	}
+	if s.declared != nil {
+		for _, dir := range s.declared.Volumes {
+			if !slices.Contains(mounted, path.Clean(dir)) {
+				dirs = append(dirs, path.Clean(dir))
+			}
+		}
+	}
+	if s == c.web && c.options.State != "" {
+		dirs = append(dirs, path.Clean(c.options.State))
+	}
+	// With a slash after each, a directory comes just before those inside it.
+	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
+	for _, dir := range dirs {
+		if len(state) == 0 || !within(dir, state[len(state)-1]) {
+			state = append(state, dir)
+		}
+	}
+	return state
+}
+
+func within(dir, outer string) bool { return strings.HasPrefix(dir+"/", outer+"/") }
+
+// keeps reports whether a mount becomes a state directory, and notes any difference that remains.
+func (c *conversion) keeps(s *service, v types.ServiceVolumeConfig) bool {
+	bound := v.Type == types.VolumeTypeBind
+	switch {
+	case v.Type == types.VolumeTypeTmpfs: // all that is outside state is in memory
+	case !bound && v.Type != types.VolumeTypeVolume:
+		c.notef(s, "The mount at %s is not carried over, because its type is %s.", v.Target, v.Type)
+	case bound && belongsToKernel(v.Source) || belongsToKernel(v.Target):
+		c.notef(s, "The mount at %s is not carried over. A container cannot reach its machine's devices, sockets or processes.", v.Target)
+	case bound && isFile(v.Source):
+		c.notef(s, "The file mounted at %s is not carried over. If the app needs it, put it in the image.", v.Target)
+	case v.ReadOnly:
+		c.notef(s, "The read-only mount at %s is not carried over. If the app needs its files, put them in the image.", v.Target)
+	case bound:
+		c.notef(s, "%s is replicated, but does not begin with the host's files. Bring data with `driftwell deploy --import`, and put code and settings in the image.", v.Target)
+		return true
+	default:
+		if volume := c.project.Volumes[v.Source]; bool(volume.External) || volume.Driver != "" && volume.Driver != "local" || len(volume.DriverOpts) > 0 {
+			c.notef(s, "%s is replicated, but is no longer the volume %s that is kept elsewhere. Bring its data with `driftwell deploy --import`.", v.Target, v.Source)
+		}
+		return true
+	}
+	return false
+}
+
+func belongsToKernel(name string) bool {
+	return name == "/" || path.Ext(name) == ".sock" || within(name, "/dev") || within(name, "/proc") || within(name, "/sys")
+}
+
+// isFile goes by the name if there is nothing there yet. Directories are often named as conf.d and .config are.
+func isFile(name string) bool {
+	if info, err := os.Stat(name); err == nil {
+		return !info.IsDir()
+	}
+	extension := path.Ext(strings.TrimPrefix(path.Base(name), "."))
+	return extension != "" && extension != ".d"
+}
+
+func (c *conversion) noteSharedVolumes(kept []*service) {
+	users := map[string]*service{}
+	for _, s := range kept {
+		for _, v := range s.Volumes {
+			if v.Source == "" || v.Type == types.VolumeTypeBind && (isFile(v.Source) || belongsToKernel(v.Source)) {
+				continue
+			}
+			if first, used := users[v.Source]; !used {
+				users[v.Source] = s
+			} else if first != s {
+				c.notef(s, "%s is no longer shared with %s, because no container sees another's directories. If they need the same files, run both from one image.", v.Target, first.Name)
+			}
+		}
+	}
+}
