@@ -69,7 +69,7 @@ e2e: can-test
 ### Longer trials
 .PHONY: test-examples upgrade moves soak soak-deploys soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
-## test-examples: other people's apps through a power loss and a move (about 5 minutes, and as long again to build their images)
+## test-examples: other people's apps through a power loss and a move (about 10 minutes, and 5 more to build their images)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
 
@@ -235,7 +235,7 @@ bench-fleet-simulated: setup
 
 example-images:
 	@scripts/setup --examples
-	go run ./test/cmd/mkimage webdis dokuwiki miniflux pocketbase
+	go run ./test/cmd/mkimage webdis dokuwiki miniflux postgres pocketbase node-red wordpress mariadb
 
 setup:
 	@scripts/setup

@@ -139,7 +139,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Apps that are not supported yet
 
-- **Compose files, `exec` and queued writes are not built.**
+- **`exec` and queued writes are not built.**
 - **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
   also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
   that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`
@@ -148,6 +148,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - A client that takes 128 KiB a second can slow an app that writes to its sockets in turn. Streams between nodes share connections with full copies.
+- A sidecar that exits because an earlier one has opened its port, but does not serve yet, restarts them all, and may never start. Only the app is started again alone.
+  With sidecars, a release whose app always exits is refused only after `start_timeout`.
+- `init --compose` has no equivalent for a volume that two services share, a mounted file, a job that runs once, `user` or `working_dir`. It says so. It was never run against a registry.
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data.
 
@@ -164,7 +167,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
-- The examples DokuWiki, PocketBase and Webdis ask for `readers: snapshot`, and `driftwell check` has not been run on them since it began to judge that.
 - The CPU weights of a primary and its readers were never timed by themselves, and the fitting of threads not alternately at 8 GB in its final form. Delete them unless they win there.
 - Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.

@@ -1,7 +1,7 @@
 # Real apps
 
 Until now only our own Go programs had run. The question was what else an app needs of its directory and its container.
-`make test-examples` holds the answer for four of them, and [docs/apps.md](../docs/apps.md) has the figures.
+`make test-examples` holds the answer for six of them, and [docs/apps.md](../docs/apps.md) has the figures.
 
 ## The filesystem was not the problem
 
@@ -16,7 +16,7 @@ connection that the app had given up on, the pacing of readers, and the v1 freez
 
 ## Reads write more often than we thought
 
-Three of the four change files when they are read. Miniflux records the time of each request, DokuWiki updates a page's
+Three of the first four change files when they are read. Miniflux records the time of each request, DokuWiki updates a page's
 metadata on its first view, and PocketBase keeps a request log in a database beside its data. So `readers: live`, which
 suits Quaystall, suits none of them: each was demoted or, for Redis, shown wrong by `driftwell check`.
 
@@ -33,8 +33,26 @@ thrift earned under writes was never forgiven. A refusal now says when the next 
 
 Letting `scratch` name single files would mend this for an app that cannot turn its log off. It is not built.
 
+## Sidecars and streams
+
+WordPress with MariaDB, Node-RED's editor and PocketBase's subscriptions passed at their first run. Miniflux did not, once PostgreSQL was its sidecar:
+the old start script had waited for `pg_isready`, and so had hidden that [an open port is not a ready database](bugs.md). The images for sidecars now
+do only what the official ones do, and no longer remove PostgreSQL's lock file or shorten its log.
+
+`driftwell check` finds Webdis, PocketBase and DokuWiki fit for `readers: snapshot`, as their specs say. For DokuWiki it reaches only a login, since a
+sample cannot take a token from HTML. It therefore recommends `live` there, which a changed page would demote.
+
+## Compose files
+
+`internal/compose` uses Compose's own library, for its variables, `extends` and `include`. That brought five small modules. Three of its steps are bounded from
+outside: a range of ports becomes its first, the text of all values is counted, and its search for cycles is off.
+
+The conversion knows no image by name. Ports, volumes and entrypoints come from each image's configuration, and the order from `depends_on` and from the addresses in
+variables, because many files have no `depends_on`. Every key that is not known to be converted or harmless gets a note, so a new one cannot be dropped in silence.
+`outbound` stays off, though Compose's default is on: a conversion should not open a network that nobody asked for.
+
 ## Images
 
-They come from `mmdebstrap` and the Go module proxy, in one to two and a half minutes each on a busy machine. Each Go app has a module
+They come from `mmdebstrap`, npm and the Go module proxy, in one to two and a half minutes each on a busy machine. Each Go app has a module
 of its own, so its dependencies are pinned and stay out of ours. `mmdebstrap` empties `/run`, which cost PostgreSQL
 its first start.

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"mime/multipart"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -185,17 +184,7 @@ func (p *pocketbase) signIn(b *browser) error {
 }
 
 func (*pocketbase) write(b *browser, name, text string) error {
-	var body strings.Builder
-	form := multipart.NewWriter(&body)
-	file, err := form.CreateFormFile("file", name+".txt")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(text))
-	if err := errors.Join(err, form.WriteField("name", name), form.WriteField("text", text), form.Close()); err != nil {
-		return err
-	}
-	return b.expect(http.StatusOK, request{"POST /api/collections/notes/records", form.FormDataContentType(), body.String()}, nil)
+	return b.expect(http.StatusOK, postFile("/api/collections/notes/records", name+".txt", text, map[string]string{"name": name, "text": text}), nil)
 }
 
 func (*pocketbase) read(b *browser, name string) (texts []string, err error) {
@@ -207,12 +196,80 @@ func (*pocketbase) read(b *browser, name string) (texts []string, err error) {
 		return nil, err
 	}
 	for _, item := range found.Items {
-		download := get("/api/files/notes/%s/%s", item.ID, item.File)
-		answer, err := b.do(download)
-		if err != nil || answer.Body != item.Text {
-			return nil, errors.Join(err, unexpected(download, answer))
+		if err := b.expectText(get("/api/files/notes/%s/%s", item.ID, item.File), item.Text); err != nil {
+			return nil, err
 		}
 		texts = append(texts, item.Text)
+	}
+	return texts, nil
+}
+
+// nodeRED keeps each note as an empty flow, with the text as its description.
+type nodeRED struct{}
+
+func (nodeRED) prepare(*browser) error { return nil }
+func (nodeRED) signIn(*browser) error  { return nil }
+
+func (nodeRED) write(b *browser, name, text string) error {
+	return b.expect(http.StatusOK, postJSON("/flow", map[string]any{"label": name, "info": text, "nodes": []any{}}), nil)
+}
+
+func (nodeRED) read(b *browser, name string) (texts []string, err error) {
+	var flows []struct{ Label, Info string }
+	err = b.expect(http.StatusOK, get("/flows"), &flows)
+	for _, flow := range flows {
+		if flow.Label == name {
+			texts = append(texts, flow.Info)
+		}
+	}
+	return texts, err
+}
+
+// wordpress keeps each note as an upload. That is a file in the app's directory, and rows in the sidecar's.
+type wordpress struct{}
+
+const wordpressMedia = "/index.php?rest_route=/wp/v2/media"
+
+func (wordpress) prepare(b *browser) error {
+	install := postForm("/wp-admin/install.php?step=2", url.Values{
+		"weblog_title": {"Notes"}, "user_name": {"admin"}, "admin_email": {"admin@example.com"},
+		"admin_password": {password}, "admin_password2": {password},
+	})
+	answer, err := b.do(install)
+	if err == nil && !strings.Contains(answer.Body, "Success!") {
+		err = unexpected(install, answer)
+	}
+	return err
+}
+
+func (wordpress) signIn(b *browser) error {
+	const nonce = "/wp-admin/admin-ajax.php?action=rest-nonce"
+	login := postForm("/wp-login.php", url.Values{"log": {"admin"}, "pwd": {password}, "redirect_to": {nonce}})
+	answer, err := b.do(login)
+	if err == nil && (answer.Status != http.StatusOK || strings.Contains(answer.Body, "<")) {
+		err = unexpected(login, answer)
+	}
+	b.header.Set("X-Wp-Nonce", answer.Body)
+	return err
+}
+
+func (wordpress) write(b *browser, name, text string) error {
+	return b.expect(http.StatusCreated, postFile(wordpressMedia, name+".txt", text, map[string]string{"title": name, "caption": text}), nil)
+}
+
+func (wordpress) read(b *browser, name string) (texts []string, err error) {
+	var found []struct {
+		Caption struct{ Raw string }
+		URL     string `json:"source_url"`
+	}
+	if err := b.expect(http.StatusOK, get("%s&context=edit&search=%s", wordpressMedia, name), &found); err != nil {
+		return nil, err
+	}
+	for _, item := range found {
+		if err := b.expectText(get("%s", strings.TrimPrefix(item.URL, "http://"+b.host)), item.Caption.Raw); err != nil {
+			return nil, err
+		}
+		texts = append(texts, item.Caption.Raw)
 	}
 	return texts, nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"mime/multipart"
 	"net/http"
 	"net/url"
 	"strings"
@@ -64,6 +65,28 @@ func postJSON(path string, value any) request {
 
 func postForm(path string, form url.Values) request {
 	return request{"POST " + path, "application/x-www-form-urlencoded", form.Encode()}
+}
+
+// postFile is a form with some fields, and an upload in the field "file".
+func postFile(path, name, content string, fields map[string]string) request {
+	var body strings.Builder // writing to it cannot fail
+	form := multipart.NewWriter(&body)
+	file, _ := form.CreateFormFile("file", name)
+	_, _ = io.WriteString(file, content)
+	for field, value := range fields {
+		_ = form.WriteField(field, value)
+	}
+	_ = form.Close()
+	return request{"POST " + path, form.FormDataContentType(), body.String()}
+}
+
+// expectText is do for an answer that must be exactly that text.
+func (b *browser) expectText(r request, text string) error {
+	answer, err := b.do(r)
+	if err == nil && answer.Body != text {
+		err = unexpected(r, answer)
+	}
+	return err
 }
 
 // expect is do for an answer that must have that status. It is decoded into result, unless that is nil.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -69,25 +72,77 @@ var examples = []example{
 	},
 	{name: "dokuwiki", new: func() app { return dokuwiki{} }, trials: []trial{primaryOnly, snapshots, live}, notes: 60},
 	{name: "miniflux", new: func() app { return &miniflux{} }, trials: []trial{primaryOnly, uselessSnapshots}, notes: 200},
+	{name: "node-red", new: func() app { return nodeRED{} }, trials: []trial{primaryOnly}, notes: 40},
+	{name: "wordpress", new: func() app { return wordpress{} }, trials: []trial{primaryOnly}, notes: 40},
 	{name: "pocketbase", new: func() app { return &pocketbase{} }, trials: []trial{primaryOnly, snapshots, live, requestLog}, notes: 200},
 }
 
-// spec returns the example's own driftwell.yaml, with its image built.
-func (e example) spec(t testing.TB) rig.Spec {
-	t.Helper()
+// spec returns the example's own driftwell.yaml, or the one that `driftwell init` makes of its
+// Compose file, with its images built.
+func (e example) spec(c *rig.Cluster) rig.Spec {
+	c.T.Helper()
+	dir := filepath.Join("..", "..", "examples", e.name)
+	var text []byte
+	if file := filepath.Join(dir, "compose.yaml"); disk.Exists(file) {
+		var compose struct {
+			Services map[string]struct{ Image string }
+		}
+		c.Must(yaml.Unmarshal(testkit.Must(os.ReadFile(file)), &compose))
+		args := []string{"init", "--compose", file, "--output", "-"}
+		for name, service := range compose.Services {
+			args = append(args, "--image", name+"="+buildImage(c, service.Image))
+		}
+		text = c.Run(args...)
+	} else {
+		text = testkit.Must(os.ReadFile(filepath.Join(dir, "driftwell.yaml")))
+	}
+
 	var spec map[string]any
-	text, err := os.ReadFile(filepath.Join("..", "..", "examples", e.name, "driftwell.yaml"))
-	if err == nil {
-		err = yaml.Unmarshal(text, &spec)
-	}
-	if err == nil {
-		spec["image"], err = images.Example(e.name).Archive(t.Context())
-	}
-	if err != nil {
-		t.Fatal(err)
+	c.Must(yaml.Unmarshal(text, &spec))
+	spec["image"] = buildImage(c, spec["image"])
+	sidecars, _ := spec["sidecars"].(map[string]any)
+	for _, sidecar := range sidecars {
+		keys := sidecar.(map[string]any)
+		keys["image"] = buildImage(c, keys["image"])
 	}
 	spec["placement"] = "manual"
 	return spec
+}
+
+// buildImage builds the image that an example calls ../../build/NAME.tar, and returns its absolute path.
+func buildImage(c *rig.Cluster, ref any) string {
+	archive, err := images.Example(strings.TrimSuffix(filepath.Base(fmt.Sprint(ref)), ".tar")).Archive(c.T.Context())
+	c.Must(err)
+	return archive
+}
+
+func threeSites(t *testing.T) *rig.Cluster {
+	return rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+}
+
+// deployInLondon shows the end of the app's output if the test fails.
+func deployInLondon(c *rig.Cluster, spec rig.Spec) *rig.Service {
+	service := c.Deploy(spec, "--primary", "london")
+	c.T.Cleanup(func() {
+		if c.T.Failed() {
+			logs, _ := c.Try("logs", service.Name)
+			c.T.Logf("the app's output ends with:\n%s", logs[max(0, len(logs)-4000):])
+		}
+	})
+	return service
+}
+
+// losePowerAndMove cuts the power of the primary in London, and later moves the service back there, because that
+// node has the most to catch up on. It calls use after the power loss and after the move.
+func losePowerAndMove(service *rig.Service, use func()) {
+	c, old := service.Cluster, service.Primary()
+	c.Must(c.PowerOff(c.T.Context(), old))
+	use()
+	c.Must(c.Start(c.T.Context(), old))
+	service.AwaitRedundant()
+	c.Run("move", service.Name, "--primary", "london")
+	service.Await("the move", func(s status.Service) bool { return s.Primary.Site == "london" })
+	use()
 }
 
 func TestNotesSurviveAPowerLossAndAMove(t *testing.T) {
@@ -102,33 +157,18 @@ func TestNotesSurviveAPowerLossAndAMove(t *testing.T) {
 }
 
 func (e example) try(t *testing.T, tr trial) {
-	spec := e.spec(t).With(rig.Spec{"consistency": tr.level, "readers": tr.readers})
+	c := threeSites(t)
+	spec := e.spec(c).With(rig.Spec{"consistency": tr.level, "readers": tr.readers})
 	env, _ := spec["env"].(map[string]any)
 	spec["env"] = rig.Spec{}.With(env).With(e.env).With(tr.env)
-	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
-	service := c.Deploy(spec, "--primary", "london")
-	t.Cleanup(func() {
-		if t.Failed() {
-			logs, _ := c.Try("logs", e.name)
-			t.Logf("the app's output ends with:\n%s", logs[max(0, len(logs)-4000):])
-		}
-	})
+	service := deployInLondon(c, spec)
 	users := startCrowd(service, e.new())
 
 	users.awaitNotes(e.notes)
-	old := service.Primary()
 	// Webdis cannot parse this, nor anything after it on that connection. No user must suffer for it.
-	service.Send(old, "PATCH /", "")
+	service.Send(service.Primary(), "PATCH /", "")
 	users.awaitNotes(crowdSize)
-	c.Must(c.PowerOff(t.Context(), old))
-	users.awaitNotes(e.notes)
-	c.Must(c.Start(t.Context(), old))
-	service.AwaitRedundant()
-
-	// The node that lost power is the one with the most to catch up on.
-	c.Run("move", e.name, "--primary", "london")
-	service.Await("the move", func(s status.Service) bool { return s.Primary.Site == "london" })
-	users.awaitNotes(e.notes)
+	losePowerAndMove(service, func() { users.awaitNotes(e.notes) })
 	users.stop()
 
 	users.readEverything(service.Primary(), "")

@@ -4,6 +4,7 @@ package examples_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -38,7 +40,7 @@ func BenchmarkOverhead(b *testing.B) {
 	for _, e := range examples {
 		b.Run(e.name, func(b *testing.B) {
 			c := rig.Up(b, rig.Sites(time.Millisecond, "london", "paris", "amsterdam"))
-			service := c.Deploy(e.spec(b), "--primary", "london")
+			service := c.Deploy(e.spec(c), "--primary", "london")
 			transport := &http.Transport{MaxIdleConnsPerHost: crowdSize}
 			replicated := newSide(c, e, transport, c.Gateway(service.Primary()))
 			bare := newSide(c, e, startBare(c, service.Spec), "http://container")
@@ -132,36 +134,47 @@ func (s *side) longestWait(upset func()) (longest time.Duration) {
 	return longest
 }
 
-// startBare runs a spec's container by itself, and returns the way to its port.
+// startBare runs a spec's containers by themselves, and returns the way to the app's port.
 func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	text, err := os.ReadFile(c.WriteSpec(declared))
 	c.Must(err)
 	parsed, err := spec.Parse("driftwell.yaml", text)
 	c.Must(err)
-	dir := c.T.TempDir()
-	img := unpack(c, parsed.Image, filepath.Join(dir, "images"))
-
-	state := filepath.Join(dir, "state")
-	if seed := filepath.Join(img.Root, parsed.State[0]); disk.Exists(seed) {
-		c.Must(exec.Command("cp", "-a", seed, state).Run())
-	} else {
-		c.Must(os.Mkdir(state, 0o755))
-		c.Must(os.Chown(state, img.User.UID, img.User.GID))
+	stateDir := c.T.TempDir()
+	config := bareConfig(c, stateDir, spec.Sidecar{Name: parsed.Name, Image: parsed.Image, State: parsed.State, Env: parsed.Env, Command: parsed.Command})
+	for _, sidecar := range parsed.Sidecars {
+		config.Sidecars = append(config.Sidecars, container.Sidecar{Config: bareConfig(c, stateDir, sidecar), Port: sidecar.Port})
 	}
-	runtime, err := container.NewRuntime(filepath.Join(dir, "containers"), slog.New(slog.DiscardHandler))
+	runtime, err := container.NewRuntime(c.T.TempDir(), slog.New(slog.DiscardHandler))
 	c.Must(err)
 	c.T.Cleanup(func() { c.Must(runtime.Close()) })
-	running, err := runtime.Start(container.Config{
-		Name: parsed.Name, Image: img, Env: parsed.Env, StateSource: state, State: []container.Directory{{Source: ".", Target: parsed.State[0]}}, RealSync: true,
-	})
+	running, err := runtime.Start(config)
 	c.Must(err)
 
 	transport := &http.Transport{
 		MaxIdleConnsPerHost: crowdSize, IdleConnTimeout: turnTime / 2,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return running.Dial(ctx, parsed.Port) },
 	}
-	c.Must(newBrowser(c.T.Context(), transport, parsed.Name, "http://container").expect(http.StatusOK, get("%s", parsed.Health), nil))
+	_, err = newBrowser(c.T.Context(), transport, parsed.Name, "http://container").insist(get("%s", cmp.Or(parsed.Health, "/")))
+	c.Must(err)
 	return transport
+}
+
+// bareConfig gives one container plain directories, which begin as its image has them.
+func bareConfig(c *rig.Cluster, stateDir string, declared spec.Sidecar) container.Config {
+	img := unpack(c, declared.Image, c.T.TempDir())
+	config := container.Config{Name: declared.Name, Image: img, Env: declared.Env, Command: declared.Command, StateSource: stateDir, RealSync: true}
+	for i, target := range declared.State {
+		dir := container.Directory{Source: declared.Name + strconv.Itoa(i), Target: target}
+		config.State = append(config.State, dir)
+		if seed, state := filepath.Join(img.Root, target), filepath.Join(stateDir, dir.Source); disk.Exists(seed) {
+			c.Must(exec.Command("cp", "-a", seed, state).Run())
+		} else {
+			c.Must(os.Mkdir(state, 0o755))
+			c.Must(os.Chown(state, img.User.UID, img.User.GID))
+		}
+	}
+	return config
 }
 
 func unpack(c *rig.Cluster, archive, dir string) *image.Image {

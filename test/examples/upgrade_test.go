@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -21,8 +20,8 @@ const (
 func TestPocketBaseIsUpgradedWhileInUse(t *testing.T) {
 	t.Parallel()
 	e := example{name: "pocketbase"}
-	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
-	service := c.Deploy(e.spec(t).With(rig.Spec{"readers": "live"}))
+	c := threeSites(t)
+	service := c.Deploy(e.spec(c).With(rig.Spec{"readers": "live"}))
 	users := startCrowd(service, &pocketbase{})
 	users.awaitNotes(100)
 
@@ -47,8 +46,8 @@ func TestEachAppIsRedeployedAndRestored(t *testing.T) {
 	for _, e := range examples {
 		t.Run(e.name, func(t *testing.T) {
 			t.Parallel()
-			c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
-			service := c.Deploy(e.spec(t))
+			c := threeSites(t)
+			service := c.Deploy(e.spec(c))
 			users := startCrowd(service, e.new())
 			users.awaitNotes(e.notes / 2)
 			c.Deploy(service.Spec.With(rig.Spec{"resources": rig.Spec{"memory": "2GiB"}}))

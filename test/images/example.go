@@ -30,10 +30,34 @@ type recipe struct {
 	// Packages, if any, go into a minimal system of this machine's Debian release.
 	// That takes mmdebstrap, and root.
 	Packages []string `yaml:"packages"`
+	// Run is a shell script that runs in that system once they are installed.
+	Run string `yaml:"run"`
 	// Programs maps paths in the image to commands that the example's go.mod pins.
 	Programs map[string]string `yaml:"programs"`
-	User     string            `yaml:"user"`
-	Command  []string          `yaml:"command"`
+	// NPM lists packages, each with its version, that npm installs in /usr/local/lib/node_modules.
+	NPM []string `yaml:"npm"`
+
+	// The rest is the image's configuration, as a Dockerfile would give it.
+	User       string   `yaml:"user"`
+	Env        []string `yaml:"env"`
+	Entrypoint []string `yaml:"entrypoint"`
+	Command    []string `yaml:"command"`
+	Ports      []string `yaml:"ports"`
+	Volumes    []string `yaml:"volumes"`
+}
+
+func (r recipe) config() v1.Config {
+	set := func(keys []string) map[string]struct{} {
+		all := map[string]struct{}{}
+		for _, key := range keys {
+			all[key] = struct{}{}
+		}
+		return all
+	}
+	return v1.Config{
+		User: r.User, Env: r.Env, Entrypoint: r.Entrypoint, Cmd: r.Command, WorkingDir: "/",
+		ExposedPorts: set(r.Ports), Volumes: set(r.Volumes),
+	}
 }
 
 // Archive returns the absolute path of the example's image, build/NAME.tar.
@@ -67,7 +91,7 @@ func hashInputs(source string) ([]byte, error) {
 		}
 		hash.Write(text)
 	}
-	err := addTree(tar.NewWriter(hash), filepath.Join(source, "rootfs"))
+	err := addTree(tar.NewWriter(hash), filepath.Join(source, "rootfs"), "")
 	return hash.Sum(nil), err
 }
 
@@ -82,7 +106,7 @@ func (e Example) build(ctx context.Context, source, archive string) error {
 	}
 	var layers []v1.Layer
 	if len(r.Packages) > 0 {
-		system, err := debian(ctx, filepath.Join(filepath.Dir(archive), "debian"), string(e), r.Packages)
+		system, err := debian(ctx, filepath.Join(filepath.Dir(archive), "debian"), string(e), r)
 		if err != nil {
 			return err
 		}
@@ -95,21 +119,21 @@ func (e Example) build(ctx context.Context, source, archive string) error {
 			return err
 		}
 	}
-	if err := errors.Join(addTree(w, filepath.Join(source, "rootfs")), w.Close()); err != nil {
+	if err := errors.Join(addNodeModules(ctx, w, r.NPM), addTree(w, filepath.Join(source, "rootfs"), ""), w.Close()); err != nil {
 		return err
 	}
 	top, err := layerOf(files.Bytes())
 	if err != nil {
 		return err
 	}
-	return writeImage(archive, string(e), v1.Config{Cmd: r.Command, User: r.User, WorkingDir: "/"}, append(layers, top)...)
+	return writeImage(archive, string(e), r.config(), append(layers, top)...)
 }
 
 // debian installs packages from the Debian sources that this machine's apt uses.
 // The result is kept in dir, since that takes a minute or more.
-func debian(ctx context.Context, dir, name string, packages []string) (v1.Layer, error) {
-	include := strings.Join(packages, ",")
-	system := filepath.Join(dir, fmt.Sprintf("%s-%.4x.tar.gz", name, sha256.Sum256([]byte(include))))
+func debian(ctx context.Context, dir, name string, r recipe) (v1.Layer, error) {
+	include := strings.Join(r.Packages, ",")
+	system := filepath.Join(dir, fmt.Sprintf("%s-%.4x.tar.gz", name, sha256.Sum256([]byte(include+r.Run))))
 	if disk.Exists(system) {
 		return tarball.LayerFromFile(system)
 	}
@@ -127,8 +151,9 @@ func debian(ctx context.Context, dir, name string, packages []string) (v1.Layer,
 	unfinished := filepath.Join(dir, "."+filepath.Base(system))
 	cmd := exec.CommandContext(ctx, "mmdebstrap", "--variant=essential", "--include="+include,
 		"--dpkgopt=path-exclude=/usr/share/man/*", "--dpkgopt=path-exclude=/usr/share/locale/*",
+		`--customize-hook=chroot "$1" sh -ec "$RUN"`,
 		"", unfinished, "-") // no suite: the sources name it
-	cmd.Stdin = strings.NewReader(sources)
+	cmd.Stdin, cmd.Env = strings.NewReader(sources), append(os.Environ(), "RUN="+r.Run)
 	if _, err := output(cmd); err != nil {
 		return nil, err
 	}
@@ -153,9 +178,25 @@ func addProgram(ctx context.Context, w *tar.Writer, module, path, command string
 	return addFile(w, strings.TrimPrefix(path, "/"), binary)
 }
 
-// addTree adds the files under dir, if it exists. It names no directories, so
-// those of a lower layer keep their owners and modes.
-func addTree(w *tar.Writer, dir string) error {
+func addNodeModules(ctx context.Context, w *tar.Writer, packages []string) error {
+	if len(packages) == 0 {
+		return nil
+	}
+	dir, err := os.MkdirTemp("", "image")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	install := []string{"install", "--prefix", dir, "--ignore-scripts", "--no-bin-links", "--no-audit", "--no-fund"}
+	if _, err := output(exec.CommandContext(ctx, "npm", append(install, packages...)...)); err != nil {
+		return err
+	}
+	return addTree(w, filepath.Join(dir, "node_modules"), "usr/local/lib/node_modules")
+}
+
+// addTree adds the files under dir, if it exists, below a directory of the image. It names no
+// directories, so those of a lower layer keep their owners and modes.
+func addTree(w *tar.Writer, dir, below string) error {
 	if !disk.Exists(dir) {
 		return nil
 	}
@@ -163,7 +204,7 @@ func addTree(w *tar.Writer, dir string) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		return addFile(w, name, filepath.Join(dir, name))
+		return addFile(w, filepath.Join(below, name), filepath.Join(dir, name))
 	})
 }
 
