@@ -637,3 +637,9 @@ test is the script `removal_waits_for_sync.txt`.
   answer for the primary's. Every delivery now makes a write linearizable, and a member gives its reader no write.
 - **Found by** the checker, with a continent cut off, minutes after queued writes were written. Their own tests had no readers.
 - **Test:** `TestDeliveriesAndRecallsNeverGoToAReader`.
+## container: an app that exited before its database had recovered never started again
+
+After a power loss PostgreSQL opens its port at once, and refuses clients until it has replayed its log. Miniflux exits when it is refused. That killed the sidecar too,
+so every start met the same recovery, on every member, for ever. Found by the first run of the Miniflux example with a sidecar. An app is now started again alone until it is first
+healthy, as Docker would. A readiness command was rejected, because a spec without one would still have failed, and so was a growing head start for the sidecars, because a rehearsal
+has only one try. The price is that a release with sidecars whose app can never start is refused only after `limits.start_timeout`. `TestAnAppIsStartedAgainUntilItIsReady` holds it.

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,8 @@ type Config struct {
 	Scratch []string
 	// Sidecars start before the container, in this order.
 	Sidecars []Sidecar
+	// RetryUntilReady starts an app that has sidecars again if it exits, and leaves them running, until [Container.Ready] is called.
+	RetryUntilReady bool
 	// Resources is for the container and its sidecars together.
 	Resources Resources
 	// Outbound lets the app reach what the runtime's policy allows.
@@ -178,8 +181,8 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		converted.UIDMappings, converted.GIDMappings = c.users.mappings(), c.users.mappings()
 		maps.Copy(converted.Sysctl, userLimits())
 	}
-	if c.app != nil {
-		c.app.shareNamespaces(converted)
+	if app := cmp.Or(c.app, c); app.network != nil {
+		app.shareNamespaces(converted)
 	}
 	converted.Rlimits, err = config.Resources.processLimits()
 	return converted, err

@@ -57,6 +57,7 @@ type Container struct {
 	sidecars  []*Container
 	relay     *outbound.Relay // nil without an outbound network
 	network   *os.File        // its namespace
+	owner     *os.File        // the user namespace that owns it; nil without sidecars
 	freezer   freezer
 	closeOnce sync.Once
 	closeErr  error
@@ -107,6 +108,9 @@ func (c *Container) createAll() (err error) {
 	if c.network, err = os.Open(c.namespace("net")); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
+	if c.owner, err = os.Open(c.namespace("user")); err != nil {
+		return err
+	}
 	for _, sidecar := range c.sidecars {
 		if err := sidecar.create(); err != nil {
 			return fmt.Errorf("the sidecar %s: %w", sidecar.config.Name, err)
@@ -132,6 +136,11 @@ func (c *Container) create() (err error) {
 	if err := c.assemble(c.config); err != nil {
 		return err
 	}
+	return c.spawn()
+}
+
+// spawn makes the first process of a container whose files have been put together.
+func (c *Container) spawn() error {
 	isolation, err := c.isolation(c.config)
 	if err != nil {
 		return err
@@ -218,21 +227,36 @@ func (c *Container) execute() error {
 	if err := c.inner.Exec(); err != nil {
 		return err
 	}
-	// Every later container would otherwise have to copy these mounts and drop them
-	// again. The app need not wait for the kernel's grace period.
-	c.tidying.Go(func() { _ = c.bundle.remove() }) // release tries again and reports
+	if !c.retries() {
+		c.tidying.Go(c.removeBundle) // the app need not wait for the kernel's grace period
+	}
 	return nil
+}
+
+// removeBundle spares every later container from copying these mounts and dropping them again.
+func (c *Container) removeBundle() {
+	_ = c.bundle.remove() // release tries again and reports
 }
 
 // wait relies on the kernel, which reports the death of a pid namespace's first
 // process only when all the others are gone.
 func (c *Container) wait() {
 	var copying sync.WaitGroup
-	copying.Go(func() {
-		c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
-		_ = c.output.Close()
-	})
-	if exit := c.waitForExit(); c.app == nil || !c.fate.stopping.Load() { // a sidecar that was told to end is not the cause
+	var exit error
+	for pause := firstRetryPause; ; pause = min(2*pause, maxRetryPause) {
+		copying.Go(func() {
+			c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
+			_ = c.output.Close()
+		})
+		if exit = c.waitForExit(); c.app != nil || !c.fate.beginRetry(exit) {
+			break
+		}
+		copying.Wait()
+		if exit = c.retry(exit, pause); exit != nil {
+			break
+		}
+	}
+	if c.app == nil || !c.fate.stopping.Load() { // a sidecar that was told to end is not the cause
 		c.fate.blame(exit)
 	}
 	copying.Wait()
@@ -330,6 +354,7 @@ func (c *Container) releaseOwn() error {
 	c.tidying.Wait()
 	err := errors.Join(c.bundle.remove(), os.RemoveAll(filepath.Join(c.runtime.dir, c.name)))
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
+	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()
 	// The kernel takes its time over these, and a successor may be waiting.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -41,6 +42,9 @@ type fate struct {
 	cause error
 	// awaited says which sidecar is not ready yet, if any.
 	awaited error
+	// retrying is set while an app that exits is started again, and retried is its last such exit.
+	retrying bool
+	retried  error
 }
 
 // all returns the app's container and its sidecars, in the order in which they are stopped.
@@ -65,13 +69,15 @@ func (c *Container) addSidecars(sidecars []Sidecar) {
 	}
 }
 
-// shareNamespaces puts a sidecar in the app's network, and in the user namespace that owns it. Both are set up already.
-func (c *Container) shareNamespaces(sidecar *configs.Config) {
-	sidecar.Namespaces.Add(configs.NEWNET, c.namespace("net"))
+// shareNamespaces puts a sidecar, or an app that starts again, in the app's network and in the user namespace
+// that owns it. Both are set up already.
+func (c *Container) shareNamespaces(joining *configs.Config) {
+	path := func(namespace *os.File) string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd()) }
+	joining.Namespaces.Add(configs.NEWNET, path(c.network))
 	if c.users != 0 {
-		sidecar.Namespaces.Add(configs.NEWUSER, c.namespace("user"))
+		joining.Namespaces.Add(configs.NEWUSER, path(c.owner))
 	}
-	sidecar.Networks, sidecar.Sysctl = nil, nil
+	joining.Networks, joining.Sysctl = nil, nil
 }
 
 // hostnames returns the names by which a container, its app and that app's sidecars are reached.
@@ -98,7 +104,9 @@ func (c *Container) executeInOrder() error {
 			}
 		}
 	}
-	c.fate.await(nil)
+	c.fate.mu.Lock()
+	c.fate.awaited, c.fate.retrying = nil, c.retries()
+	c.fate.mu.Unlock()
 	return c.execute()
 }
 
@@ -143,6 +151,9 @@ func (f *fate) ended() (kill bool) {
 // then killed. It returns nil once all are dead. If ctx ends first, those that are left are killed at once.
 func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
 	c.fate.stopping.Store(true)
+	if c.Ready() != nil { // an app that is still starting has nothing to finish
+		return c.Kill()
+	}
 	for _, each := range c.all() {
 		if ctx.Err() != nil {
 			break

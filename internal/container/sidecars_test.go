@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // sidecar returns a probe that is ready when it listens on port, unless that is zero.
@@ -57,6 +59,38 @@ func TestTheEndOfOneContainerEndsTheOthers(t *testing.T) {
 		if said, exit := run(t, c.app); exit != c.want || said != "" {
 			t.Errorf("got %v after %q, want %v", &exit, said, &c.want)
 		}
+	}
+}
+
+// The app exits until it can reach port 7002, which the sidecar opens only when the test has seen it do so.
+func TestAnAppIsStartedAgainUntilItIsReady(t *testing.T) {
+	for _, namespaced := range []bool{true, false} {
+		config, db := probe("dial", "db:7002", "echo", ":8080"), sidecar("db", 0, "await", "/data/recovered", "echo", ":7002")
+		db.State = wholeAtData
+		config.StateSource, config.Sidecars, config.RetryUntilReady = t.TempDir(), []Sidecar{db}, true
+		rt := newRuntime(t, t.TempDir())
+		rt.namespaced = rt.namespaced && namespaced
+		c, err := rt.Start(config)
+		check(t, err)
+		eventually(t, "the app has exited", func() bool { return c.Retried() != nil || c.Err() != nil })
+		check(t, os.WriteFile(filepath.Join(config.StateSource, "recovered"), nil, 0o644))
+		eventually(t, "the app is ready", func() bool {
+			check(t, errors.Join(c.Err(), c.Freeze(), c.Thaw())) // cuts go on meanwhile
+			return c.accepts(8080) && c.Ready() == nil
+		})
+		check(t, c.process.Signal(syscall.SIGKILL))
+		eventually(t, "the app's end is final", func() bool { return c.Err() != nil })
+		check(t, c.Close())
+	}
+}
+
+func TestAnAppThatKeepsExitingCanBeKilled(t *testing.T) {
+	config := probe("burn", "100", "exit", "3")
+	config.Sidecars, config.RetryUntilReady = []Sidecar{sidecar("db", 0, "wait", "")}, true
+	for _, running := range []bool{false, true} {
+		c := start(t, config)
+		eventually(t, "the app has exited", func() bool { return c.Retried() != nil && (!running || len(testkit.Must(c.cgroup.Pids())) > 1) })
+		check(t, c.Close())
 	}
 }
 

@@ -112,7 +112,7 @@ func (a *App) Open(req *exchange.Request) (*exchange.Answer, error) {
 }
 
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
-// exits first or takes longer than its spec allows.
+// exits first or takes longer than its spec allows. Until then an app with sidecars is started again if it exits.
 func (a *App) WaitHealthy(ctx context.Context) error {
 	deadline := time.Now().Add(a.spec.Limits.StartTimeout)
 	// Close would interrupt a probe, but the caller is still waiting here.
@@ -121,13 +121,18 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 	for interval := firstProbeInterval; ; interval = min(interval+interval/8, maxProbeInterval) {
 		err := a.probe(ctx)
 		if err == nil {
+			err = a.Ready()
+		}
+		if err == nil {
 			return nil
 		}
 		if err := search.mistake(); err != nil {
 			return err
 		}
 		if time.Now().After(deadline) {
-			if others := a.otherPorts(); len(others) > 0 {
+			if exit := a.Retried(); exit != nil {
+				err = fmt.Errorf("%w each time that it was started", exit)
+			} else if others := a.otherPorts(); len(others) > 0 {
 				err = fmt.Errorf("%w; it listens on the ports %v instead", err, others)
 			}
 			return fmt.Errorf("the app was not healthy within %v: %w", a.spec.Limits.StartTimeout, err)

@@ -58,6 +58,10 @@ func run(verb, arg string) {
 	case "dial":
 		_, err := net.Dial("tcp", arg)
 		check(err)
+	case "await": // a file
+		for _, err := os.Stat(arg); err != nil; _, err = os.Stat(arg) {
+			time.Sleep(time.Millisecond)
+		}
 	case "deaf":
 		signal.Ignore(syscall.SIGTERM)
 	case "farewell": // after SIGTERM, and after the others' if they were all told at once
