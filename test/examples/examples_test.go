@@ -5,6 +5,7 @@
 package examples_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -125,7 +126,7 @@ func deployInLondon(c *rig.Cluster, spec rig.Spec) *rig.Service {
 	service := c.Deploy(spec, "--primary", "london")
 	c.T.Cleanup(func() {
 		if c.T.Failed() {
-			logs, _ := c.Try("logs", service.Name)
+			logs, _ := c.Command(context.Background(), "logs", service.Name).CombinedOutput() // the test's own context has ended
 			c.T.Logf("the app's output ends with:\n%s", logs[max(0, len(logs)-4000):])
 		}
 	})
