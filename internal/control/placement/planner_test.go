@@ -340,3 +340,12 @@ func TestACrowdKeepsItsOnlyCopyWhileABetterOneIsMade(t *testing.T) {
 	w.MaxCopies, w.StateBytes = 3, 1<<30
 	w.expect(map[id.Site]placement.Demand{"a1": {Writes: 100}, "a2": {CopyReads: 300}, "b2": {CopyReads: 3000}}, placement.DropCopy, "a2")
 }
+
+func TestTheNearestGatewayReportingFirstIsNoSwing(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	w.run(map[id.Site]placement.Demand{"a1": {Writes: 100}}, time.Second)
+	demand := map[id.Site]placement.Demand{"a1": {Writes: 100}, "b1": {Writes: 600, CopyReads: 2400}, "c1": {CopyReads: 300}}
+	w.planner.Took(w.Now, w.expect(demand, placement.AddCopy, "b1"))
+	w.node("b1").Holds = placement.Arriving
+	w.expect(demand, placement.AddCopy, "c1")
+}

@@ -11,6 +11,8 @@ const (
 	settled = 150 * time.Second
 	// calm is the time between copies while demand swings.
 	calm = 10 * time.Minute
+	// firstReports is how long it may take to hear from every gateway.
+	firstReports = 5 * time.Second
 )
 
 // noteCentre follows the centre of demand, which is the site with the least mean round trip to it.
@@ -27,6 +29,8 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 	if known && present.distance(before) < margin*least+leastShift {
 		return
 	}
+	// A new service's first centre may only be the gateway that reported first.
+	known = known && (!m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= firstReports)
 	if known && (m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= settled) {
 		m.Unsettled = s.Now
 	}
