@@ -8,15 +8,21 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
-// closeGrace is how long one end of a WebSocket may go on after the other has ended.
-const closeGrace = 2 * time.Second
+const (
+	// closeGrace is how long one end of a WebSocket may go on after the other has ended.
+	closeGrace = 2 * time.Second
+	// blockedAfter is how long a write to a stream's client may take before it counts among the gateway's transfers.
+	blockedAfter = 250 * time.Millisecond
+)
 
 // EndStreams closes all streams, and any that open later, as the node stops.
 func (g *Gateway) EndStreams() { g.endStreams() }
@@ -38,8 +44,9 @@ func (v *clientRequest) relayStream(serving context.Context, a *exchange.Answer)
 	defer a.Close()
 	defer context.AfterFunc(serving, a.Close)()
 	defer fair.PlaceOf(v.r.Context()).BeginStreaming()()
-	client := &streamClient{transfer: transfer{all: v.transfers, r: v.r}, headBytes: exchange.HeadMemoryBytes(a.Header, 0)}
-	defer client.finish()
+	defer threads.JoinBurst()()
+	client := v.newStreamClient(a)
+	defer client.release()
 	if a.Status == http.StatusSwitchingProtocols {
 		v.relayWebSocket(a.Stream, client)
 		return
@@ -97,30 +104,60 @@ type weighedFrames struct {
 }
 
 func (f weighedFrames) Write(p []byte) (int, error) {
-	defer func() { f.client.weigh(int64(f.Pending())) }()
+	defer func() { f.client.setPending(int64(f.Pending())) }()
 	return f.Frames.Write(p)
 }
 
 // streamClient writes to a client at once, for as long as it makes progress. Between writes it may be silent for ever.
 type streamClient struct {
-	transfer
-	headBytes   int64
 	to          io.Writer
 	flush       func() error
 	setDeadline func(time.Time) error
 	err         error
+	// blocked runs during each write.
+	blocked *time.Timer
+
+	// mu guards what is kept for the client: its long head, an unfinished frame, and what piles up behind a blocked write.
+	mu                      sync.Mutex
+	kept                    transfer
+	headBytes, pendingBytes int64
+	writing, isBlocked      bool
 }
 
-// weigh says how much is kept for the client just now.
-func (c *streamClient) weigh(bytes int64) {
-	c.finish()
-	c.bytes, c.place = 0, nil
-	c.grow(bytes + max(0, c.headBytes-fair.PlaceBytes))
+func (v *clientRequest) newStreamClient(a *exchange.Answer) *streamClient {
+	c := &streamClient{kept: transfer{all: v.transfers, r: v.r}}
+	c.update(func() { c.headBytes = max(0, exchange.HeadMemoryBytes(a.Header, 0)-fair.PlaceBytes) })
+	c.blocked = time.AfterFunc(blockedAfter, func() { c.update(func() { c.isBlocked = c.writing }) })
+	return c
 }
+
+// update makes a change, and weighs the client anew if that alters what is kept for it.
+func (c *streamClient) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	bytes := c.headBytes + c.pendingBytes
+	if c.isBlocked {
+		bytes += stream.WindowBytes
+	}
+	if bytes != c.kept.bytes {
+		c.kept.finish()
+		c.kept.bytes, c.kept.place = 0, nil
+		c.kept.grow(bytes)
+	}
+}
+
+func (c *streamClient) setPending(bytes int64) { c.update(func() { c.pendingBytes = bytes }) }
+
+func (c *streamClient) release() { c.update(func() { c.headBytes, c.pendingBytes = 0, 0 }) }
 
 func (c *streamClient) Write(p []byte) (int, error) {
-	c.weigh(int64(len(p)) + stream.WindowBytes) // which may pile up if the write has to wait
-	defer c.weigh(0)
+	c.update(func() { c.writing = true })
+	c.blocked.Reset(blockedAfter)
+	defer func() {
+		c.blocked.Stop()
+		c.update(func() { c.writing, c.isBlocked = false, false })
+	}()
 	for chunk := range slices.Chunk(p, downloadChunkBytes) {
 		if err := c.send(chunk); err != nil {
 			return 0, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 const (
@@ -88,6 +89,7 @@ func NewOutput(gate Gate, source io.ReadCloser, options Options) *Output {
 }
 
 func (o *Output) fill() {
+	defer threads.JoinBurst()()
 	for b := new(buffer); o.ctx.Err() == nil; {
 		data, err := b.read(o.source)
 		heldBytes, full := o.push(chunk{data: bytes.Clone(data), err: err, hold: o.gate.Hold()})

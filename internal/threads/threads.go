@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -28,6 +29,8 @@ const (
 	// After patience intervals without that, they are set so that they would have been busy for usualShare.
 	// A change stops the world. A larger share saves CPU, and leaves too few threads for a large cut.
 	patience, usualShare = 20, 0.5
+	// burstPerThread is how many goroutines of a burst one thread gets through in a few milliseconds.
+	burstPerThread = 256
 )
 
 // Most returns how many threads the process may have at work: GOMAXPROCS as it was at the start.
@@ -40,6 +43,15 @@ func RunQueue() int {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
 	return int(sample[0].Value.Uint64()) / most
+}
+
+var burst atomic.Int64
+
+// JoinBurst counts a goroutine that may become ready at the same moment as all the others that are counted, as do those
+// of the streams to which an app broadcasts. Such a burst is over before [Fit] could notice it, so threads are kept for it.
+func JoinBurst() (leave func()) {
+	burst.Add(1)
+	return func() { burst.Add(-1) }
 }
 
 // Fit keeps GOMAXPROCS between least and [Most] until stop is called, unless the environment sets it.
@@ -60,6 +72,7 @@ func Fit(least int) (stop func()) {
 			}
 			now, total := time.Now(), cpuTime()
 			took := now.Sub(at)
+			g.least = max(least, int(burst.Load()/burstPerThread))
 			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
 				runtime.GOMAXPROCS(g.threads)
 			}
@@ -94,7 +107,7 @@ func (g *governor) observe(cores float64, late time.Duration) int {
 		g.threads *= 2
 	case g.calm == patience:
 		g.threads = int(math.Ceil(g.used / patience / usualShare))
-	default:
+	case g.threads >= min(g.least, g.most):
 		return g.threads
 	}
 	g.threads, g.calm, g.used = min(max(g.threads, g.least), g.most), 0, 0
