@@ -39,7 +39,7 @@ type Request struct {
 	URI  string
 	Host string
 	// Header has the X-Forwarded-* fields and, for a write, Idempotency-Key. It
-	// has no hop-by-hop fields, but for those that open a WebSocket.
+	// has no hop-by-hop fields, and may have any [Flag].
 	Header http.Header
 	Body   *Body
 

@@ -18,6 +18,8 @@ type Flag string
 const (
 	// TakesStream is on the requests of a gateway that can relay an [Answer.Stream].
 	TakesStream Flag = "Driftwell-Takes-Stream"
+	// OpensWebSocket stands for the hop-by-hop fields that ask for one. A member that has no streams then sends a plain request.
+	OpensWebSocket Flag = "Driftwell-Opens-Websocket"
 	// SkipsReader is on a read that is likely to be a stream or a long poll, so that the primary does not try its own reader.
 	SkipsReader Flag = "Driftwell-Skips-Reader"
 	// AsksForStreams is on a linearizable request whose answer is to have [NoStreams] if that is true.
@@ -36,7 +38,7 @@ func (f Flag) In(h http.Header) bool {
 }
 
 // Upgrades reports whether the request opens a WebSocket.
-func (r *Request) Upgrades() bool { return len(r.Header["Upgrade"]) > 0 }
+func (r *Request) Upgrades() bool { return OpensWebSocket.In(r.Header) }
 
 // Subscribes reports whether the request plainly asks for a stream, so that no reader need be tried.
 func (r *Request) Subscribes() bool {

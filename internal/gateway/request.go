@@ -62,7 +62,7 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 	delete(req.Header, "Expect") // the body is already on its way
 	proxies.setForwarded(req.Header, r)
 	if exchange.TakesStream.Set(req.Header); opensWebSocket(r) {
-		setUpgrade(req.Header)
+		exchange.OpensWebSocket.Set(req.Header)
 	}
 	return req, nil
 }

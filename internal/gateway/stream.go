@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -35,10 +34,6 @@ func opensWebSocket(r *http.Request) bool {
 		r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0
 }
 
-func setUpgrade(h http.Header) {
-	h["Connection"], h["Upgrade"] = []string{"Upgrade"}, []string{"websocket"}
-}
-
 // relayStream passes on a stream whose head is set in the response's header, until either end closes it or serving ends.
 func (v *clientRequest) relayStream(serving context.Context, a *exchange.Answer) {
 	defer a.Close()
@@ -63,8 +58,7 @@ func (v *clientRequest) relayStream(serving context.Context, a *exchange.Answer)
 }
 
 func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {
-	setUpgrade(v.w.Header())
-	head := bytes.NewBufferString(fmt.Sprintf("HTTP/1.1 %d %s\r\n", http.StatusSwitchingProtocols, http.StatusText(http.StatusSwitchingProtocols)))
+	head := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n")
 	_ = v.w.Header().Write(head) // A buffer takes everything.
 	head.WriteString("\r\n")
 	conn, buffered, err := http.NewResponseController(v.w).Hijack()

@@ -131,7 +131,9 @@ func (cn *conn) send(req *exchange.Request, last bool) error {
 	if n := req.Body.Len(); n > 0 || req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch {
 		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
 	}
-	if last {
+	if req.Upgrades() {
+		_, _ = cn.w.WriteString("Connection: Upgrade\r\nUpgrade: websocket\r\n")
+	} else if last {
 		_, _ = cn.w.WriteString("Connection: close\r\n")
 	}
 	_ = req.Header.WriteSubset(cn.w, framingHeaders)
