@@ -128,6 +128,27 @@ func TestAClientCanTellAnInterruptedAnswerFromAWholeOne(t *testing.T) {
 	}
 }
 
+func TestEventsPassOverHTTP2(t *testing.T) {
+	t.Parallel()
+	w, app := newWorld(t), newAppEnd()
+	w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{Status: http.StatusOK, Stream: app}, nil
+	})
+	server := httptest.NewUnstartedServer(w)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	r := testkit.Must(http.NewRequest(http.MethodGet, server.URL, nil))
+	r.Host = "shop"
+	resp := testkit.Must(server.Client().Do(r))
+	testkit.Must(io.WriteString(app.send, "first"))
+	testkit.Must(io.ReadFull(resp.Body, make([]byte, len("first"))))
+	app.send.CloseWithError(errors.New("stopped"))
+	if _, err := io.ReadAll(resp.Body); err == nil || resp.ProtoMajor != 2 {
+		t.Errorf("an interrupted stream ended as if it were whole, over %s", resp.Proto)
+	}
+}
+
 func TestTheAppIsHungUpOnWhenItsSubscriberLeaves(t *testing.T) {
 	t.Parallel()
 	s := openStream(t, "")

@@ -22,6 +22,13 @@ func TestThreadsComeQuicklyAndGoSlowly(t *testing.T) {
 	hold(0, 1, 2)
 }
 
+func TestARaisedFloorTakesEffectAtOnce(t *testing.T) {
+	g := governor{least: 8, most: 32, threads: 2}
+	if got := g.observe(0.1, 0); got != 8 {
+		t.Fatalf("%d threads; want 8", got)
+	}
+}
+
 // A process that gets little of a crowded machine looks idle, while its heartbeats wait behind its other work.
 func TestWaitingGoroutinesGetMoreThreads(t *testing.T) {
 	g := governor{least: 2, most: 32, threads: 2}
