@@ -119,25 +119,33 @@ func (o *outcome) observeAccepted(q *request) {
 	o.set(NamesKey, key != "" && (q.key == "" || q.key == key))
 }
 
-// settleQueue waits for the queue to empty, for as long as it keeps
-// shrinking. Then it asks at every Location, and records what is listed.
+// DrainQueue makes no new queued writes until none waits, while the rest of the load goes on.
+// Delivery yields to that load, so it may take any time, but the queue must keep shrinking.
+func (r *Run) DrainQueue() (err error) {
+	r.draining.Store(true)
+	defer r.draining.Store(false)
+	for least := math.MaxInt; least > 0 && err == nil; {
+		err = r.insist(func() error {
+			queue, err := r.config.Queue()
+			if err != nil {
+				return err
+			}
+			if queue.Waiting >= least {
+				return fmt.Errorf("the queue has stopped shrinking, and %d still wait", queue.Waiting)
+			}
+			least = queue.Waiting
+			return nil
+		})
+	}
+	return err
+}
+
+// settleQueue waits for the queue to empty, asks at every Location, and records what is listed.
 func (r *Run) settleQueue() error {
 	if r.config.Queue == nil {
 		return nil
 	}
-	for least := math.MaxInt; least > 0; {
-		if r.insist(func() error {
-			queue, err := r.config.Queue()
-			if err == nil && queue.Waiting >= least {
-				err = fmt.Errorf("%d still wait", queue.Waiting)
-			} else if err == nil {
-				least = queue.Waiting
-			}
-			return err
-		}) != nil {
-			break // the checker will say what was left
-		}
-	}
+	_ = r.DrainQueue() // the checker will say what was left
 	r.inquireOfAll()
 	return r.insist(func() error {
 		queue, err := r.config.Queue()

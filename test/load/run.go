@@ -56,6 +56,7 @@ type Run struct {
 	closing int64
 
 	receipts receipts
+	draining atomic.Bool
 }
 
 // Start makes the opening write, and then starts the load. Cancelling ctx

@@ -187,6 +187,9 @@ func (r *Run) shed(p plan) {
 }
 
 func (r *Run) perform(p plan) {
+	if p.queued && r.draining.Load() {
+		return
+	}
 	c, at := p.origin.take(), p.home
 	if c == nil {
 		c = r.newClient()

@@ -28,7 +28,7 @@ func roundWithQueue(t *testing.T, seed uint64) (map[string]faults.Tally, *check.
 	for struck := 0; struck < *perRound; {
 		struck += nemesis.Storm(faults.All)
 		// The next storm may destroy f more disks, which a write need not survive while it lacks copies.
-		service.AwaitDelivery()
+		service.Cluster.Must(clients.DrainQueue())
 	}
 	clients.Writes(100)
 	clients.Accepts(50)
