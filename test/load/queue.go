@@ -74,7 +74,9 @@ func (r *Run) enqueue(c *client, q *request, p plan) {
 		r.requests.Go(func() { r.submit(r.newClient(), rival, p.reckless) })
 	}
 	if p.twin {
-		r.sendTwin(*q)
+		twin := *q
+		twin.home = anyOf(r.sites)
+		r.requests.Go(func() { r.submit(r.newClient(), &twin, true) })
 	}
 	r.submit(c, q, p.reckless)
 }
