@@ -49,7 +49,7 @@ func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
 		if ok {
 			d.keepSpacing(ctx, t)
 			if !t.probe && len(d.choice.pending) == 0 {
-				return d.attemptAlone(ctx, t)
+				return d.prepare(t).make(ctx), true
 			}
 			d.launch(ctx, t)
 			continue
@@ -63,17 +63,6 @@ func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
 			return outcome{}, false
 		}
 	}
-}
-
-// attemptAlone makes an attempt with no other beside it. It reports false if ctx ends before it is made.
-func (d *delivery) attemptAlone(ctx context.Context, t target) (outcome, bool) {
-	attempt := func() outcome { return d.prepare(t).make(ctx) }
-	if t.nearby {
-		return attempt(), true
-	}
-	o, ok := d.throttle.backlog.pace(ctx, d.start, attempt)
-	o.target = t
-	return o, ok
 }
 
 func (d *delivery) timeLeft() time.Duration { return d.patience - time.Since(d.start) }
@@ -112,9 +101,6 @@ func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
 	if !d.choice.anyCopy {
 		ticker.Stop()
 	}
-	backlog := &d.throttle.backlog
-	backlog.inLine.Add(1)
-	defer backlog.inLine.Add(-1)
 	line, news := d.route.line, chan struct{}(nil)
 	defer func() {
 		if line == nil {
@@ -123,9 +109,6 @@ func (d *delivery) waitInLine(ctx context.Context) (target, bool) {
 	}()
 	for d.mayGoOn(ctx) {
 		if t, ok := d.route.pick(d.choice); ok {
-			if !t.probe && !t.nearby && !d.throttle.hasWindow() {
-				backlog.begin(time.Since(d.start), d.cfg.Peers.RTT(t.node))
-			}
 			return t, true
 		}
 		select {

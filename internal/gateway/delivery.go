@@ -27,7 +27,6 @@ type delivery struct {
 	isolation   *isolation
 	svc         Service
 	route       *route
-	throttle    *throttle
 	newestRules *newestRules
 	req         *exchange.Request
 	choice      choice
@@ -57,7 +56,7 @@ type delivery struct {
 func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req *exchange.Request) *delivery {
 	req.Need.Linearizable = req.Need.Linearizable || req.Write // whoever made the request
 	d := &delivery{
-		cfg: cfg, isolation: isolation, svc: svc, route: t.route, throttle: t.throttle(req.Write), newestRules: &t.newestRules, req: req, start: time.Now(),
+		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need) && !req.Subscribes()},
 		patience: cfg.Deadline, host: req.Host,
 		obstacle: "no working primary was found",

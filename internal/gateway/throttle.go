@@ -42,7 +42,6 @@ type throttle struct {
 	cpu           *saturation
 	route         *route
 	tellSaturated func()
-	backlog       backlog
 
 	mu         sync.Mutex
 	inProgress int
@@ -94,12 +93,6 @@ func (t *throttle) active() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.window > 0 && time.Since(t.refusedAt) < calmAfter
-}
-
-func (t *throttle) hasWindow() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.window > 0
 }
 
 func (t *throttle) hasRoom() bool {
