@@ -47,8 +47,7 @@ type throttle struct {
 	inProgress int
 	window     float64 // zero if there is none
 	// refusing is a moving average of the share of requests for which the window had no room.
-	refusing    float64
-	abandonment abandonment
+	refusing float64
 	// refusedAt is when a member last refused a request or the CPU was saturated, and fullAt when the window last refused one.
 	refusedAt, fullAt time.Time
 }
@@ -116,7 +115,7 @@ func (t *throttle) leave(took time.Duration, answer *exchange.Answer, p *problem
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.inProgress--
-	if t.abandonment.prevails(answer, p) || p != nil && p.Code == exchange.Overloaded {
+	if p != nil && p.Code == exchange.Overloaded {
 		if t.refusedAt = time.Now(); t.window == 0 {
 			t.window = float64(t.inProgress + 1)
 		}
