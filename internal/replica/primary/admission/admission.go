@@ -1,6 +1,6 @@
 // Package admission decides when a request may enter an app, and when it is refused.
 //
-// A [Controller] serves one kind of request, mostly in the order of arrival. It answers two questions.
+// A [Controller] serves one kind of request, in the order of arrival. It answers two questions.
 //
 // How many may be inside the app? As many as raise its throughput, and no more.
 // A request that waits here can still be cancelled, refused or sent to the next
@@ -15,9 +15,8 @@
 package admission
 
 import (
-	"cmp"
+	"container/heap"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -32,9 +31,6 @@ const (
 	// below most clients' patience.
 	targetWait   = 50 * time.Millisecond
 	OverloadWait = 250 * time.Millisecond
-	// A request whose client has waited for longWait is passed by no other. That must be well below the
-	// patience of a client that cannot retry.
-	longWait = 3 * time.Second
 	// MaxWaiting bounds the queue.
 	MaxWaiting = 32 << 10
 )
@@ -46,18 +42,18 @@ type Ticket[T any] struct {
 	Arrived, AdmittedAt time.Duration
 
 	serial uint64 // orders those that arrived together
+	index  int    // in the queue
 }
 
 // Controller is a queue in front of an app. It is not safe for concurrent use.
 type Controller[T any] struct {
-	waiting []*Ticket[T] // oldest first
+	waiting queue[T]
+	newest  *Ticket[T] // the last to be enqueued, if it still waits
 	serial  uint64
 	limit   limit[T]
 	trend   trend
 	// refusalsDue adds up the share of each newcomer that is to be refused.
 	refusalsDue float64
-	// backlogUntil is when the last backlog that was expected must have drained.
-	backlogUntil time.Duration
 }
 
 // New returns a controller for an app that must answer each request within deadline.
@@ -73,8 +69,8 @@ func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 		return false
 	}
 	c.serial++
-	t.serial = c.serial
-	c.waiting = slices.Insert(c.waiting, c.placeOf(t), t)
+	t.serial, c.newest = c.serial, t
+	heap.Push(&c.waiting, t)
 	return true
 }
 
@@ -98,19 +94,10 @@ func (c *Controller[T]) Dequeue(t *Ticket[T]) {
 }
 
 func (c *Controller[T]) remove(t *Ticket[T]) {
-	if i := c.placeOf(t); i == 0 { // This is the usual case, and moves no others.
-		c.waiting[0], c.waiting = nil, c.waiting[1:]
-	} else {
-		c.waiting = slices.Delete(c.waiting, i, i+1)
+	if heap.Remove(&c.waiting, t.index); c.newest == t {
+		c.newest = nil
 	}
 	c.trend.emptied = c.trend.emptied || len(c.waiting) == 0
-}
-
-func (c *Controller[T]) placeOf(t *Ticket[T]) int {
-	i, _ := slices.BinarySearchFunc(c.waiting, t, func(a, b *Ticket[T]) int {
-		return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), cmp.Compare(a.serial, b.serial))
-	})
-	return i
 }
 
 // Next returns a request that is now admitted or refused, or nil if there is none.
@@ -129,27 +116,17 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 	case !open:
 		return nil, false
 	case c.limit.hasRoom():
-		if c.newestFirst(now) {
-			t = c.waiting[len(c.waiting)-1]
-		}
 	case now < c.limit.probeAt():
 		c.limit.round.reached = true
 		return nil, false
-	default: // Those at the head are likely to be of the kind that fills the app.
-		t = c.waiting[len(c.waiting)-1]
+	case c.newest != nil: // Those at the head are likely to be of the kind that fills the app.
+		t = c.newest
 	}
 	c.trend.served++
 	c.trend.abandonment.served++
 	c.remove(t)
 	c.limit.admit(now, t)
 	return t, true
-}
-
-// newestFirst reports whether newcomers pass a failover's backlog. Behind it they would all be late, and many
-// would be abandoned and sent again, for as long as it took to drain.
-func (c *Controller[T]) newestFirst(now time.Duration) bool {
-	wait := now - c.waiting[0].Arrived
-	return now < c.backlogUntil && wait > OverloadWait && wait < longWait
 }
 
 // NextAt returns when [Controller.Next] will have another request, if nothing else happens.
@@ -195,10 +172,7 @@ func (c *Controller[T]) MissedDeadline() { c.limit.restart() }
 
 // ExpectBacklog notes that the app has stood still and may be cold, so that
 // for a while a queue that grows is no sign of an overload.
-func (c *Controller[T]) ExpectBacklog(now time.Duration) {
-	c.trend.excuse(now)
-	c.backlogUntil = now + MaxWait
-}
+func (c *Controller[T]) ExpectBacklog(now time.Duration) { c.trend.excuse(now) }
 
 // Backlogged reports whether requests are queued while a backlog is expected.
 func (c *Controller[T]) Backlogged(now time.Duration) bool {
@@ -219,3 +193,28 @@ func (c *Controller[T]) Waiting() int { return len(c.waiting) }
 
 // Running returns the requests that are inside the app, oldest first. It is valid until the next call.
 func (c *Controller[T]) Running() []*Ticket[T] { return c.limit.running }
+
+// queue is a heap, ordered by arrival.
+type queue[T any] []*Ticket[T]
+
+func (q queue[T]) Len() int { return len(q) }
+
+func (q queue[T]) Less(i, j int) bool {
+	return q[i].Arrived < q[j].Arrived || q[i].Arrived == q[j].Arrived && q[i].serial < q[j].serial
+}
+
+func (q queue[T]) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *queue[T]) Push(x any) {
+	x.(*Ticket[T]).index = len(*q)
+	*q = append(*q, x.(*Ticket[T]))
+}
+
+func (q *queue[T]) Pop() any {
+	last := (*q)[len(*q)-1]
+	(*q)[len(*q)-1], *q = nil, (*q)[:len(*q)-1]
+	return last
+}

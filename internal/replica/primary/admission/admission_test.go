@@ -100,20 +100,6 @@ func TestABacklogIsServedThoughItsClientsKeepRetrying(t *testing.T) {
 	}
 }
 
-func TestNewcomersPassAFailoversBacklogButNobodyWaitsForLong(t *testing.T) {
-	for _, name := range []string{"one lock", "eight cores"} {
-		for _, patience := range []func(*rand.Rand) time.Duration{impatient, nil} {
-			m := newModel(apps[name], deadline, *seed)
-			m.patience, m.retries, m.stalled = patience, 1, true
-			m.offer(0.8*m.capacity(), time.Second)
-			m.stalled = false
-			m.c.ExpectBacklog(m.now)
-			got := m.offer(0.8*m.capacity(), 10*time.Second)
-			t.Logf("%s %v: %v, %d abandoned, %.2f late", name, patience != nil, got, got.abandoned, float64(got.late)/0.8/m.capacity())
-		}
-	}
-}
-
 // On a crowded machine a newcomer often wins the app's lock.
 func TestAnAppWithAnUnfairLockIsGivenNoMoreRequestsThanItCanFinishInTime(t *testing.T) {
 	const each, deadline = 100 * ms, 5 * time.Second

@@ -41,26 +41,6 @@ func (a app) capacity() float64 {
 type request struct {
 	Ticket[*request]
 	own time.Duration // what it needs, if it waits for nothing
-	// due is when its client first sent it.
-	due time.Duration
-}
-
-type event struct {
-	at time.Duration
-	do func()
-}
-
-// events is a heap, with the earliest first.
-type events []event
-
-func (e events) Len() int           { return len(e) }
-func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
-func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)        { *e = append(*e, x.(event)) }
-
-func (e *events) Pop() (last any) {
-	*e, last = (*e)[:len(*e)-1], (*e)[len(*e)-1]
-	return last
 }
 
 type model struct {
@@ -68,7 +48,7 @@ type model struct {
 	c      *Controller[*request]
 	rng    *rand.Rand
 	now    time.Duration
-	events events
+	events queue[func()]
 	wakeAt time.Duration
 
 	// patience, if set, says how long a client waits in the queue before it leaves.
@@ -84,9 +64,8 @@ type model struct {
 
 // tally is what has happened in one phase.
 type tally struct {
-	refused, abandoned, mostRunning int
-	late                            int             // were answered over OverloadWait after they were first sent
-	waits                           []time.Duration // of those answered, beyond their own time
+	refused, mostRunning int
+	waits                []time.Duration // of those answered, beyond their own time
 }
 
 func (t tally) p99() time.Duration {
@@ -103,7 +82,7 @@ func newModel(a app, deadline time.Duration, seed uint64) *model {
 }
 
 func (m *model) at(when time.Duration, do func()) {
-	heap.Push(&m.events, event{when, do})
+	heap.Push(&m.events, &Ticket[func()]{Request: do, Arrived: when})
 }
 
 // offer sends requests at random times, at a mean rate, for a while.
@@ -119,19 +98,17 @@ func (m *model) offer(rate float64, length time.Duration) tally {
 }
 
 func (m *model) runUntil(end time.Duration) {
-	for len(m.events) > 0 && m.events[0].at <= end {
-		next := heap.Pop(&m.events).(event)
-		m.now = next.at
-		next.do()
+	for len(m.events) > 0 && m.events[0].Arrived <= end {
+		event := heap.Pop(&m.events).(*Ticket[func()])
+		m.now = event.Arrived
+		event.Request()
 		m.admit()
 	}
 	m.now = end
 }
 
-func (m *model) arrive() { m.send(m.now) }
-
-func (m *model) send(due time.Duration) {
-	r := &request{due: due}
+func (m *model) arrive() {
+	r := new(request)
 	r.Request, r.Arrived = r, m.now
 	if !m.c.Enqueue(m.now, &r.Ticket) {
 		m.refused++
@@ -142,12 +119,11 @@ func (m *model) send(due time.Duration) {
 }
 
 func (m *model) abandon(r *request) {
-	if i := m.c.placeOf(&r.Ticket); i == len(m.c.waiting) || m.c.waiting[i] != &r.Ticket {
+	if r.index >= len(m.c.waiting) || m.c.waiting[r.index] != &r.Ticket {
 		return
 	}
-	m.abandoned++
 	if m.c.Dequeue(&r.Ticket); m.rng.Float64() < m.retries {
-		m.send(r.due)
+		m.arrive()
 	}
 }
 
@@ -203,7 +179,4 @@ func (m *model) work() {
 func (m *model) finish(r *request) {
 	m.c.Finished(m.now, &r.Ticket)
 	m.waits = append(m.waits, m.now-r.Arrived-r.own)
-	if m.now-r.due-r.own > OverloadWait {
-		m.late++
-	}
 }

@@ -152,7 +152,7 @@ func TestARetryKeepsThePlaceOfAnAttemptWhoseClientLeft(t *testing.T) {
 		absent c
 		cancel a   -> true
 		cancel b   -> true
-		wait 200ms
+		wait 1s
 		write a2   -> look up a2
 		absent a2
 		resume     -> run a2, run c`)
