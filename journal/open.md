@@ -67,12 +67,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, useful answers at four times capacity are 18–28% of it for the quickest app, 67–73% for Quaystall,
   and 81–108% for the others. At twice the load three cases of eight miss 90%, with 67–89%. The two quick apps' p99 is then up to 2.4 s ([the table](overload.md#where-it-stands)).
-  A node that serves HTTPS lacks the cheaper refusals. Nodes of two cores have not been measured.
-- A gateway that refuses for want of its own CPU, while no member does, appears in the metrics but not in `status` or the events. Many services with under 64 requests in progress each can still saturate a node unrefused.
-- Live readers still restart now and then in an overload of a one-core node: six times in 24 overloads. One read that takes over 500 ms is enough.
+  A node that serves HTTPS lacks the cheaper refusals. **With two cores, five cases of eight miss 90% at four times capacity, and three at twice** ([the table](overload.md#with-two-cores)).
+  The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. In an overload all reads often go to one copy, while the reader beside the primary is idle.
+- A gateway that refuses for want of its own CPU is reported by the primary, so not while there is none, and it does not set `driftwell_overloaded`. Many services with under 64 requests in progress each can still saturate a node unrefused.
+- Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
 - **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
   ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
-  The app that reopens its database has some writes refused at a steady 80%.
+  **On two cores, three of fourteen had refusals, and four were not normal within 5 s.** The worst on one core left **6,744 requests unanswered** after 30 s of retries. [Three designs](overload.md#three-designs-that-did-not-end-it) did not end that.
+- While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.

@@ -4,7 +4,7 @@
 writes into the app and queued the rest for 10 s, so nearly all work was done for clients that had gone. Cuts stopped being quiet,
 readers stood still, and their reads fell on the primary. A handover could not drain the app. `make bench-overload` reproduces it.
 
-[docs/overload.md](../docs/overload.md) says what is done now, and [the last table](#where-it-stands) how well.
+[docs/overload.md](../docs/overload.md) says what is done now, and the tables for [one core](#where-it-stands) and [two](#with-two-cores) how well.
 
 ## How many requests enter the app
 
@@ -131,7 +131,7 @@ The excess was waiting in Go's run queue and in the kernel, so no member's queue
 - **A first window shrinks in one pass.** Each request that waited too long gives up the part of its place that it spent waiting. That does what the flat quarter did, and loses
   nothing where a member refuses without a long queue. It applies only within half a second of a refusal, or one hiccup at 80% would shut a window that was about to be lifted.
 - **A queue that clients leave as fast as it grows** never counted as an overload, and neither did one at a snapshot reader, whose every replacement began a new grace. Both do now.
-- **Live readers restarted** because load made some read slow at every moment ([bugs.md](bugs.md#reader-a-live-reader-was-replaced-because-it-was-overloaded)). That is now rarer, and has not ended.
+- **Live readers restarted** because load made some read slow at every moment ([bugs.md](bugs.md#reader-a-live-reader-was-replaced-because-it-was-overloaded)). That is now rarer, and has not ended. A reader whose reads are all slow is also given longer to drain.
 
 Other designs, each run once or twice at four times a fixed capacity (2,400 and 4,400). Machines differ by more than most of these differences.
 
@@ -161,6 +161,49 @@ In the runs that were traced, with Quaystall and the mapped app, no draining que
   over 1,000. For four seconds the primary now takes what would queue there. Quaystall collapsed in 2 of 7 failovers without that, and in 0 of 6 with it. That is few runs, and on the
   quickest machine it cost a second.
 
+### Three designs that did not end it
+
+Each was switched on and off between failovers of one cluster (`-overload-failovers`). The figures are the mean wait in seconds over the 15 s after each loss of power.
+Failovers on one cluster tend to get worse as they go on, and two with the same design differ by up to twenty times. **None of the designs clearly won, and none is kept.**
+
+**Pacing at the gateways** held the backlog there, and sent the primary a window that kept its queue short. On one core:
+
+| | Mapped, linearizable | Reopening, linearizable | Quaystall, session |
+|---|---|---|---|
+| No pacing | 0.29, 6.8 | 4.3, 2.5 | 0.20, 0.61 |
+| Oldest first, beginning with 250 ms of the outage's requests | 14, 17 | 0.96 | 0.11, 0.12 |
+| Oldest first, beginning with 50 ms | 4.6 | 5.4 | 0.23, 0.14 |
+| Newest first, beginning with 50 ms | 0.86 | 0.99 | 0.15, 0.40 |
+| Newest first, only once an answer was late | 9.2 | 0.98 | 0.67, 0.09 |
+
+The best of those was made to refuse after 8 s, and to let nothing pass a request of 3 s. It is in "gateway: try pacing a failover's backlog, newest first, for comparison".
+
+| | Mapped, linearizable | session | Quaystall, linearizable | Reopening, linearizable | Slow, linearizable | With refusals | Normal in 5 s |
+|---|---|---|---|---|---|---|---|
+| No pacing | 0.85, 1.9 | 0.10 | 2.4, 3.4 | 0.13, 0.18 | 0.37 | 5 of 8 | 1 of 8 |
+| Pacing | 0.50, 3.9 | 0.05 | 3.9, 3.5 | 0.15, 0.11 | 0.23, 0.20 | 4 of 9 | 5 of 9 |
+
+It ended mild backlogs sooner, and did nothing for the bad ones. It also cost an idle, distant primary's backlog another round trip, which `TestFailoverWastesNoTimeAndRaisesNoStorm` forbids.
+The switch was faulty, and gave at least one of Quaystall's unpaced runs an early refusal.
+
+**Wrong guess: that an abandoned attempt is dear because it is forwarded.** A node that was only a gateway took about half of its core whether it held them or sent them on.
+Its profile is flat: accepting the connection, parsing, growing a stack and collecting. On the primary's node that leaves too little for the backlog, so only fewer attempts help, and only a refusal
+brings those about. Joining a retry to its key's attempt would not save that cost, and was not built. Nor were larger cuts, since they already grow with the time that a seal takes.
+
+**Newest first at the member,** for 10 s after a failover, is in "admission: try serving a failover's backlog newest first, for comparison". On two cores:
+
+| | Quaystall, linearizable | session | Mapped, linearizable | session | Slow, linearizable | session |
+|---|---|---|---|---|---|---|
+| In order | 2.1, 4.5 | 0.05, 0.09 | 0.14, 0.23 | 0.07, 0.08 | 0.21, 0.19 | 0.26, 0.26 |
+| Newest first | 7.8, 4.0 | 0.09, 0.07 | 0.15, 0.14 | 0.07, 0.07 | 0.17, 0.17 | 0.19, 0.18 |
+
+It helps the slow app, whose waits were normal up to 2 s sooner. In the model, after an outage of a second, it cut the late requests by 60%. But it more than doubled the abandoned attempts,
+and raised patient clients' p99 from 1 s to 3.
+
+**Refusing sooner,** once 40% of a gateway's clients have been leaving for 2 s while answers are late, is in "gateway: try refusing once many clients leave while answers are late, for comparison".
+On one core it gave 0.31 and 0.19 against 0.43, 1.2 and 3.5 for the mapped app, 4.8 against 1.6 and 11 for Quaystall, and 0.23 and 0.71 against 0.53 and 1.2 for the reopening app.
+In two of its three best runs it refused nothing, so that gain was chance. It can only add refusals, but it is the one to try again with more runs.
+
 ## Reads that starved the writes
 
 The reopening app left 72 to 137 requests unanswered at a steady 80%, with no fault. `-overload-trace` showed a cycle of three seconds. Its capacity is reached
@@ -171,6 +214,7 @@ So the reads left again only when writes were refused.
 Writes now have an average of their own, for whose sake a read goes up to 50 ms further. The copy's own queue counts against that, but only while the writes wait for less than 50 ms.
 Without that last condition, an overloaded copy's reads came to the primary, and at four times capacity it answered a tenth of the writes.
 Reads still move back and forth, about once a second, and the p90 wait of half a second swings between 70 and 270 ms. Moving only a share of them was not built.
+In the four runs since, at both levels and on one core or two, no request went unanswered at that load.
 
 ## Counting demand
 
@@ -200,6 +244,38 @@ A dash means that waits were not normal for three seconds in a row within the ph
 - The reopening app left **72 and 119** requests unanswered at 80%, before any overload. Its capacity has grown by a third or more since that table.
 - Six readers were started during the 24 overloads.
 - The slow app's figures vary with the machine. In turn on eight machines it gave 77 to 86% at four times before these changes, and 80 to 93% after.
+
+That table is from before [reads made way for writes](#reads-that-starved-the-writes). Only the reopening app has been run on one core since:
+
+| | Capacity | Useful answers | p99, s | Normal after each, s | After a move; a stall, s |
+|---|---|---|---|---|---|
+| linearizable | 1,594 | 125, 151, 95% | 0.4, 0.3, 0.3 | 3, 2, 3 | 4; 0 |
+| session | 2,134 | 110, **84**, 114% | 0.4, 0.2, 0.8 | 1, 3, **7** | **–**; **–** |
+
+The first row's capacity is low, which flatters it. The second is at about the load at which requests had been lost.
+
+## With two cores
+
+`make bench-overload BENCHFLAGS='-cores 2'`, on 8-core virtual machines. The checker passed in all. Misses are in bold.
+
+| | Capacity | Useful answers at 1.5, 2 and 4 times (90%) | p99 of admitted attempts, s (1) | Normal after each, s (5) | After a move; a stall; each failover, s (5) | Refused in each failover (0) | The clients' p99 lateness, ms |
+|---|---|---|---|---|---|---|---|
+| Quaystall, linearizable | 3,501 | 142, 135, 95% | 0.4, 0.4, 0.6 | 1, 1, 2 | 3; 1; **–, –** | **22,111; 51,344** | 5, 4, 85 |
+| session | 4,018 | 105, 96, **61%** | 0.4, 0.4, 0.9 | 1, 3, **6** | 3; 0; 2, 3 | 0; 0 | 6, 10, 410 |
+| Mapped, linearizable | 5,475 | 102, **86, 54%** | 0.6, 0.5, 0.5 | 3, **7**, 4 | 2; 1; 3, 5 | 0; 0 | 7, 19, 127 |
+| session | 7,227 | **68, 50, 37%** | 0.6, 0.5, **1.2** | **–, –, –** | **–; –**; 2, 2 | 0; 0 | 17, 52, 599 |
+| the same, on another machine | 8,330 | 101, **75, 75%** | 0.4, 0.3, 0.3 | 3, 5, 2 | 2; 1 | | 5, 35, 32 |
+| Reopening, linearizable | 1,918 | 134, 153, 140% | 0.2, 0.3, 0.2 | 1, 5, 4 | **–; –; 8** | **4,080** | 1, 3, 8 |
+| session | 1,763 | 135, 165, 176% | 0.2, 0.3, 0.3 | 1, 2, 3 | 3; **–; 6** | 0 | 1, 1, 5 |
+| Slow, linearizable | 346 | 100, 97, **87%** | 0.5, 0.4, 0.6 | 3, 2, **7** | 2; 1; 4, 3 | 0; 0 | 0, 0, 0 |
+| session | 364 | 94, **89, 89%** | 0.5, 0.5, 0.4 | 3, 2, 4 | 5; 1; 5, 5 | 0; 0 | 1, 1, 2 |
+
+- **At four times the two quick apps' capacity, the clients were a limit too.** They had two cores to themselves, and also ran on the nodes' six. They were late, and in the runs that
+  were traced they left a quarter to a half of their requests unsent. So those figures are not to be trusted in either direction, nor the mapped app's at `session` at twice the load. That needs a larger machine.
+- **Three failovers of fourteen had refusals,** all at `linearizable`, and ten were normal within 5 s. So a second core helps, and does not end the miss. Why that level is worse was not traced.
+- Two runs from before reads made way for writes gave the mapped app 127, 94 and **62%** at `linearizable`, with **44,665** refusals in its failover, and **72, 55 and 44%** at `session`.
+- In an overload, gateways often send all reads to one copy, while the reader beside the primary is idle. That is part of the mapped app's miss.
+- Every move succeeded at its first attempt, the primary's node took at most 302 MiB, and no reader was started during an overload.
 
 ## The commit pipeline
 
