@@ -53,6 +53,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
+| [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Sidecars and several directories](sidecars.md) | How do an app and its database share one cut? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |

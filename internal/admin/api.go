@@ -10,7 +10,7 @@
 //
 // It promises that:
 //   - a tenant reaches only its own services, since every route says whom it is for;
-//   - no caller can hold a call open by stalling, or for longer than its token lasts;
+//   - no caller can hold a call open for longer than its token lasts, nor by stalling unless it runs a command;
 //   - when a deploy or a delete returns, every live node has the new record;
 //   - a first deploy that fails or is interrupted leaves nothing behind. If its node
 //     dies or cannot reach the catalog, any other node clears up, at the latest

@@ -223,7 +223,10 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 		body = bytes.NewReader(encoded)
 	}
 	for _, part := range payload {
-		body = io.MultiReader(body, part)
+		if body != nil {
+			part = io.MultiReader(body, part)
+		}
+		body = part
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
 	if err != nil {

@@ -42,6 +42,7 @@ type Host interface {
 	Snapshot(ctx context.Context, name string, w io.Writer) error
 	Verify(ctx context.Context, name string) (operator.Verification, error)
 	Logs(ctx context.Context, name string, after operator.LogCursor) ([]operator.LogLine, error)
+	Exec(ctx context.Context, name, caller string) (io.ReadWriteCloser, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
 	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
 	Retire(ctx context.Context, name string) error
@@ -140,6 +141,8 @@ func (s *Server) routes() map[string]route {
 
 		"GET /v1/services/{name}/queue":             {owners, answer(s.listQueue)},
 		"POST /v1/services/{name}/queue/clearances": {owners, answer(s.clearQueue)},
+
+		"POST /v1/services/{name}/executions": {owners, http.HandlerFunc(s.exec)},
 
 		"POST " + enrol.Path:      {public, answer(s.enrol)},
 		"GET /v1/revocations":     {public, answer(s.revocations)},

@@ -88,6 +88,14 @@ func (b *timedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// untimed returns a call's body without its patience, for a caller that may rightly be silent.
+func untimed(body io.ReadCloser) io.Reader {
+	if timed, ok := body.(*timedBody); ok {
+		return timed.ReadCloser
+	}
+	return body
+}
+
 // Close may wait for the rest of the body, in HTTP/1.
 func (b *timedBody) Close() error {
 	_, err := b.spend(func() (int, error) { return 0, b.ReadCloser.Close() })

@@ -20,18 +20,21 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // The exit codes.
 const (
-	exitOK          = 0
-	exitFailed      = 1
-	exitUsage       = 2
-	exitNotFound    = 3
-	exitUnavailable = 4
-	exitInterrupted = 130
+	exitOK                 = 0
+	exitFailed             = 1
+	exitUsage              = 2
+	exitNotFound           = 3
+	exitUnavailable        = 4
+	exitCommandInterrupted = 125
+	exitCommandNotStarted  = 126
+	exitInterrupted        = 130
 )
 
 const configEnv = "DRIFTWELL_CONFIG"
@@ -73,7 +76,16 @@ func report(cmd *cobra.Command, err error) int {
 		note(cmd, "%v", err)
 		return exitUsage
 	}
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
 	note(cmd, "driftwell: %v", err)
+	if failure, ok := errors.AsType[*execution.Failure](err); ok {
+		if failure.MayHaveRun {
+			return exitCommandInterrupted
+		}
+		return exitCommandNotStarted
+	}
 	if _, ok := errors.AsType[usageError](err); ok {
 		note(cmd, "See `%s --help`.", cmd.CommandPath())
 		return exitUsage
@@ -130,7 +142,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
 
 	addGroup(root, "Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
-		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(),
+		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(),
 		newEventsCommand(), newQueueCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
 		newRecoverCommand(), newDeleteCommand())
 	addGroup(root, "Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -59,6 +60,7 @@ type Container struct {
 	network   *os.File        // its namespace
 	owner     *os.File        // the user namespace that owns it; nil without sidecars
 	freezer   freezer
+	commands  atomic.Uint64 // how many have been started by Exec
 	closeOnce sync.Once
 	closeErr  error
 }
@@ -169,6 +171,8 @@ func (c *Container) spawn() error {
 		return err
 	}
 	c.process, c.output = process, output
+	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
+	isolation.Rootfs = "/"
 	return nil
 }
 

@@ -5,6 +5,7 @@ package replica
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"io"
 	"time"
@@ -55,6 +56,7 @@ func (h *Host) handlePeers() {
 	h.Peers.HandleStreamAbout(sandbox.MethodImage, h.sendImage)
 	h.Peers.HandleStreamAbout(operator.MethodExport, h.sendExport)
 	h.Peers.HandleStreamAbout(operator.MethodSnapshot, h.sendSnapshot)
+	h.Peers.HandleStreamAbout(operator.MethodExec, h.exec)
 }
 
 func handle[Req, Resp any](h *Host, method string, f func(context.Context, Req) (Resp, error)) {
@@ -194,6 +196,17 @@ func (h *Host) sendCopy(ctx context.Context, subject string, stream io.ReadWrite
 		return err
 	}
 	return h.withStore(service, func(s *store.Store) error { return transfer.Send(ctx, s.Volume, stream) })
+}
+
+func (h *Host) exec(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+	var r operator.ExecRequest
+	if err := json.Unmarshal([]byte(subject), &r); err != nil {
+		return err
+	}
+	if m := h.member(r.Service); m != nil {
+		return m.Exec(ctx, r.Caller, stream)
+	}
+	return leader.ErrNotPrimary
 }
 
 func (h *Host) sendImage(_ context.Context, digest string, stream io.ReadWriteCloser) error {

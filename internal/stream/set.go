@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -37,6 +38,11 @@ type Set struct {
 
 // Len returns the number of open streams.
 func (s *Set) Len() int { return int(s.open.Load()) }
+
+// Hold returns a patient [Output] that is charged to the Set's share of memory, and is not one of its streams.
+func (s *Set) Hold(source io.ReadCloser) *Output {
+	return NewOutput(s.Gate, source, Options{Patient: true, Memory: s.Room.memory, Holder: s.Holder()})
+}
 
 // Add takes over the app's end of a stream, and returns the end for its client. When ctx ends the app is
 // hung up on, and the client is still given all that has passed the gate. patient is as in [Options].

@@ -235,3 +235,7 @@ func (*process) Freeze() error    { return nil }
 func (*process) Thaw() error      { return nil }
 
 func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
+
+func (*process) Exec(container.Command) (*container.Process, error) {
+	return nil, errors.ErrUnsupported
+}

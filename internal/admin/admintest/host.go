@@ -3,6 +3,7 @@ package admintest
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -118,6 +119,11 @@ func (h *Host) Snapshot(ctx context.Context, name string, w io.Writer) error {
 func (h *Host) Verify(context.Context, string) (operator.Verification, error) {
 	state := h.State()
 	return operator.Verification{Identical: !state.Differ && !state.CopyUnreachable, Differ: state.Differ}, nil
+}
+
+// Exec finds no primary.
+func (h *Host) Exec(context.Context, string, string) (io.ReadWriteCloser, error) {
+	return nil, errors.ErrUnsupported
 }
 
 // Logs returns a line that would clear a terminal.

@@ -122,6 +122,20 @@ func (g Group) Child(name string) Group {
 	return child
 }
 
+// MakeKillable creates a child of g in only one hierarchy, which is enough to find and kill its processes
+// while they stay under g's limits. It also returns the child's paths as libcontainer takes them for a process.
+func (g Group) MakeKillable(name string) (child Group, paths map[string]string, err error) {
+	controller := "freezer"
+	if cgroups.IsCgroup2UnifiedMode() {
+		controller = unified
+	}
+	if g[controller] == "" {
+		return nil, nil, errors.New("the freezer controller is not mounted")
+	}
+	dir := filepath.Join(g[controller], name)
+	return Group{controller: dir}, map[string]string{controller: name}, os.Mkdir(dir, 0o755)
+}
+
 // Dir returns the directory of a controller's files.
 func (g Group) Dir(controller string) string { return cmp.Or(g[controller], g[unified]) }
 

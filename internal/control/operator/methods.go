@@ -20,4 +20,5 @@ const (
 const (
 	MethodExport   = "replica.export"   // an id.Service, as text
 	MethodSnapshot = "replica.snapshot" // a SnapshotRequest, as JSON
+	MethodExec     = "replica.exec"     // an ExecRequest, as JSON
 )

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -119,9 +120,17 @@ func (l *Leader) endTrial(why error) error {
 // is committed. It waits for a primary, so the caller must keep the member awake. After
 // an error the change may still commit, but not later than the start of the next primary.
 func (l *Leader) Amend(ctx context.Context, edit func(head *volume.View) error) error {
-	var p *primary.Primary
-	if err := l.cfg.Changed.Until(ctx, func() bool { p = l.Primary(); return p != nil && p.Err() == nil }); err != nil {
+	p, err := l.AwaitPrimary(ctx)
+	if err != nil {
 		return err
 	}
 	return p.Amend(ctx, edit)
+}
+
+// AwaitPrimary returns the primary once one is running. The caller must keep the member awake.
+func (l *Leader) AwaitPrimary(ctx context.Context) (p *primary.Primary, err error) {
+	ctx, stop := notify.Either(ctx, l.ctx)
+	defer stop()
+	err = l.cfg.Changed.Until(ctx, func() bool { p = l.Primary(); return p != nil && p.Err() == nil })
+	return p, err
 }

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -63,6 +64,7 @@ type App interface {
 	WaitHealthy(ctx context.Context) error
 	Responsive() bool
 	Open(req *exchange.Request) (*exchange.Answer, error)
+	Exec(command container.Command) (*container.Process, error)
 	// Done is closed when every process of the container is dead.
 	Done() <-chan struct{}
 	Err() error
@@ -116,6 +118,8 @@ type Primary struct {
 
 	app     *supervisor
 	streams stream.Set
+	// commands counts those that are running, or waiting to. See [Primary.Exec].
+	commands atomic.Int32
 	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.
 	lookUps chan struct{}
 

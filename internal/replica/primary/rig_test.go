@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -237,4 +238,8 @@ func (c *counter) Err() error                        { return errors.New("dead")
 func (c *counter) Close() error {
 	c.closing.Do(func() { close(c.dead) })
 	return nil
+}
+
+func (c *counter) Exec(container.Command) (*container.Process, error) {
+	return nil, errors.ErrUnsupported
 }

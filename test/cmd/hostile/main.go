@@ -15,6 +15,9 @@ import (
 const exitTorn = 70
 
 func main() {
+	if len(os.Args) == 2 && os.Args[1] == apps.Shell {
+		os.Exit(apps.RunShell())
+	}
 	err := run(os.Args[1:])
 	fmt.Fprintln(os.Stderr, "hostile:", err)
 	if errors.Is(err, apps.ErrTorn) {

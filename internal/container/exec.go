@@ -1,0 +1,220 @@
+package container
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/opencontainers/runc/libcontainer"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+)
+
+const (
+	// enterTimeout bounds a command's start, for which a freeze has to wait.
+	enterTimeout = 5 * time.Second
+	// endNotice is how long the death of a command may precede that of the container which caused it.
+	endNotice = 200 * time.Millisecond
+	// signalStatus is added to the number of the signal that ended a command, as shells do.
+	signalStatus = 128
+)
+
+var errEnded = errors.New("its container has ended")
+
+// Command is a further program for a running container.
+type Command struct {
+	// Sidecar names the container, and is empty for the app's.
+	Sidecar string
+	Args    []string
+	// Env adds to the container's environment.
+	Env []string
+	// Terminal gives it a terminal with so many Rows and Columns, whose output all goes to Stdout.
+	Terminal      bool
+	Rows, Columns uint16
+	// While Stdout or Stderr blocks, so may the command. They may be written to at the same time.
+	Stdout, Stderr io.Writer
+}
+
+// Process is a [Command] that has started, with all its descendants. Its methods may be called at the same time.
+type Process struct {
+	in       *Container
+	inner    *libcontainer.Process
+	group    cgroup.Group
+	terminal bool
+	// input is the command's stdin, and outputs are read into the Command's writers. With a terminal, all is one file.
+	input   *os.File
+	outputs map[*os.File]io.Writer
+}
+
+// Exec starts a command in a container that is ready, with its user, environment, limits and filter.
+// It is frozen and killed with the container. The caller must call [Process.Wait] at once, since the container cannot end before that.
+func (c *Container) Exec(command Command) (_ *Process, err error) {
+	in := c
+	if command.Sidecar != "" {
+		i := slices.IndexFunc(c.sidecars, func(s *Container) bool { return s.config.Name == command.Sidecar })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no sidecar named %q", command.Sidecar)
+		}
+		in = c.sidecars[i]
+	}
+	p := &Process{in: in, inner: in.config.process(), terminal: command.Terminal, outputs: map[*os.File]io.Writer{}}
+	p.inner.Init, p.inner.Args, p.inner.Env = false, command.Args, append(p.inner.Env, command.Env...)
+	name := fmt.Sprint("command-", c.commands.Add(1))
+	if p.group, p.inner.SubCgroupPaths, err = c.runtime.cgroup.Child(in.ownGroup).MakeKillable(name); err != nil {
+		return nil, fmt.Errorf("make a control group: %w", err)
+	}
+	start := func() error {
+		defer c.keepThawed()()
+		return p.start()
+	}
+	if command.Terminal {
+		err = p.startOnTerminal(command, start)
+	} else {
+		err = p.startOnPipes(command, start)
+	}
+	if err != nil {
+		p.release()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Process) start() error {
+	if p.in.fate.ending() {
+		return errEnded
+	}
+	defer time.AfterFunc(enterTimeout, p.kill).Stop()
+	return p.in.inner.Start(p.inner)
+}
+
+func (p *Process) startOnPipes(command Command, start func() error) error {
+	var theirs [3]*os.File
+	defer func() {
+		for _, end := range theirs {
+			_ = end.Close() // the command has its own copy
+		}
+	}()
+	for i, sink := range []io.Writer{nil, command.Stdout, command.Stderr} {
+		r, w, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		if i == 0 {
+			theirs[i], p.input = r, w
+		} else {
+			theirs[i], p.outputs[r] = w, sink
+		}
+		if err := theirs[i].Chmod(0o666); err != nil { // a script may open /dev/stdin and its kin by name
+			return err
+		}
+	}
+	p.inner.Stdin, p.inner.Stdout, p.inner.Stderr = theirs[0], theirs[1], theirs[2]
+	return start()
+}
+
+// startOnTerminal has the terminal made inside the container, which sends it back over a socket.
+func (p *Process) startOnTerminal(command Command, start func() error) error {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socketpair", err)
+	}
+	theirs := os.NewFile(uintptr(sockets[1]), "console socket")
+	defer func() { _ = errors.Join(unix.Close(sockets[0]), theirs.Close()) }()
+	p.inner.ConsoleSocket, p.inner.ConsoleHeight, p.inner.ConsoleWidth = theirs, command.Rows, command.Columns
+	if err := start(); err != nil {
+		return err
+	}
+	if p.input, err = receiveTerminal(sockets[0]); err != nil {
+		p.kill()
+		_, _ = p.inner.Wait() // it was killed
+		return fmt.Errorf("receive the terminal: %w", err)
+	}
+	p.outputs[p.input] = command.Stdout
+	return nil
+}
+
+func receiveTerminal(socket int) (*os.File, error) {
+	name, control := make([]byte, unix.PathMax), make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(socket, name, control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := unix.ParseSocketControlMessage(control[:n])
+	if err != nil || len(messages) == 0 {
+		return nil, errors.Join(unix.ENOMSG, err)
+	}
+	files, err := unix.ParseUnixRights(&messages[0])
+	if err != nil || len(files) == 0 {
+		return nil, errors.Join(unix.ENOMSG, err)
+	}
+	err = unix.SetNonblock(files[0], true) // so that Close interrupts a read
+	return os.NewFile(uintptr(files[0]), "terminal"), err
+}
+
+// Write writes to the command's stdin.
+func (p *Process) Write(data []byte) (int, error) { return p.input.Write(data) }
+
+// CloseInput ends the command's stdin, unless that is a terminal.
+func (p *Process) CloseInput() {
+	if !p.terminal {
+		_ = p.input.Close() // it may be closed already
+	}
+}
+
+// Resize changes the size of the command's terminal, if it still has one.
+func (p *Process) Resize(rows, columns uint16) {
+	if raw, err := p.input.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.IoctlSetWinsize(int(fd), unix.TIOCSWINSZ, &unix.Winsize{Row: rows, Col: columns})
+		})
+	}
+}
+
+// Wait returns the command's exit status, once all that it left running is killed and all its
+// output has been written. It returns an error if the command was killed by the end of ctx or of its container.
+func (p *Process) Wait(ctx context.Context) (status int, err error) {
+	defer context.AfterFunc(ctx, func() { p.kill(); p.closeFiles() })()
+	var copying sync.WaitGroup
+	for output, sink := range p.outputs {
+		copying.Go(func() { _, _ = io.Copy(sink, output) }) // a terminal ends with an error, and a sink knows of its own
+	}
+	state, err := p.inner.Wait()
+	p.kill()
+	copying.Wait()
+	p.release()
+	if state == nil {
+		return 0, fmt.Errorf("wait for the command: %w", err)
+	}
+	switch end := state.Sys().(syscall.WaitStatus); {
+	case ctx.Err() != nil:
+		return 0, context.Cause(ctx)
+	case !end.Signaled():
+		return end.ExitStatus(), nil
+	case end.Signal() == unix.SIGKILL && (p.in.fate.stopping.Load() || p.in.exitsWithin(ctx, endNotice)):
+		return 0, errEnded
+	default:
+		return signalStatus + int(end.Signal()), nil
+	}
+}
+
+// kill and release leave what they cannot end to the container's own Close, which reports it.
+func (p *Process) kill() { _ = p.group.Kill(killTimeout) }
+
+func (p *Process) release() {
+	p.closeFiles()
+	_ = p.group.Destroy(abortAfter)
+}
+
+func (p *Process) closeFiles() {
+	_ = p.input.Close() // any may be closed already
+	for output := range p.outputs {
+		_ = output.Close()
+	}
+}

@@ -1,0 +1,71 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/execution"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// MaxCommands is how many commands may run in one service at once.
+	MaxCommands = 8
+	// commandWait is how long a command waits for a healthy app and a confirmed primary.
+	commandWait = 30 * time.Second
+)
+
+// Exec serves one command of package execution. It calls ready once it can take one, and until then nothing
+// has run. To the pipeline the command is the app's background work, so no cut or drain waits for it.
+func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWriteCloser, ready func() error) error {
+	defer p.commands.Add(-1)
+	if p.commands.Add(1) > MaxCommands {
+		return fmt.Errorf("%d commands are running in the service already, which is the most that it may have", MaxCommands)
+	}
+	current, err := p.confirmedApp(ctx)
+	if err != nil {
+		return err
+	}
+	if err := ready(); err != nil {
+		return err
+	}
+	return execution.Serve(ctx, transport, execution.Runner{
+		Gate: func(source io.ReadCloser) io.ReadCloser { return p.streams.Hold(source) },
+		Start: func(request execution.Request, stdout, stderr io.Writer) (execution.Process, error) {
+			command := container.Command{Sidecar: request.Sidecar, Args: request.Command, Stdout: stdout, Stderr: stderr}
+			if size := request.Terminal; size != nil {
+				command.Terminal, command.Rows, command.Columns = true, size.Rows, size.Columns
+				command.Env = []string{"TERM=" + request.TerminalType}
+			}
+			process, err := current.Exec(command)
+			if err == nil {
+				p.cfg.Report("exec", describeCommand(caller, request))
+			}
+			return process, err
+		},
+	})
+}
+
+// confirmedApp passes the gate once, so that no command starts on a primary that is deposed or is handing over.
+func (p *Primary) confirmedApp(ctx context.Context) (current *run, err error) {
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, commandWait)
+	defer cancel()
+	if err := p.app.changed.Until(ctx, func() bool { current = p.app.current(); return current != nil }); err != nil {
+		return nil, fmt.Errorf("the app is not running: %w", err)
+	}
+	return current, p.Hold().Wait(ctx)
+}
+
+// describeCommand leaves out the arguments, which may hold a password.
+func describeCommand(caller string, request execution.Request) string {
+	where := "the app's container"
+	if request.Sidecar != "" {
+		where = "the sidecar " + request.Sidecar
+	}
+	return fmt.Sprintf("%s ran %.100q in %s", caller, request.Command[0], where)
+}
