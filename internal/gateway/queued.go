@@ -171,7 +171,8 @@ func (g *Gateway) DeliverQueued(ctx context.Context, req *exchange.Request, with
 	switch {
 	case answer != nil:
 		answer.Close()
-		return answer.Timing.Queue, nil
+		// Even at an idle primary a write may wait for a cut, which waits for the writes that are in the app.
+		return answer.Timing.Queue - answer.Timing.App, nil
 	case p.Status == http.StatusServiceUnavailable:
 		return 0, &exchange.Refused{Code: p.Code, Reason: p.Detail}
 	case p.Code == exchange.InDoubt, p.Code == exchange.AnswerGone, p.Code == exchange.KeyReused:

@@ -66,7 +66,7 @@ func TestCall(t *testing.T) {
 		if _, err := a.Call(t.Context(), to, "panic", nil); err == nil || errors.Is(err, peer.ErrNotSent) {
 			t.Errorf("a handler's panic came back as %v", err)
 		}
-		if _, err := a.Call(t.Context(), to, "missing", nil); !errors.Is(err, peer.ErrNotSent) {
+		if _, err := a.Call(t.Context(), to, "missing", nil); !errors.Is(err, peer.ErrNotSent) || !errors.Is(err, peer.ErrUnhandled) {
 			t.Errorf("a call without a handler gave %v", err)
 		}
 	}

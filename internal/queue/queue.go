@@ -95,7 +95,7 @@ type Config struct {
 	Nodes   func() []Node
 	Service func(name string) Service
 	// Deliver gives a write to the primary, and begins no attempt once the time within has passed. It returns how
-	// long the write waited there for its turn. Its errors are those of [exchange.Server].
+	// long the write waited there behind others. Its errors are those of [exchange.Server].
 	Deliver func(ctx context.Context, req *exchange.Request, within time.Duration) (waited time.Duration, err error)
 	// Clock is the boot clock, and Boot tells its readings from those of the machine's other boots. Boot is not zero.
 	Clock  func() time.Duration

@@ -11,7 +11,7 @@ const (
 	// takeOverAfter is how long a request's first holder may be silent before the others deliver it.
 	takeOverAfter = 3 * time.Second
 	// longWait is a wait at the primary which shows that live requests are waiting too.
-	longWait = 25 * time.Millisecond
+	longWait = 10 * time.Millisecond
 	// Each delivery changes the window by one of these, so it is steady when a third of them wait for long.
 	perAnswer, perLongWait = 0.25, -0.5
 	// maxWindow is enough for 5,000 requests a second from the far side of the world.
