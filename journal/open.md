@@ -12,6 +12,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
   ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
 
+- **A queued write is not delivered if the machines of all its holders restart together,** or if its last holder's does. None knows its age then, so it waits until it expires and is listed
+  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). To try: note other nodes' boot clocks, and ask one that stayed up how much time has passed.
+- A holder that is paused between checking a queued write's age and sending it, for over half of `idempotency.keys`, could run it a second time. So could a client that retries
+  on a queued route in the second half of that time, if the retry then waits in the queue until the key is forgotten. To try: have the ledger check an age that is given in its own clock.
+- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f answers no recall, so under it a delivered write's `Location` says 503.
 - A node whose flusher is killed in the same instant can hang, if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
   just changed. It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
 - **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
@@ -37,6 +42,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Security
 
+- **Strangers can fill a service's queue of writes,** since the app checks credentials only at delivery, and the queue is not shared fairly between clients. Writes that reuse a key
+  keep their room until the owner clears them, and 128 of the largest fill a holder. To try: a share for each client, as in the ledger.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
@@ -143,6 +150,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **`exec`** ([exec.md](exec.md)) needs a healthy app, so it cannot repair one that will not start. The planner does not know of a running command, and may move the
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.
+- **`exec` is not built.**
 - **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
   also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
   that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`

@@ -2,12 +2,14 @@ package e2e_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/driftwell/driftwell/internal/queue"
+	"github.com/driftwell/driftwell/test/browser"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -89,7 +91,7 @@ func expectBookingsAt(s *rig.Service, stall, want int) {
 
 func TestSitesThatAreCutOffQueueWrites(t *testing.T) {
 	t.Parallel()
-	c, s := deployQueueing(t, drowsy, "tokyo", "seoul")
+	c, s := deployQueueing(t, drowsy.With(rig.Spec{"readers": "snapshot"}), "tokyo", "seoul")
 	ada := []string{"Authorization", "ada"}
 	keyed := func(key string) []string { return append([]string{"Idempotency-Key", key}, ada...) }
 	ask := func(accepted rig.Answer) string { return "GET " + accepted.Header.Get("Location") }
@@ -143,11 +145,17 @@ func TestAnExpiredWriteIsKeptUntilItsServiceIsDeleted(t *testing.T) {
 	c.Must(c.Heal(t.Context()))
 
 	c.Eventually("the drain to end", func() error { _, err := c.At("tokyo-1").Try("node", "drain", "tokyo-1"); return err })
-	var listing queue.Listing
-	c.Must(c.At("tokyo-1").TryJSON(&listing, "queue", s.Name))
-	if e := listing.Ended; len(e) != 1 || e[0].State != queue.Expired || string(e[0].Body) != aBooking || len(e[0].Holders) < 2 || slices.Contains(e[0].Holders, "tokyo-1") {
-		t.Errorf("after the drain the writes that ended are %+v", e)
+	if bytes := c.Metrics("tokyo-1").Sum("driftwell_queue_bytes"); bytes > 0 {
+		t.Errorf("the drain ended while the node held %v bytes", bytes)
 	}
+	awaitQueue(s, "seoul-1", "two other nodes to list the write", func(l queue.Listing) bool {
+		return len(l.Ended) == 1 && l.Ended[0].State == queue.Expired && string(l.Ended[0].Body) == aBooking && len(l.Ended[0].Holders) >= 2
+	})
+	tab := browser.Open(t, dashboardLink(t, c))
+	tab.Await("#listing .pill", "queued writes ended")
+	tab.Do(chromedp.Click(chromedp.CSS("#listing a")))
+	tab.Await("#listing h2", "Queued writes")
+	tab.Keep("queue")
 	expectBookingsAt(s, 1, 0)
 	if ended := c.Metrics("seoul-1").Sum("driftwell_queue_ended"); ended != 1 {
 		t.Errorf("the metrics count %v writes that ended", ended)
