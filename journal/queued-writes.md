@@ -52,10 +52,13 @@ A backlog of 30,000 was delivered over a round trip of 30 ms, beside 100 live wr
 | The window shrinks at a wait of | The backlog took | Live writes' median meanwhile | Refused |
 |---|---|---|---|
 | 25 ms | under 6 s | 50 ms | none |
-| **10 ms beyond the write's own time in the app** | under 8 s | 33 ms | none |
+| **10 ms beyond the write's own time in the app** | under 8 s | 21–46 ms, in two runs | none |
 
 The first design doubled the window in each round trip and halved it at one long wait. It was replaced before it was measured, because it overshoots by a whole
 round trip's work, and one slow cut halves it. Now each answer moves the window a little.
+
+A fixed threshold can starve the queue, since a busy primary always has some wait. In a storm on shared cores, a backlog grew to 2,900 at only 50 requests a second.
+So the threshold now rises, as far as 100 ms, for as long as each second's deliveries are older than the last's. It stays low while a backlog shrinks.
 
 In the same runs a request cost about 0.5 ms of CPU at its gateway and 0.25 ms at the other holder, and 300 to 400 bytes of memory at each while it waited.
 [checker.md](checker.md) describes the benchmark of the wait for a 202, and the trials under faults.

@@ -428,10 +428,12 @@ func TestDeliveriesMakeWayForLiveRequests(t *testing.T) {
 	if sent := roundTrips(50, 0, false); sent < 200 {
 		t.Errorf("an idle primary is sent %d at once", sent)
 	}
-	if sent := roundTrips(12, 2*longWait, false); sent != 1 {
-		t.Errorf("a busy primary is sent %d at once", sent)
+	if sent := roundTrips(12, 2*maxLongWait, false); sent != 1 {
+		t.Errorf("an overloaded primary is sent %d at once", sent)
 	}
-	roundTrips(30, 0, false)
+	if sent := roundTrips(30, maxLongWait/2, false); sent < 20 {
+		t.Errorf("a holder that is falling behind sends a busy primary %d at once", sent)
+	}
 	if sent := roundTrips(3, 0, true); sent > 1 {
 		t.Errorf("a primary that refuses is sent %d at once", sent)
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	// takeOverAfter is how long a request's first holder may be silent before the others deliver it.
 	takeOverAfter = 3 * time.Second
-	// longWait is a wait at the primary which shows that live requests are waiting too.
-	longWait = 10 * time.Millisecond
+	// The wait at the primary that counts as long lies between these. The upper is below that at which gateways hold back live requests.
+	minLongWait, maxLongWait = 10 * time.Millisecond, 100 * time.Millisecond
 	// Each delivery changes the window by one of these, so it is steady when a third of them wait for long.
 	perAnswer, perLongWait = 0.25, -0.5
 	// maxWindow is enough for 5,000 requests a second from the far side of the world.
@@ -24,7 +24,8 @@ const (
 // schedule decides which of one service's requests a holder delivers, and when.
 //
 // Only a window of deliveries may be under way. It grows by a quarter in each round trip while the primary takes
-// them promptly, halves when they wait there, and falls to one at a failure. So they use only what live requests leave.
+// them promptly, halves when they wait there, and falls to one at a failure. So they use what live requests leave.
+// A busy primary always has some wait, however, so a holder that is falling behind puts up with a longer one.
 type schedule struct {
 	self  id.Node
 	lines map[id.Node]*line // by the requests' first holder
@@ -32,8 +33,11 @@ type schedule struct {
 	sending      int
 	sendingBytes int64
 	window       float64
-	backoff      notify.Backoff
-	resumeAt     time.Duration
+	longWait     time.Duration
+	// lag is the age of the request that was delivered at laggedAt.
+	lag, laggedAt time.Duration
+	backoff       notify.Backoff
+	resumeAt      time.Duration
 }
 
 // line is the requests that have the same first holder, oldest first.
@@ -44,7 +48,7 @@ type line struct {
 }
 
 func newSchedule(self id.Node) schedule {
-	return schedule{self: self, lines: map[id.Node]*line{}, window: 1}
+	return schedule{self: self, lines: map[id.Node]*line{}, window: 1, longWait: minLongWait}
 }
 
 // add puts a request in line, unless it is there or is being delivered.
@@ -112,12 +116,26 @@ func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed b
 	case failed && began >= s.resumeAt: // The others that were under way have met the same trouble.
 		s.window, s.resumeAt = 1, now+s.backoff.Next(minPause, maxPause)
 	case failed:
-	case waited > longWait:
+	case waited > s.longWait:
 		s.window = max(s.window+perLongWait, 1)
 	case used:
 		s.window = min(s.window+perAnswer, maxWindow)
 	}
 	if !failed {
 		s.backoff.Reset()
+		s.noteLag(now-e.since, now)
 	}
+}
+
+// noteLag adjusts longWait once a second, by whether requests are older at delivery than they were.
+func (s *schedule) noteLag(lag, now time.Duration) {
+	if now-s.laggedAt < time.Second {
+		return
+	}
+	if lag > max(s.lag, time.Second) {
+		s.longWait = min(s.longWait*3/2, maxLongWait)
+	} else {
+		s.longWait = max(s.longWait*2/3, minLongWait)
+	}
+	s.lag, s.laggedAt = lag, now
 }

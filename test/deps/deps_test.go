@@ -36,6 +36,7 @@ var rules = []struct {
 	{"internal/container", "a container knows nothing of what replicates it", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control"}},
 	{"internal/peer", "liveness is between nodes, and needs no catalog", []string{"internal/consensus", "internal/replica", "internal/control"}},
 	{"internal/spec", "a spec is only a declaration", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control", "internal/peer"}},
+	{"internal/queue", "a holder is no member, and delivers as any client would", []string{"internal/gateway", "internal/control", "internal/replica", "internal/state"}},
 	{"internal/gateway", "no request waits for the catalog, and members are only ever asked", []string{"internal/admin", "internal/control", "internal/replica", "go.etcd.io/"}},
 	{"internal/", "the product knows no storage format, and no test", []string{"github.com/mattn/go-sqlite3", "test/", "examples/"}},
 	{"cmd/", "faults come from outside the binary", []string{"internal/disk/crashdisk", "internal/testkit", "internal/control/controltest", "internal/peer/peertest", "internal/backup/backuptest", "test/"}},
