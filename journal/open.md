@@ -158,6 +158,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
+- **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
+  ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.
 - A client that takes 128 KiB a second can slow an app that writes to its sockets in turn. Streams between nodes share connections with full copies.
 - A sidecar that exits because an earlier one has opened its port, but does not serve yet, restarts them all, and may never start. Only the app is started again alone.
   With sidecars, a release whose app always exits is refused only after `start_timeout`.

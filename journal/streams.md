@@ -52,3 +52,22 @@ which an older gateway verifies and ignores. Counting streams for each client wo
 
 Backpressure and "never stalls the others" conflict in an app that writes to each socket in turn. Closing at the first full buffer would end every
 large transfer, so a client that is 4 MiB behind must take 256 KiB in 2 s. Such an app can thus be slowed to 128 KiB a second, and stopped for 2 s at most.
+
+## What it costs
+
+`make bench-streams` keeps 1,000 streams open at the primary's site, and times each message from the sending of its booking. These are medians beyond a
+write's floor, from one run each on a quiet machine of 8 cores that also ran the clients and the other nodes. The target is 10 ms.
+
+| | 10 streams hear each of 400 bookings a second | All 1,000 hear each of 10 |
+|---|---|---|
+| Threads fitted to the node's mean load | 4.9 ms | 29 ms |
+| A thread kept for every 256 goroutines of streams, and only blocked writes weighed (**kept**) | not repeated | 19.2 ms: missed |
+| The bare app | | 5.3 ms |
+
+An ordinary write's answer is as late as the broadcast, so the gate adds nothing. On a busier machine each message cost the app about 29 µs, the client 27 and the node 40,
+of which nearly half is in two reads and a write of its sockets. Probably the cut's goroutines queue behind the thousand that read, and the answer behind the thousand that write.
+The first version made that worse, since a burst of 40 ms is over before package `threads` notices it.
+
+With 10,000 idle WebSockets through a far gateway, each took about 45 KB and four goroutines at either node. A move took no longer than with 1,000, and all closed with 1012.
+
+A service without streams pays for one more header name in each request, and for a look at its running requests four times a second.
