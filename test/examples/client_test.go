@@ -36,6 +36,9 @@ type browser struct {
 	cookies map[string]string
 	// frozen keeps the cookies as they are.
 	frozen bool
+	// reloads is for a spec that lists no reads. Every GET is then a write, so a fault can leave
+	// one in doubt, and the browser makes a new request as its user would.
+	reloads bool
 
 	sent int
 	// servedBy counts the sites whose containers answered its GETs.
@@ -133,6 +136,8 @@ func (b *browser) insist(r request) (rig.Answer, error) {
 		case err != nil:
 		case code == "":
 			return answer, nil
+		case code == "in-doubt" && b.reloads && strings.HasPrefix(r.line, "GET "):
+			err = errInDoubt
 		case code == "in-doubt":
 			return answer, errInDoubt
 		case answer.Status == http.StatusServiceUnavailable || answer.Status == http.StatusGatewayTimeout:

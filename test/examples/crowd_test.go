@@ -117,7 +117,11 @@ func startCrowd(service *rig.Service, a app) *crowd {
 	transport := &http.Transport{MaxIdleConnsPerHost: crowdSize}
 	c.T.Cleanup(transport.CloseIdleConnections)
 	cr := &crowd{service: service, app: a}
-	cr.users = signUp(c, a, func() *browser { return newBrowser(c.T.Context(), transport, service.Name, gateways...) })
+	cr.users = signUp(c, a, func() *browser {
+		b := newBrowser(c.T.Context(), transport, service.Name, gateways...)
+		b.reloads = service.Spec["reads"] == nil
+		return b
+	})
 
 	var running sync.WaitGroup
 	var stopping atomic.Bool
