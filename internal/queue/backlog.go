@@ -41,7 +41,8 @@ type entry struct {
 	scheduled, sending bool
 	// recalled is set once the ledger has been asked about a request that may not be delivered.
 	recalled bool
-	gone     bool
+	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
+	gone, delivered bool
 }
 
 func (e *entry) deliverable() bool { return e.state == Waiting && e.dated }

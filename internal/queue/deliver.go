@@ -83,8 +83,9 @@ func (b *backlog) finish(e *entry, began, waited time.Duration, recalled bool, e
 	switch {
 	case b.closed || e.gone:
 	case err == nil, isFinal && final.Code == exchange.AnswerGone:
+		e.delivered = true
 		b.drop(e)
-		b.noteDelivered(e)
+		b.noteDelivered(e.id, e.holders)
 	case isFinal:
 		next := e.status
 		next.state, e.stamp = State(final.Code), 0 // so the other holders are sent it again
@@ -106,8 +107,8 @@ type report struct {
 }
 
 // noteDelivered needs b.mu.
-func (b *backlog) noteDelivered(e *entry) {
-	for _, node := range e.holders {
+func (b *backlog) noteDelivered(request ID, holders []id.Node) {
+	for _, node := range holders {
 		if node == b.q.self {
 			continue
 		}
@@ -115,7 +116,7 @@ func (b *backlog) noteDelivered(e *entry) {
 			b.unreported[node] = new(report)
 		}
 		if r := b.unreported[node]; len(r.ids) < maxUnreported {
-			r.ids = append(r.ids, e.id)
+			r.ids = append(r.ids, request)
 		}
 	}
 }
@@ -154,6 +155,7 @@ func (q *Queue) delivered(_ context.Context, from id.Node, m *message) (reply st
 	for _, request := range m.ids {
 		e := b.entries[request]
 		if b.schedule.heard(from, e, now); e != nil && !b.closed {
+			e.delivered = true
 			b.drop(e)
 		}
 	}

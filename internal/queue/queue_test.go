@@ -195,6 +195,29 @@ func TestAWriteIsNotDeliveredLateEvenBeforeItIsMarkedAsExpired(t *testing.T) {
 	})
 }
 
+func TestACopyThatIsLostWhileItIsSentIsNotReportedAsDelivered(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		b := c.machines["a"].queue.all()[0]
+		c.change(func() {
+			c.intercept = func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				b.mu.Lock()
+				for _, e := range b.entries {
+					if to == "c" && method == holdMethod {
+						b.drop(e) // as when it is found to be damaged
+					}
+				}
+				b.mu.Unlock()
+				return call()
+			}
+		})
+		c.destroy("b")
+		c.settle()
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
 func TestAFailedSyncIsNotACopy(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "before", "x")

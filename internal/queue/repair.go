@@ -131,8 +131,9 @@ func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
 	next.holders = union(e.holders, result.holding)
 	switch {
 	case b.closed:
-	case e.gone: // It was delivered meanwhile, or cleared.
-		b.noteDelivered(&entry{status: status{id: e.id, holders: result.holding}})
+	case e.delivered:
+		b.noteDelivered(e.id, result.holding)
+	case e.gone:
 	case len(failed) == 0 && to.leave:
 		b.drop(e)
 	case !next.equal(e.status) && b.update(e, next, r.content) != nil:
