@@ -150,7 +150,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **`exec`** ([exec.md](exec.md)) needs a healthy app, so it cannot repair one that will not start. The planner does not know of a running command, and may move the
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.
-- **`exec` is not built.**
 - **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
   also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
   that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`
