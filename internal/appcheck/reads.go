@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -26,7 +28,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 	return t.withSuccessor(ctx, now, afterAnswer, func(next *successor) error {
 		change, err := next.changeDuring(ctx, nil, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
 		if change != nil {
-			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(change)))
+			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(t.cfg.Spec, change)))
 			t.find(SnapshotReaders, Failed, fmt.Sprintf("With no request at all, a second instance %s. A reader may not answer from data "+
 				"that it has changed itself, so readers would be replaced over and over.", change))
 		}
@@ -59,7 +61,7 @@ func (t *trial) tryRead(ctx context.Context, next *successor, read Sample) error
 		t.find(SnapshotReaders, Failed, fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, changes[1]))
 		if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
 			t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
-				"List the request under `writes`. %s", read.Request, changes[1], remedy(changes[1])))
+				"List the request under `writes`. %s", read.Request, changes[1], remedy(t.cfg.Spec, changes[1])))
 		}
 	case changes[0] != nil && len(t.cfg.Spec.Reads) > 0:
 		t.find(PureReads, Warned, fmt.Sprintf("On its first %s the app %s, which costs a reader its place. "+
@@ -69,10 +71,22 @@ func (t *trial) tryRead(ctx context.Context, next *successor, read Sample) error
 }
 
 // remedy says how to keep a change from counting, should the file hold nothing of value.
-func remedy(change *capture.Tampering) string {
-	switch dir := path.Dir(change.Path); {
+func remedy(s spec.Spec, change *capture.Tampering) string {
+	dir, sidecar := path.Dir(change.Path), ""
+	for _, replicated := range s.Directories() {
+		// With several directories, a path in the volume is not the one that the spec uses.
+		if below, ok := strings.CutPrefix(dir+"/", replicated.InVolume+"/"); ok && !s.SingleDirectory() {
+			if dir, sidecar = path.Join(replicated.Path, below), replicated.Sidecar; below == "" {
+				dir = "."
+			}
+			break
+		}
+	}
+	switch {
 	case change.Verb == "":
 		return fmt.Sprintf("If that file holds nothing that must survive a restart, as with a lock file, list %q under `disposable`.", path.Base(change.Path))
+	case sidecar != "":
+		return fmt.Sprintf("That file belongs to the sidecar %s, which cannot have `scratch`.", sidecar)
 	case dir == ".":
 		return "If that file is a log or a cache, have the app write it outside `state`, or in a directory of its own that `scratch` lists."
 	default:
