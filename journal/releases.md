@@ -109,8 +109,8 @@ needed 3 GiB of disk at the peak. Nothing had to change for this.
 
 Streams did. A subscription was recognised only by a GET's `Accept`. By POST it ran to the deadline and got the app killed, and
 without the header it tied up the app for 30 s. The first is now refused at the gateway, and the second by the answer's type
-after a second. Relaying a stream piece by piece, each held for its own cut, was not built: a failover would end it
-with no way to resume or replay.
+after a second. Relaying a stream piece by piece, each held for its own cut, was not built at that time, since a failover would end it
+with no way to resume or replay. [Streams](streams.md) have since replaced all of this.
 
 `logs --follow` went by timestamps, so a clock set back would have hidden lines, and it ended at the first error. It now goes by each
 node's line numbers.

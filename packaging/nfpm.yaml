@@ -14,6 +14,7 @@ contents:
   - {src: packaging/systemd/*, dst: /usr/lib/systemd/system/}
   - {src: packaging/prometheus/*, dst: /usr/share/doc/driftwell/examples/}
   - {src: CHANGELOG.md, dst: /usr/share/doc/driftwell/CHANGELOG.md}
+  - {src: LICENSE, dst: /usr/share/doc/driftwell/copyright}
 scripts:
   postinstall: packaging/reload-units
   postremove: packaging/reload-units

@@ -11,7 +11,7 @@
 //   - A holder forgets a request only when the ledger has its answer, f+1 other holders have
 //     it, the service is deleted, or its owner clears it after it has ended.
 //   - A request is delivered only while its age is known, by the boot clock (I9), to be less
-//     than half the time for which keys are remembered. After that it has expired.
+//     than half the time for which keys are remembered (I13). After that it has expired.
 //
 // Which nodes hold a request (view.go) and when it is delivered (schedule.go) are decided without I/O
 // or a clock. All goroutines have ended when [Queue.Run] returns, but for calls to a disk that hangs.
