@@ -63,6 +63,7 @@ func TestASidecarIsCoveredByRestartsLogsAndBackups(t *testing.T) {
 	c := rig.Up(t, threeSites())
 	expectFailure(c, deployArgs(c, splitApp().With(recordsSidecar(rig.Spec{"command": []string{"/hostile", apps.CrashesAtStart}}))),
 		"the sidecar records exited with status", "[records] ")
+	expectFailure(c, deployArgs(c, splitApp().With(rig.Spec{"port": 9999})), "speaks HTTP on port 8080")
 	c.Run("check", c.WriteSpec(splitApp()))
 	s := c.Deploy(splitApp(), "--primary", "london")
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)

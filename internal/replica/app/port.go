@@ -31,10 +31,10 @@ type portSearch struct {
 
 // mistake returns an error once the spec's port seems to be wrong. An app may open
 // a port for metrics long before its main one, so this judges only a release that has
-// never served, and only if its spec does not say how long a start takes. A sidecar may speak HTTP on any port.
+// never served, and only if its spec does not say how long a start takes.
 func (s *portSearch) mistake() error {
 	a := s.app
-	if !a.untried || len(a.spec.Sidecars) > 0 || a.spec.Limits.StartTimeout != spec.Default().Limits.StartTimeout || time.Since(s.lookedAt) < portPoll {
+	if !a.untried || a.spec.Limits.StartTimeout != spec.Default().Limits.StartTimeout || time.Since(s.lookedAt) < portPoll {
 		return nil
 	}
 	s.lookedAt = time.Now()
@@ -58,9 +58,6 @@ func (a *App) otherPorts() []int {
 	if err != nil || slices.Contains(ports, a.spec.Port) {
 		return nil
 	}
-	ports = slices.DeleteFunc(ports, func(port int) bool {
-		return slices.ContainsFunc(a.spec.Sidecars, func(s spec.Sidecar) bool { return s.Port == port })
-	})
 	return ports[:min(len(ports), maxOtherPorts)]
 }
 
