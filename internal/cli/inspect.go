@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -62,8 +60,9 @@ func printStatus(cmd *cobra.Command, status status.Service) error {
 	if len(status.Sidecars) > 0 {
 		summary = append(summary, []string{"Sidecars:", strings.Join(status.Sidecars, ", ")})
 	}
-	if share := describeReaders(status.Members); share != "" {
-		summary = append(summary, []string{"Readers:", share})
+	label := "Reads:"
+	for _, line := range describeReads(status) {
+		summary, label = append(summary, []string{label, line}), ""
 	}
 	if status.Asleep {
 		summary = append(summary, []string{"App:", "asleep until the next request"})
@@ -82,28 +81,6 @@ func printStatus(cmd *cobra.Command, status status.Service) error {
 		rows = append(rows, []string{string(m.Node), string(m.Site), string(m.Role), yesOrNo(m.Voter), yesOrNo(m.Up), fmt.Sprint(m.Version), fmt.Sprint(m.Lag), remark(m)})
 	}
 	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
-}
-
-// describeReaders says what share of their reads the members' readers have answered, and why not the rest.
-func describeReaders(members []status.MemberStatus) string {
-	var answered, total uint64
-	refused := map[string]uint64{}
-	for _, m := range members {
-		answered += m.ReadsAnswered
-		total += m.ReadsAnswered
-		for reason, count := range m.ReadsRefused {
-			refused[reason] += count
-			total += count
-		}
-	}
-	if total == 0 {
-		return ""
-	}
-	text := fmt.Sprintf("answered %.1f%% of %d reads", 100*float64(answered)/float64(total), total)
-	for _, reason := range slices.Sorted(maps.Keys(refused)) {
-		text += fmt.Sprintf("; %s: %d", reason, refused[reason])
-	}
-	return text
 }
 
 func remark(m status.MemberStatus) string {

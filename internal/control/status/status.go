@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // Role is what a member does for its group.
@@ -53,6 +54,8 @@ type Service struct {
 	Members []MemberStatus `json:"members"`
 	// Sidecars names the containers that run beside the app. Problem says so if one of them has failed.
 	Sidecars []string `json:"sidecars,omitempty"`
+	// Readers is the kind that the spec asks for.
+	Readers spec.Readers `json:"readers,omitempty"`
 	// Redundant is set while the service could lose f members.
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
@@ -95,6 +98,9 @@ type MemberStatus struct {
 	// and ReadsRefused, by reason, those that had to go elsewhere.
 	ReadsAnswered uint64            `json:"reads_answered,omitempty"`
 	ReadsRefused  map[string]uint64 `json:"reads_refused,omitempty"`
+	// ReadsAtPrimary counts those that its primary's own app has answered in that time, of which LinearizableAtPrimary were at that level.
+	ReadsAtPrimary        uint64 `json:"reads_at_primary,omitempty"`
+	LinearizableAtPrimary uint64 `json:"linearizable_at_primary,omitempty"`
 }
 
 // Member returns the member at a node, or the zero value.
@@ -111,7 +117,7 @@ func (c *Reports) Status() Service {
 	status := Service{
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
-		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles,
+		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.Readers,
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
 		status.Sidecars = append(status.Sidecars, sidecar.Name)
@@ -157,6 +163,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
+		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

@@ -31,6 +31,8 @@ func (m *Member) Report() (r status.Report) {
 		stats, codec := s.Stats(), s.Encoder.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
 		r.Indexing, r.IndexBytes, r.IndexReady, r.DeltaFallbacks = s.Indexing(), codec.IndexBytes, codec.IndexReady, codec.Fallbacks
+		r.LinearizableAtPrimary = s.ReadsAtPrimary.Linearizable.Load()
+		r.ReadsAtPrimary = r.LinearizableAtPrimary + s.ReadsAtPrimary.Other.Load()
 		r.StandbyBytes = s.Standby.CachedBytes()
 		r.Reader, r.Release = status.ReaderStats(s.Reader.Stats()), s.Releases().Current.Number
 	}

@@ -150,7 +150,15 @@ func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exch
 			return answer, err
 		}
 	}
-	return p.Serve(ctx, req)
+	answer, err := p.Serve(ctx, req)
+	switch {
+	case err != nil || req.Write:
+	case req.Need.Linearizable:
+		v.store.ReadsAtPrimary.Linearizable.Add(1)
+	default:
+		v.store.ReadsAtPrimary.Other.Add(1)
+	}
+	return answer, err
 }
 
 func (v *view) readBesidePrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {

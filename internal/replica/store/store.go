@@ -70,6 +70,8 @@ type Store struct {
 	Encoder *patch.Encoder
 	Reader  *reader.Reader
 	Standby *standby.Keeper
+	// ReadsAtPrimary counts the reads that primaries have answered on this copy, for comparison with the Reader's.
+	ReadsAtPrimary struct{ Linearizable, Other atomic.Uint64 }
 
 	cfg        Config
 	ctx        context.Context // ends at Close
