@@ -152,8 +152,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.
 - **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
   also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
-  that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM. A wrong `port`
-  takes the whole `start_timeout` to fail. The alarm for a wrong `state` stays silent once any container's writes reach the volume.
+  that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
+  The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
@@ -166,6 +166,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data.
 
+- **Snapshot readers do little for a client that often writes,** or for one that reads without a pause from an app that takes 2 s or more to start
+  ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
+  The allowance was not measured on real apps.
 - **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
   ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
 

@@ -105,6 +105,26 @@ After a start the next waits three times as long as that one took, so restarts t
 Containers that are replaced without having answered anything back off further, up to 30 s. [tampering.md](tampering.md)
 says what counts as a change to their files.
 
+### A client that outruns its snapshot
+
+**Problem.** With one real app each read advanced the version, although `driftwell check` saw no change, and its client was never answered near.
+The hostile app's `GET /locked` does the same: it opens an empty lock file for writing, which changes only that file's time. A reader may do that. But at the primary it
+makes a version, the answer's token covers that version, and the next snapshot is out of date before it is ready. We first took this for a matter of side effects. It is
+wider: other clients' writes do the same to any client that reads more often than snapshots start.
+
+| Option | |
+|---|---|
+| Leave a read's own side effects out of its token, if no write request was in the cut. | Unsound. The mount cannot tell them from a background job's writes, which the answer may show. The client would then see those disappear at a copy. |
+| Leave out cuts that change only files' times. | Unsound for the same reason, since an answer can show a time, as `Last-Modified` does. It would not help under writes either. |
+| Let every read wait for the next snapshot. | Each read after a write would wait for up to four starts of the app. |
+| **Let a client earn that wait** (`gateway/allowance.go`). | It changes only where a read waits, so no promise depends on it. A reader's answer does not advance the token, so one wait is enough. |
+
+A client earns a quarter of the time that its reads have spent at the primary since its last write, and a wait in vain spends it. The quarter and the limit of 2 s were not tuned.
+In `TestAClientsOwnReadsDoNotOutrunTheSnapshotForEver` the primary is 80 ms away and the app takes 200 ms to start. One run each: without the allowance 697 reads went to the primary in two minutes, and the client never settled near.
+With it, 14 reads went to the primary and all later ones were answered near.
+
+`status` had hidden the problem. It gave the readers' share of the reads that they were offered, and gateways stop offering them to a reader that is behind. It now counts the primary's too.
+
 ## What a read costs
 
 Quaystall on a new database, 1,200 bookings and 4,800 reads a second, primary and reader on one volume. A fresh

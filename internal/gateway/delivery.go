@@ -62,6 +62,7 @@ func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req 
 		obstacle: "no working primary was found",
 	}
 	d.route.follow(svc)
+	d.choice.allowance = d.allowance()
 	if !req.Write && d.route.endless.has(req) {
 		d.skipReaders()
 	}
@@ -126,6 +127,7 @@ func (d *delivery) accept(t target, a *exchange.Answer) (*exchange.Answer, *prob
 	if d.shown = a.Version; d.endless {
 		d.route.endless.answered(d.req, a)
 	}
+	d.settleAllowance(t, a.Version)
 	d.route.noteQueueing(t, d.req.Write, a.Timing.Queue)
 	d.route.answered(t, d.req.Need, a.PrimaryNode, a.Version)
 	if a.Status >= http.StatusOK && a.Status <= 999 || a.Status == http.StatusSwitchingProtocols && a.Stream != nil {

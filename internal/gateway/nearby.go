@@ -63,7 +63,9 @@ func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	var best id.Node
 	bestRTT, saving := never, time.Duration(0)
 	for node, m := range r.members {
-		if primaryWorks && node == r.primary || m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost) {
+		avoided := m.detour.appliesTo(c.need) && time.Since(m.detour.tried) < min(m.detour.avoid, avoidAtMost)
+		// A read with an allowance may succeed where those that could not wait so long were refused.
+		if primaryWorks && node == r.primary || avoided && (!m.detour.behind || c.allowance <= toPrimary) {
 			continue
 		}
 		rtt, viaPrimary := r.peers.RTT(node), toPrimary+r.extraQueueing(m)
@@ -77,5 +79,5 @@ func (r *route) pickNearby(c choice, primaryWorks bool) (target, bool) {
 	if d := &r.members[best].detour; d.appliesTo(c.need) {
 		d.tried = time.Now()
 	}
-	return target{node: best, nearby: true, maxWait: min(saving, holdFor)}, true
+	return target{node: best, nearby: true, maxWait: max(min(saving, holdFor), c.allowance)}, true
 }

@@ -34,9 +34,10 @@ const (
 // If instead a probe comes back with word that its member still hears the old
 // primary, only this node's link has failed, and requests go through that member.
 type route struct {
-	peers   Peers
-	index   *readindex.Batcher
-	endless endlessPaths
+	peers      Peers
+	index      *readindex.Batcher
+	endless    endlessPaths
+	allowances allowances
 	// line admits one waiting request at a time to watch for news, so that a
 	// long line costs no more wake-ups than a short one.
 	line chan struct{}
@@ -154,6 +155,8 @@ type choice struct {
 	anyCopy bool
 	// detoured is set once such a member has let the read down.
 	detoured bool
+	// allowance is how long the read may wait for a snapshot, even if the primary would answer sooner.
+	allowance time.Duration
 	// pending lists the nodes at which the request has an attempt under way.
 	pending []id.Node
 }

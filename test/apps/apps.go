@@ -17,6 +17,7 @@
 //	GET  /release       which release is running, on the state of which; see [EnvSchema]
 //	GET  /tick          what a background writer has saved; see [EnvTicker]
 //	GET  /visit         a read that changes a file
+//	GET  /locked        a read that opens an empty lock file for writing, which changes only its time
 //	POST /faults/crash  exits without answering
 //	POST /faults/hang   never answers
 //	POST /faults/wedge  answers, and then answers nothing again, /healthz included
@@ -32,6 +33,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -62,6 +64,9 @@ const (
 	NeverHealthy   = "never-healthy"
 )
 
+// EnvStartTime is a duration that any app adds to its start.
+const EnvStartTime = "START_TIME"
+
 // ErrTorn reports a state in which kill -9 could not have left the files.
 var ErrTorn = errors.New("TORN STATE")
 
@@ -72,6 +77,8 @@ func torn(format string, args ...any) error {
 // Serve runs the named app until it fails. There is no clean way to stop one
 // but [Split], so every start is a recovery.
 func Serve(name, dir, addr string) error {
+	delay, _ := time.ParseDuration(os.Getenv(EnvStartTime)) // none, unless it is set
+	time.Sleep(delay)
 	handler, err := start(name, dir)
 	if err != nil {
 		return err

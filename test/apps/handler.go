@@ -79,6 +79,7 @@ func newHandler(m *market, t *ticker, dir string) http.Handler {
 		"GET /release":                          h.release,
 		"/events":                               events,
 		"GET /visit":                            h.visit,
+		"GET /locked":                           h.locked,
 		"POST /faults/{fault}":                  h.fault,
 		"/echo":                                 echo,
 	} {
@@ -176,6 +177,10 @@ func (h *handler) bookings(_ http.ResponseWriter, r *http.Request) (any, error) 
 func (h *handler) visit(http.ResponseWriter, *http.Request) (any, error) {
 	visitor := rand.Text()
 	return visitor, os.WriteFile(filepath.Join(h.dir, "last-visitor"), []byte(visitor), 0o644)
+}
+
+func (h *handler) locked(http.ResponseWriter, *http.Request) (any, error) {
+	return "ok", os.WriteFile(filepath.Join(h.dir, "lock"), nil, 0o644)
 }
 
 func (h *handler) fault(_ http.ResponseWriter, r *http.Request) (any, error) {
