@@ -36,7 +36,8 @@ files while it started. The lookups that mount scratch directories are not the a
 
 This used to take the whole `start_timeout`. Failing as soon as any other port is open would be wrong for an image that starts a database
 first, so that port must speak HTTP, for five seconds. It would also be wrong, and far worse, in a failover of an app that serves metrics during a long
-recovery, so it applies only to a release that has never served, and only while `start_timeout` is at its default.
+recovery, so it applies only to a release that has never served, and only while `start_timeout` is at its default. Sidecars share the app's network, so with them it looks only at
+the sockets that the app's own processes have open.
 
 ## Readers that nobody asked for
 

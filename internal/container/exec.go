@@ -21,7 +21,7 @@ const (
 	// enterTimeout bounds a command's start, for which a freeze has to wait.
 	enterTimeout = 5 * time.Second
 	// endNotice is how long the death of a command may precede that of the container which caused it.
-	endNotice = 200 * time.Millisecond
+	endNotice = time.Second
 	// signalStatus is added to the number of the signal that ended a command, as shells do.
 	signalStatus = 128
 )
@@ -197,7 +197,7 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 		return 0, context.Cause(ctx)
 	case !end.Signaled():
 		return end.ExitStatus(), nil
-	case end.Signal() == unix.SIGKILL && (p.in.fate.stopping.Load() || p.in.exitsWithin(ctx, endNotice)):
+	case end.Signal() == unix.SIGKILL && (p.in.fate.ending() || p.in.exitsWithin(ctx, endNotice)):
 		return 0, errEnded
 	default:
 		return signalStatus + int(end.Signal()), nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/creack/pty"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/rig"
@@ -80,12 +81,12 @@ func (s *shell) await(line, want string) {
 }
 
 // ends demands an exit with that status and message, and no further output.
-func (s *shell) ends(status int, message string) {
+func (s *shell) ends(code int, message string) {
 	s.c.T.Helper()
 	rest, _ := io.ReadAll(s.out) // a terminal ends with an error
 	_ = s.cmd.Wait()
-	if got := s.cmd.ProcessState.ExitCode(); got != status || bytes.Contains(rest, []byte("> ")) || !strings.Contains(s.stderr.String(), message) {
-		s.c.T.Fatalf("got status %d, the output %q and %q; want %d and %q", got, rest, &s.stderr, status, message)
+	if got := s.cmd.ProcessState.ExitCode(); got != code || bytes.Contains(rest, []byte("> ")) || !strings.Contains(s.stderr.String(), message) {
+		s.c.T.Fatalf("got status %d, the output %q and %q; want %d and %q", got, rest, &s.stderr, code, message)
 	}
 }
 
@@ -93,12 +94,18 @@ func TestWhatACommandShowsIsSaved(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
 	s := c.Deploy(rig.Hostile("cached"), "--primary", "london")
+	awaitSuccessor := func() {
+		s.Await("another primary", func(reported status.Service) bool {
+			return reported.Primary.Site != "" && reported.Primary.Site != "london"
+		})
+	}
 
 	// The command prints nothing, so only its exit status says that the write is saved.
 	writer := openShell(c.At("london-1"), s.Name)
 	writer.send("exit-after-writing /data/note saved")
 	writer.ends(0, "")
 	c.Must(c.PowerOff(t.Context(), "london-1"))
+	awaitSuccessor()
 	reader := openShell(c, s.Name)
 	reader.expect("read /data/note", "saved")
 
@@ -115,6 +122,7 @@ func TestWhatACommandShowsIsSaved(t *testing.T) {
 	silent.send("exit-after-writing /data/note lost")
 	talker.ends(125, "Its effects may be partial")
 	silent.ends(125, "Its effects may be partial")
+	awaitSuccessor()
 	openShell(c.At("rome-1"), s.Name).expect("read /data/note", "saved")
 }
 
