@@ -12,6 +12,8 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
+| [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
+| [A large state](large.md) | What do a failover and a move cost at 64 GB? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
