@@ -164,7 +164,7 @@ bench-capacity: can-run
 bench-cost: can-run
 	$(BENCH) -timeout 1h -bench 'Cost$$' -state-mib 1024 $(BENCHFLAGS)
 
-## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 80 GB of disk)
+## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 85 GB of disk)
 bench-against: can-run
 	$(BENCH) -timeout 1h -bench 'Against$$' -home-cores 8 -length 10s -against $(abspath $(AGAINST)) $(BENCHFLAGS)
 

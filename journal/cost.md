@@ -9,6 +9,28 @@ which moved CPU by a few percent and p99 by a third or more.
 
 ## Results
 
+`make bench-against AGAINST=<ee1446f's program> BENCHFLAGS='-length 8s'`, at fb6b0d3. Each build had a cluster of its own, with 8 GiB of state and a primary confined to 8 cores, and
+they took turns under load, three times. Every answer passed the checker.
+
+| At the peak | `linearizable`: ee1446f | fb6b0d3 | `session`: ee1446f | fb6b0d3 |
+|---|---|---|---|---|
+| **Cores of the primary's machine** | 4.45, 4.52, 4.87 | 4.32, 4.16, 4.35 | 4.35, 4.04, 4.08 | 4.39, 4.23, 4.25 |
+| Change in the median | | **−4%** | | **+4%** |
+| Its node | 2.75, 2.79, 2.98 | 2.67, 2.55, 2.69 | 2.80, 2.50, 2.50 | 2.71, 2.59, 2.62 |
+| A gateway's node | 0.55, 0.56, 0.55 | 0.40, 0.39, 0.41 | 0.54, 0.50, 0.50 | 0.43, 0.43, 0.44 |
+| Writes' median excess, ms | 1,661, 1,165, 709 | 23, 30, 32 | 275, 34, 43 | 23, 18, 20 |
+| their p99 | 2,062, 1,643, 1,199 | 167, 201, 251 | 1,153, 249, 348 | 189, 65, 207 |
+| **Half as much again:** cores | 6.33, 6.20, 6.06 | 5.27, 5.50, 5.36 | 5.32, 5.32, 5.35 | 5.34, 5.31, 5.24 |
+| writes' median excess | 2,994, 1,012, 1,948 | 65, 72, 56 | 56, 70, 79 | 37, 38, 49 |
+| **The peak's writes alone,** once: cores | 2.73 | 2.51 | 2.87 | 2.62 |
+
+- **The primary's machine takes about as much CPU as it did, and keeps up where ee1446f did not.** A primary that is far behind takes few and large cuts, which are cheaper,
+  so the comparison flatters ee1446f, most of all at `linearizable`. It had also begun cold, and was still improving in the last turn.
+- Half as much again is 8,700 to 8,800 requests a second, and this build answered all of them at both levels.
+- The waits are several times those on [separate machines](tail.md). That was not traced. The guess is the one virtual disk, which held all eight copies. The generator was 2.1 to 3.1 ms late at p99 in the turns at the peak.
+
+### Earlier, at 256 MiB
+
 `make bench-cost BENCHFLAGS='-state-mib 256 -length 8s -apart=false'`, with `DRIFTWELL_BINARY` set to each build in turn, three times, and one generator for both.
 The later build answers [linearizable reads at copies](read-index.md), which is most of its gain at that level. Its threads were fitted to 65%, so the last change
 [below](#what-was-tried) gives back about 2% of the machine. It was not run at 8 GB.
@@ -24,8 +46,7 @@ The later build answers [linearizable reads at copies](read-index.md), which is 
 | Seconds that the run's cores waited for the host's | 95, 134, 22 | 175, 8, 189 | the same | the same |
 
 The p99 follows the last row, and the generator was over 2 ms late in six of the twelve runs. In each build's quietest run it is 26 to 31 ms, so it has not improved, and misses 25.
-A gateway is no cheaper than it was, although fewer threads save it 15%. Something else has made it dearer since ee1446f, and that was not traced.
-The guess is the [deleted](deletions.md) socket calls that bypassed Go's scheduler, which [once saved](read-path.md#waking-is-the-cost) such a node up to 0.06 core.
+A gateway was no cheaper then, although fewer threads saved it 15%. [The cause](#gos-monitor-thread) has been found since.
 
 **Half as much again,** on a primary confined to 8 cores (`-load 1.5 -home-cores 8`, 10 s, one run each): all 8,760 requests a second were answered at both levels, with
 5.5 and 5.0 cores. Writes' p99 excess was 71 ms at `linearizable` and 35 at `session`.
@@ -94,12 +115,23 @@ gateway another quarter. But writes waited longer in all four settings that allo
 took 358 to 408, and 430 to 435 behind its adaptor for `http.Handler`. That is about 0.1 core at the primary's own gateway, or 2% of its machine. fasthttp has no HTTP/2, and does not
 notice a client that leaves, by which queued requests are cancelled. It was not adopted. Parsing the app's answers is 2% of the node, with their reads, so that was left too.
 
-**Small savings,** each too small to time: buffers for Raft's messages and for the app's answers were a fifth of the bytes that the primary allocated,
+### Go's monitor thread
+
+Profiles of a gateway's node under the same load differed in one place. The runtime's monitor thread had 1.5% of the samples at ee1446f, and 17% later. Any system call that may block
+wakes it, and the socket calls that bypass the scheduler had been [deleted](deletions.md) on the evidence of a primary, where other calls keep it awake anyway. They are back.
+In turn with the build before, at a third of the peak on a crowded machine, a gateway took 0.21, 0.21 and 0.21 cores against 0.26, 0.25 and 0.26. The primary's node gained 3%, and its monitor thread still has 7%.
+
+### Small savings
+
+These were each too small to time. Buffers for Raft's messages and for the app's answers were a fifth of the bytes that the primary allocated,
 and are now reused or sized once. Signatures reuse their HMAC. The free disk is asked for every 5 ms, and not three times for each write (1.2% of the node became 0.3).
 
 ## What would reach the aims
 
-- **Take the reads off the primary's machine.** Sent alone, the peak's reads cost it 344 µs for each, or 1.6 cores of about 4.3 (one run, on a crowded host).
+- **Take the reads off the primary's machine.** With the peak's writes alone it takes 2.5 to 2.6 cores, which is 36% less than ee1446f's whole peak at `session` and 44% less at `linearizable`.
+  So that would just reach the first aim, and no routing of reads can reach the other.
   Those are the reads of its own site. A second copy at that site would take them, but would be one of only five. Sending them to the next site adds 30 ms to each.
+- **Do less for each cut and page.** Cuts twice as far apart save 7% of the machine, and add 1 ms to a write's median. Rarer checkpoints of the volume, huge pages and no collector at all
+  save 2 or 3% of the node each ([the runs](tail.md#two-designs-for-the-checkpoint-and-smaller-changes)). All of them together would not give a sixth.
 - **Learn what an app wrote, and not which pages.** Encoding, the mount, the flusher and moving the reader are about 1.3 cores, and all work on the 50 KB of pages that
   a booking of 200 bytes dirties. Nothing that knows no file format was found to avoid that.

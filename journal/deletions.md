@@ -14,7 +14,7 @@ go test -tags seccomp ./bench -run '^$' -benchtime 1x -bare=false -impatient=fal
 | Mechanism | Write p99 excess with it, ms | without | Node's CPU for a request with it, µs | without | |
 |---|---|---|---|---|---|
 | Encoding a large cut before it is sealed | 53, 55, 36 | 59, 35, 33 | 983, 1,036, 949 | 1,021, 927, 932 | deleted |
-| Socket calls that bypass Go's scheduler | 46, 48, 48 | 28, 34, 53 | 1,020, 1,024, 963 | 909, 915, 1,001 | deleted |
+| Socket calls that bypass Go's scheduler | 46, 48, 48 | 28, 34, 53 | 1,020, 1,024, 963 | 909, 915, 1,001 | deleted, and [restored](cost.md#gos-monitor-thread) for gateways |
 | A mutex that spins, in the volume | 81, 194, 265 | 276, 100, 102 | 1,009, 1,012, 1,035 | 980, 1,024, 1,046 | deleted |
 | Lending cached blocks to the encoder, in place of copying them | 46, 66, 71 | 76, 70, 53 | 968, 1,015, 956 | 1,058, 973, 924 | deleted |
 | Busy polling of `/dev/fuse` | 38, 94, 80 | 61, 76, 55 | 923, 1,041, 1,011 | 996, 1,018, 987 | see below |
@@ -40,7 +40,7 @@ between two runs of one binary in most other rows, but it may be a real price fo
 | `session`, another run | 3.03 | 2.81 | 2.52 |
 | `linearizable` | 3.66 | 3.36 | |
 
-It wins in all three, so it is **kept**, and its floor is lower. [cost.md](cost.md) has the rest, with its price in the tail.
+It wins in all three, so it is **kept**, and its floor is lower. [cost.md](cost.md) has the rest. At 8 GiB it saved 0.15 to 0.2 core, at no clear price in [the tail](tail.md).
 
 ## gRPC between nodes
 

@@ -114,12 +114,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 ## Cost of a request
 
-- **The primary's machine takes a quarter less CPU than at ee1446f at `linearizable`, and under a tenth less at `session`,** against aims of a half and a third
-  ([cost.md](cost.md)). Its node still takes 1.5 times what its containers do. A gateway gained 15% from fewer threads and lost as much to something not traced.
+- **At 8 GiB the primary's machine takes about as much CPU as at ee1446f:** 4% less at `linearizable` and 4% more at `session`, against aims of a half and a third less
+  ([cost.md](cost.md#results)). Its writes wait far less. Its node takes nearly twice what its containers do.
 - **Streams between nodes take nearly twice the CPU of plain TLS,** because they [go through gRPC](deletions.md#grpc-between-nodes), which older nodes require.
-- **The steady p99 excess of writes is about 48 ms on separate 8-core machines at 8 GB,** against a target of 25, and 9,000 requests a second leave little to spare
-  ([the stages](write-path.md#on-separate-machines-at-8-gb)). To try: encoding a large cut before it is sealed, which was judged while the encoder's workers
-  still queued for one lock; fewer objects for the collector to mark; more threads for a busy primary.
+- **The steady p99 excess of writes is 27 to 30 ms on separate 8-core machines at 8 GiB, and 45 to 60 when their host is busy,** against a target of 25 ([tail.md](tail.md)).
+  With eight copies on one machine it was 65 to 250 ms, which was not traced. Next: time the logs' syncs there, while the volumes' checkpoints share their disk.
+- **9,000 requests a second leave nothing to spare.** An 8-core primary answered all of 8,750 at both levels, with a writes' p99 excess of up to 0.5 s. On a busy host, with all of 9,000 entering at
+  its own gateway, it answered 8,000, and the clients, limited to 900 at a time, could not send the rest.
+- **At 64 GB, a failover 15 s after the import left 5,361 writes unanswered,** because both primaries were cold ([large.md](large.md)). The likely cause is fixed, and the run has not been repeated.
 - A primary that wakes with no standby is warmed only if its volume's index tells of recent changes. If not, it takes some 25 s to catch up with the peak.
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
@@ -137,7 +139,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](../docs/performance.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
-- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, 64 GB, and the comparison with earlier versions at `linearizable`.
+- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
 - **The worst of 200 generated days at session level is about 1.75 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
   One day in 50 is over it. They have few writes and more busy sites than copies, and the rule for swings delays the correction of a wrong guess.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
@@ -182,6 +184,5 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
-- The CPU weights of a primary and its readers were never timed by themselves, and the fitting of threads not alternately at 8 GB in its final form. Delete them unless they win there.
 - Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.

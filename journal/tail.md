@@ -29,8 +29,9 @@ One build under one load, within ten minutes, on one virtual machine whose host 
   An idle virtual core takes long to wake, and a write wakes dozens of threads in a row.
 - **Near its limit the app turns a small slowing into a long wait.** It runs one write at a time, and none while a cut is flushed. With all 6,000 requests a second entering at the primary's
   own gateway on the busy host, the median was 19 and the p99 68. On another machine that median was 29 while it lost 1% of its time to the host (`st` in `vmstat`),
-  and about 190 a minute later, when it was losing 18%. That is the likely cause of the whole days' medians, though their hosts were not measured.
-- **So the 35 and the 48 cannot be compared.** In turn on one machine, this build and ee1446f are as [cost.md](cost.md#results) shows.
+  and about 190 a minute later, when it was losing 18%. That may explain the whole days' medians, but their hosts were not measured.
+- **So the 35 and the 48 cannot be compared.** In turn on one machine, writes waited less than at ee1446f in [all twelve pairs](cost.md#results), so there is no sign of a regression.
+  The medians there were 18 to 32 ms on a host that was not busy, so the host is not the only thing that can slow every write.
 
 On the quiet host the p99 is one checkpoint of the database from end to end: 8 in the app, 3 to flush and 6 to encode, and then the backlog's own run, cut and commit.
 

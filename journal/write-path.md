@@ -158,7 +158,7 @@ switched between variants every 1.7 s within one run of about a minute, and time
 | From proposal to commit, of which 10 is the round trip | 11.0 | 15.5 |
 | **A write, from its arrival at the primary to its release** | **22** | **58** |
 
-So the p99 excess is still about 48 ms against a target of 25. It is a checkpoint's stall, flush and encoding, one after another.
+So the p99 excess is still about 48 ms against a target of 25. It is a checkpoint's stall, flush and encoding, one after another. [tail.md](tail.md) has later measurements.
 
 ### The encoder's workers waited for one lock
 
