@@ -44,6 +44,13 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **Strangers can fill a service's queue of writes,** since the app checks credentials only at delivery, and the queue is not shared fairly between clients. Writes that reuse a key
   keep their room until the owner clears them, and 128 of the largest fill a holder. To try: a share for each client, as in the ledger.
+- **One client can take all of a service's 12,000 long polls,** and its other clients are then refused. A share for each client would not end that, since polls at ever new
+  paths each hold a place in the app for a second. To try: share admission by client, and end a poll when its client leaves.
+- An idle stream that once had a burst keeps three or four buffers of 32 KiB at its primary, uncharged. By calculation that is up to 2.5 GiB at a node with 20,000.
+- What was buffered before an answer became a stream, up to `limits.body`, keeps its room in the primary's spool until the stream ends. Slow clients of a large download
+  without a length can so use up that service's share. This was found by reading.
+- The kernel's memory for TCP is one pool for the machine. Nothing but a container's memory limit bounds what its own sockets take of it, and on cgroup v1 perhaps not that. This was not tested.
+- That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
@@ -157,7 +164,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
   The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
-  its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
+  its first seconds. A poll whose client has left stays in the app until its deadline.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

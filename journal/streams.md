@@ -71,3 +71,13 @@ The first version made that worse, since a burst of 40 ms is over before package
 With 10,000 idle WebSockets through a far gateway, each took about 45 KB and four goroutines at either node. A move took no longer than with 1,000, and all closed with 1012.
 
 A service without streams pays for one more header name in each request, and for a look at its running requests four times a second.
+
+## What a review found
+
+| Problem | Before | After |
+|---|---|---|
+| 200 WebSockets sent to an app that read none. Nothing charged or ended them. | 985 MiB of the kernel's memory for TCP, for as long as they stayed | About 130 MiB. Of 1,000 such, 404 stay open. |
+| gRPC gave each record of over 32 KiB a buffer of 1 MiB. | The gateway of those 200 grew by 960 MiB | By 100 MiB, with shorter records and less sent |
+| Long polls with a body on disk each keep a stream between nodes, of which there were 32,768. | At that many, another service's answer of 300 KiB never came | With 131,072, which is more than a gateway admits, it took 3 ms beside 34,000 |
+
+The limit on a socket's buffer also limits what a distant client can send on one WebSocket, to about 200 KiB for each round trip.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/threads"
 )
@@ -66,6 +67,7 @@ func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {
 		panic(http.ErrAbortHandler)
 	}
 	defer func() { _ = conn.Close() }()
+	socket.LimitBuffers(conn, stream.SocketBytes)
 	client.to, client.flush, client.setDeadline = conn, func() error { return nil }, conn.SetWriteDeadline
 	if client.send(head.Bytes()) != nil {
 		return

@@ -16,7 +16,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -236,4 +238,12 @@ func TestAClientWithAStreamReadsFreshUntilThePrimaryHasNone(t *testing.T) {
 func readFrame(r io.Reader) ws.Frame {
 	h := testkit.Must(ws.ReadHeader(r))
 	return ws.Frame{Header: h, Payload: testkit.Must(io.ReadAll(io.LimitReader(r, h.Length)))}
+}
+
+// A request whose body is on disk keeps a stream to its primary until it is answered, and a long poll may be one.
+func TestNoCrowdOfClientsCanTakeAllTheStreamsToANode(t *testing.T) {
+	closing := New(Config{}).transfers.maxBytes / stream.WindowBytes // ended at the primary, with bytes left for a slow client
+	if most := DefaultMaxNodeRequests + stream.MaxNodeStreams + closing; most > peer.MaxStreams*3/4 {
+		t.Errorf("clients can keep %d of %d streams open, which leaves too few for other tenants and for copies", most, peer.MaxStreams)
+	}
 }

@@ -21,8 +21,12 @@ import (
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
-// maxStreams bounds the streams on one connection; more wait their turn.
-const maxStreams = 1 << 12
+// maxStreams bounds the streams on one connection; more wait their turn, whoever they are for.
+const maxStreams = MaxStreams / bulkLanes
+
+// MaxStreams is how many streams one node can have open to another. They are not shared fairly,
+// so the callers' own bounds must add up to less.
+const MaxStreams = 1 << 17
 
 // maxHandshakes bounds the connections that have not yet shown a certificate, since any stranger can open those.
 const maxHandshakes = 1 << 11

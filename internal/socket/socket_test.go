@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -57,5 +58,20 @@ func TestItSaysWhatAReadOrAWriteWouldFind(t *testing.T) {
 	}
 	if n, _ := a.Read(make([]byte, 1)); n != 0 || a.Silent() {
 		t.Error("a connection that has ended is silent")
+	}
+}
+
+func TestLimitedBuffersHoldLittleForAReaderThatHasStopped(t *testing.T) {
+	const limitBytes = 256 << 10
+	a, b, err := pair()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = a.Close(), b.Close() }()
+	LimitBuffers(a, limitBytes)
+	LimitBuffers(tls.Server(b, nil), limitBytes)
+	_ = a.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+	if n, _ := a.Write(make([]byte, 16*limitBytes)); n > 3*limitBytes {
+		t.Errorf("the kernel took %d bytes", n)
 	}
 }

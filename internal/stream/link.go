@@ -23,6 +23,8 @@ const (
 	recordEnd
 
 	recordHeadBytes = 5
+	// maxDataBytes keeps a record within 32 KiB. gRPC gives a longer one a buffer of 1 MiB while it waits to be sent.
+	maxDataBytes = 32<<10 - recordHeadBytes
 )
 
 var (
@@ -141,7 +143,7 @@ func (l *Link) read(p []byte) (n, credit int, err error) {
 // Write waits while the other end holds a whole window unread.
 func (l *Link) Write(p []byte) (written int, err error) {
 	for written < len(p) {
-		n, err := l.spend(len(p) - written)
+		n, err := l.spend(min(len(p)-written, maxDataBytes))
 		if err == nil {
 			err = l.send(recordData, n, p[written:written+n])
 		}

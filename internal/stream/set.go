@@ -5,22 +5,27 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
 const (
-	// maxNodeStreams is shared by the primaries on one node. It must stay well below what one node can open to another.
-	maxNodeStreams = 20_000
-	// maxNodeHeldBytes bounds what their outputs hold together.
+	// MaxNodeStreams is shared by the primaries on one node. It must stay well below what one node can open to another.
+	MaxNodeStreams = 20_000
+	// maxNodeHeldBytes bounds what is held for their clients and for their apps together.
 	maxNodeHeldBytes = 512 << 20
+	// backlogBytes is about what piles up behind a write that the app does not take: a link's window and the sockets' buffers.
+	backlogBytes = WindowBytes + 3*SocketBytes
+	// unchargedWriteTime is how long such a write may take if there is no memory for that.
+	unchargedWriteTime = 250 * time.Millisecond
 )
 
 // Room is what the streams of all the primaries on one node share, fairly between tenants and their services.
 type Room struct{ streams, memory *fair.Pool }
 
 // NewRoom returns a Room that is all free.
-func NewRoom() *Room { return &Room{fair.NewPool(maxNodeStreams), fair.NewPool(maxNodeHeldBytes)} }
+func NewRoom() *Room { return &Room{fair.NewPool(MaxNodeStreams), fair.NewPool(maxNodeHeldBytes)} }
 
 // Set is the open streams of one primary. When it is full, a new stream takes the place of one from
 // the address that has the most. So a client that opens thousands loses its own. It is safe for concurrent use.
@@ -78,6 +83,16 @@ type gatedConn struct {
 }
 
 func (c *gatedConn) Read(p []byte) (int, error) { return c.output.Read(p) }
+
+// Write closes the stream if the app does not take p, and the service has no memory left for what waits behind it.
+func (c *gatedConn) Write(p []byte) (int, error) {
+	if o := c.output.options; o.Memory.Take(o.Holder, backlogBytes) {
+		defer o.Memory.Give(o.Holder, backlogBytes)
+	} else {
+		defer time.AfterFunc(unchargedWriteTime, func() { _ = c.output.Close() }).Stop()
+	}
+	return c.Conn.Write(p)
+}
 
 func (c *gatedConn) Close() error {
 	defer c.leave()

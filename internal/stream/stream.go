@@ -23,7 +23,10 @@ type Conn interface {
 	CloseWrite() error
 }
 
-const minBufferBytes, maxBufferBytes = 2 << 10, 64 << 10
+// SocketBytes is what the kernel may hold for each direction of a stream's socket. Left to itself it would hold megabytes.
+const SocketBytes = 256 << 10
+
+const minBufferBytes, maxBufferBytes = 2 << 10, maxDataBytes
 
 // buffer is large only while bytes come quickly, so that an idle stream takes little memory.
 type buffer struct {

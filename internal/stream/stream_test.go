@@ -117,7 +117,7 @@ func TestOnlyItsOwnSlownessCostsAClientItsStream(t *testing.T) {
 func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 	for name, set := range map[string]*Set{
 		"the service's limit": {Room: NewRoom(), Limit: 500},
-		"the node's room":     {Room: &Room{fair.NewPool(500), fair.NewPool(1 << 20)}, Limit: maxNodeStreams},
+		"the node's room":     {Room: &Room{fair.NewPool(500), fair.NewPool(1 << 20)}, Limit: MaxNodeStreams},
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
 			set.Gate, set.Holder = slowGate(0), func() fair.Holder { return fair.Holder{Service: "shop"} }
@@ -147,6 +147,33 @@ func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStreamsThatTheAppDoesNotReadKeepWithinTheirMemory(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		const fitting = 10
+		room := &Room{fair.NewPool(MaxNodeStreams), fair.NewPool(fitting * backlogBytes)}
+		set := &Set{Gate: slowGate(0), Room: room, Limit: MaxNodeStreams, Holder: func() fair.Holder { return fair.Holder{Service: "shop"} }}
+		open := func() (app net.Conn, client Conn) {
+			app, near := net.Pipe()
+			client = set.Add(t.Context(), pipeEnd{near}, "client", false)
+			t.Cleanup(func() { _ = client.Close() })
+			return app, client
+		}
+		for range 10 * fitting {
+			_, client := open()
+			flood(client, []byte("never read"))
+		}
+		time.Sleep(time.Minute)
+		if set.Len() == 0 || set.Len() > fitting {
+			t.Errorf("%d streams are stalled", set.Len())
+		}
+		app, client := open()
+		flood(client, []byte("read"))
+		if got, err := io.ReadAll(app); string(got) != "read" {
+			t.Errorf("a stream that is read brought %q: %v", got, err)
+		}
+	})
 }
 
 func TestALinkHoldsOneWindowAndTellsAnEndFromAnInterruption(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // This file decides whether an answer is a stream. One that states its length never is.
@@ -101,6 +103,7 @@ type appStream struct {
 
 func newStream(cn *conn, buffered *exchange.Body, rest io.Reader, crashed func() bool) *appStream {
 	cn.limit.source = cn.socket
+	socket.LimitBuffers(cn.socket, stream.SocketBytes)
 	_ = cn.socket.SetDeadline(time.Time{}) // a broken connection fails the next read
 	return &appStream{cn: cn, buffered: buffered, Reader: io.MultiReader(buffered.NewReader(), rest), crashed: crashed}
 }
