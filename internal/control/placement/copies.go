@@ -126,7 +126,8 @@ func whyCopy(s *survey, future *prospects, w wish, site int) string {
 	case s.opens(site):
 		return reason + "; if all requests came from there, " + change(s.Network.toNearest(site, s.expected), 0)
 	}
-	return reason + "; a second copy there keeps them from going far if the primary is lost"
+	nearest := slices.MinFunc(s.expected, func(a, b int) int { return cmp.Compare(s.Network.rtt[site][a], s.Network.rtt[site][b]) })
+	return reason + "; if the copy near them were lost, their " + change(s.Network.toNearest(site, without(s.expected, nearest)), 0)
 }
 
 // mayDrop reports whether the copy at site can go and leave f+1 that work (I11).
