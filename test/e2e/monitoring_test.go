@@ -50,6 +50,10 @@ func TestWhatTheAlertsWatchIsExported(t *testing.T) {
 	})
 	service := c.Deploy(rig.Quaystall(), "--primary", "london")
 	service.Expect("201", "london-1", "POST /stalls/1/bookings", aBooking)
+	// A queue has metrics only while it holds something, and a write that reuses a key is kept.
+	queued := c.Deploy(rig.Hostile("journal").With(rig.Spec{"writes": []rig.Spec{{"match": alwaysQueued, "consistency": "eventual", "queue": "always"}}}))
+	awaitOutcome(queued, "201", "london-1", fallbackQueued, aBooking, "Idempotency-Key", "reused")
+	awaitOutcome(queued, "202", "london-1", alwaysQueued, aBooking, "Idempotency-Key", "reused")
 	series := slices.Collect(maps.Keys(c.Metrics("london-1")))
 
 	var file struct {
