@@ -643,3 +643,11 @@ After a power loss PostgreSQL opens its port at once, and refuses clients until 
 so every start met the same recovery, on every member, for ever. Found by the first run of the Miniflux example with a sidecar. An app is now started again alone until it is first
 healthy, as Docker would. A readiness command was rejected, because a spec without one would still have failed, and so was a growing head start for the sidecars, because a rehearsal
 has only one try. The price is that a release with sidecars whose app can never start is refused only after `limits.start_timeout`. `TestAnAppIsStartedAgainUntilItIsReady` holds it.
+
+## primary: readers showed half of a write that streamed its answer or was taken for a long poll
+
+- **What.** Such a write left the list of running writes, so cuts were marked quiet while it was half done. One with a streamed answer was also recorded as finished at its head.
+  After a move had stopped it half way, a retry was told that it had run. Both kinds now keep cuts from being quiet, and a streamed one is in doubt until its answer ends.
+- **Found by** an app that writes a debit, flushes a line of text, and writes the credit two seconds later. The load's own writes are all prompt.
+- **Rejected:** buffering a write's answer until `limits.request_timeout`, which would hold back news of its progress, and making a move wait for it, which an endless answer would block.
+- **Tests:** `TestAWriteLastsUntilItsStreamedAnswerEnds`, `TestAStreamedWriteThatDoesNotEndIsInDoubt` and `TestNoCutIsQuietWhileAWriteIsTakenForALongPoll`.

@@ -165,6 +165,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll whose client has left stays in the app until its deadline.
+  its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
+- **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second or its answer has become a stream. A retry gets `in-doubt`.
+  If the answer was a stream of events, it gets `answer-gone` instead, and readers can show that write half done with no fault at all.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

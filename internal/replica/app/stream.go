@@ -29,7 +29,7 @@ func patience(req *exchange.Request, resp *http.Response) (time.Duration, bool) 
 	if resp.ContentLength >= 0 || resp.Body == http.NoBody {
 		return 0, false
 	}
-	switch takes, events := exchange.TakesStream.In(req.Header), isEvents(resp); {
+	switch takes, events := exchange.TakesStream.In(req.Header), IsEvents(resp.Header); {
 	case !takes:
 		return streamAfter, events && !req.Write
 	case !events:
@@ -40,9 +40,9 @@ func patience(req *exchange.Request, resp *http.Response) (time.Duration, bool) 
 	return 0, true
 }
 
-// isEvents reports whether an answer is of a type that is meant to go on for ever.
-func isEvents(resp *http.Response) bool {
-	kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
+// IsEvents reports whether an answer is of a type that is meant to go on for ever.
+func IsEvents(header http.Header) bool {
+	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	return kind == "text/event-stream" || kind == "multipart/x-mixed-replace"
 }
 

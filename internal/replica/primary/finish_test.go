@@ -10,12 +10,28 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// Stop makes one more file.
-func (c *counter) Stop(context.Context, time.Duration) error {
+// Stop drops the slow requests, uses up its grace unless it is killed, and makes one more file.
+func (c *counter) Stop(_ context.Context, grace time.Duration) error {
+	close(c.stopping)
+	select {
+	case <-time.After(grace):
+	case <-c.dead:
+		return nil
+	}
 	if _, err := c.count(&exchange.Request{Write: true, Key: "farewell"}); err != nil {
 		return err
 	}
 	return c.Close()
+}
+
+func TestAPollThatIsDroppedDoesNotEndTheGrace(t *testing.T) {
+	withRig(t, func(r *rig) {
+		poll := r.poll("a")
+		r.expect(poll, "held")
+		r.primary.app.stop(r.t.Context(), time.Minute)()
+		r.expect(poll, "in-doubt")
+		r.expect(r.post("b", "/"), "3")
+	})
 }
 
 func TestAnAppThatHasFinishedStaysStoppedUntilTheStopIsCalledOff(t *testing.T) {

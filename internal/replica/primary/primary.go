@@ -9,7 +9,7 @@
 //
 // A Primary lasts for at most one term, and any failure ends it. Each request is served
 // on its caller's goroutine. The Primary owns three more: one keeps the app running, one
-// takes cuts, and one encodes and proposes them. Each open stream has one of its own.
+// takes cuts, and one encodes and proposes them. Each open stream has one of its own, and a second while its write is unfinished.
 package primary
 
 import (

@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -95,7 +96,10 @@ func (r *rig) failOver() {
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
 		Launch: func() (App, error) {
 			r.launches.Add(1)
-			return &counter{view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow, turn: make(chan struct{}, 1), dead: make(chan struct{})}, nil
+			return &counter{
+				view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow,
+				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}),
+			}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		Report: func(string, string) {},
@@ -173,6 +177,7 @@ type counter struct {
 	appEnds    chan<- net.Conn
 	turn       chan struct{}
 	mu         sync.Mutex
+	stopping   chan struct{}
 	dead       chan struct{}
 	closing    sync.Once
 }
@@ -188,6 +193,8 @@ func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
 	case "/slow":
 		select {
 		case <-c.finishSlow:
+		case <-c.stopping:
+			return nil, io.ErrUnexpectedEOF
 		case <-c.dead:
 			return nil, io.ErrUnexpectedEOF
 		}
@@ -201,10 +208,14 @@ func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
 		}
 	case "/call-out":
 		<-time.After(100 * time.Millisecond)
-	case "/stream":
+	case "/stream", "/progress":
 		near, far := net.Pipe()
 		c.appEnds <- far
-		return &exchange.Answer{Status: http.StatusOK, Stream: appStream{near}}, nil
+		header := http.Header{}
+		if req.URI == "/stream" {
+			header.Set("Content-Type", "text/event-stream")
+		}
+		return &exchange.Answer{Status: http.StatusOK, Header: header, Stream: appStream{near}}, nil
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":
@@ -231,7 +242,7 @@ func (c *counter) count(req *exchange.Request) (string, error) {
 }
 
 func (c *counter) WaitHealthy(context.Context) error { return nil }
-func (c *counter) Responsive() bool                  { return true }
+func (c *counter) Responsive() bool                  { return !notify.Closed(c.stopping) }
 func (c *counter) Done() <-chan struct{}             { return c.dead }
 func (c *counter) Err() error                        { return errors.New("dead") }
 

@@ -48,12 +48,13 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
 	a.began = p.now()
-	answer, err := p.open(current, req)
+	answer, err := current.Open(req)
 	if err != nil {
 		a.turnBack()
 		return nil, p.readFailed(current, err)
 	}
 
+	p.gateStream(current, req, answer)
 	a.finish(ledger.Record{})
 	step, err := a.next(ctx)
 	if err == nil && step == pipeline.Confirm {

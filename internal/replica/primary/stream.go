@@ -24,7 +24,9 @@ type sharedHold struct {
 }
 
 // Hold implements [stream.Gate], for any bytes that come from the Primary's container.
-func (p *Primary) Hold() stream.Hold {
+func (p *Primary) Hold() stream.Hold { return p.nextHold() }
+
+func (p *Primary) nextHold() *sharedHold {
 	var h *sharedHold
 	p.update(func(time.Duration) {
 		if p.hold == nil || !p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
@@ -83,14 +85,11 @@ func pollPath(req *exchange.Request) string {
 	return path
 }
 
-// open gives the app a request that has been admitted. If the answer is a stream, the request is over
-// once its head has come, and the rest passes through the gate.
-func (p *Primary) open(current *run, req *exchange.Request) (*exchange.Answer, error) {
-	answer, err := current.Open(req)
-	if err == nil && answer.Stream != nil {
+// gateStream makes the rest of an answer that is a stream pass through the gate.
+func (p *Primary) gateStream(current *run, req *exchange.Request, answer *exchange.Answer) {
+	if answer.Stream != nil {
 		// A file is sent to one client, so the app keeps no other waiting for it.
 		isFile := answer.Header.Get("Content-Disposition") != ""
 		answer.Stream = p.streams.Add(current.streams, answer.Stream, req.Client(), isFile)
 	}
-	return answer, err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,6 +145,66 @@ func TestStreamsShareAWaitAndHoldNoPlace(t *testing.T) {
 		testkit.Must(r.primary.Drain(r.t.Context()))
 		r.failOver()
 		r.expect(r.post("0", "/stream"), "answer-gone")
+	})
+}
+
+func TestAWriteLastsUntilItsStreamedAnswerEnds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.post("a", "/progress"))
+		s.say("half")
+		s.expect("half")
+		if stats := r.primary.Stats(); stats.UnquietCuts != stats.Cuts {
+			r.t.Errorf("readers may be shown half of the write: %+v", stats)
+		}
+		retry := r.post("a", "/progress")
+		r.expect(retry, "held")
+		testkit.Check(r.t, s.app.Close())
+		s.expect("end")
+		r.expect(retry, "replayed half")
+		if stats := r.primary.Stats(); stats.UnquietCuts == stats.Cuts {
+			r.t.Errorf("readers are never shown the write: %+v", stats)
+		}
+	})
+}
+
+func TestAStreamedWriteGoesOnWithoutItsClient(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for answer, want := range map[string]string{"done": "replayed done", strings.Repeat("x", largeAnswerBytes): "answer-gone"} {
+			first := r.post(want, "/progress")
+			r.expect(first, "")
+			first.answer.Close()
+			app := <-r.appEnds
+			testkit.Must(io.WriteString(app, answer))
+			testkit.Check(r.t, app.Close())
+			r.expect(r.post(want, "/progress"), want)
+		}
+	})
+}
+
+func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		overdue := r.subscribe(r.post("a", "/progress"))
+		<-time.After(r.primary.cfg.Spec.Limits.RequestTimeout)
+		r.expect(r.post("a", "/progress"), "in-doubt")
+		overdue.say("more")
+		overdue.expect("more")
+
+		moved := r.subscribe(r.post("b", "/progress"))
+		testkit.Must(r.primary.Drain(r.t.Context()))
+		r.failOver()
+		moved.expect("interrupted")
+		r.expect(r.post("b", "/progress"), "in-doubt")
+	})
+}
+
+func TestNoCutIsQuietWhileAWriteIsTakenForALongPoll(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.poll("a")
+		<-time.After(2 * time.Second)
+		r.expect(r.post("b", "/"), "2")
+		if stats := r.primary.Stats(); stats.UnquietCuts != stats.Cuts {
+			r.t.Errorf("readers may be shown half of the write: %+v", stats)
+		}
 	})
 }
 

@@ -148,17 +148,23 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	}
 	a.began = p.now()
 	current.beginWrite()
-	answer, err := p.open(current, req)
+	answer, err := current.Open(req)
 	current.endWrite()
 	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
+	case err == nil && isUnfinished(answer):
+		return p.releaseHead(a, current, req, answer)
 	case err == nil && answer.Stream != nil: // It cannot be replayed.
+		p.gateStream(current, req, answer)
 	case err == nil:
 		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
 			record.State, record.Answer = ledger.Answered, saved
 		}
 	case errors.Is(err, app.ErrNotSent):
 		return p.turnBack(a, exchange.Starting, err)
+	case p.app.wasStopped(current) != nil: // The app has dropped a long poll as it stops in order, and keeps the rest of its grace.
+		<-current.dead
+		record.State, fate = ledger.Running, exchange.InDoubt
 	case errors.Is(err, app.ErrTimeout) && a.isAside() && current.Responsive(): // A long poll may outlast any deadline.
 		record.State, fate = ledger.Running, exchange.InDoubt
 	case !errors.Is(err, app.ErrAnswerDropped):

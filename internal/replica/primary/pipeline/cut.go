@@ -98,7 +98,7 @@ type Task struct {
 	Records []Record
 	// Finished counts the records that are results or long polls, which come first.
 	Finished int
-	// Quiet says of a Seal that no write is running.
+	// Quiet says of a Seal that no write is running, even one that is set aside.
 	Quiet bool
 }
 
@@ -231,7 +231,7 @@ func (p *Pipeline) slowestWrite(now time.Duration) time.Duration {
 }
 
 func (p *Pipeline) takeResults(kind TaskKind) Task {
-	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writes.Running()) == 0}
+	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writes.Running()) == 0 && p.asideWrites == 0}
 	p.results = nil
 	return task
 }
@@ -246,8 +246,9 @@ func (p *Pipeline) beginSeal(now time.Duration) Task {
 			task.Records = append(task.Records, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		}
 	}
-	p.halted = task.Quiet && p.drains > 0
-	p.planPause(now, task.Quiet)
+	settled := len(p.writes.Running()) == 0 // Neither a drain nor a pause waits for the writes that are set aside.
+	p.halted = settled && p.drains > 0
+	p.planPause(now, settled)
 	return task
 }
 

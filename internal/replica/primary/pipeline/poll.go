@@ -23,7 +23,9 @@ const (
 
 // polls is the part of a [Pipeline] that follows long polls.
 type polls struct {
-	aside       int
+	aside int
+	// asideWrites of those may be half done, so no cut is quiet while there are any.
+	asideWrites int
 	pollPaths   map[string]*pollPath
 	pollCheckAt time.Duration
 }
@@ -81,6 +83,14 @@ func (p *Pipeline) findPolls(now time.Duration) {
 	}
 }
 
+// SetAside treats a running write whose answer has become a stream as it does a long poll.
+func (p *Pipeline) SetAside(now time.Duration, a *Attempt) {
+	if !a.aside {
+		p.setAside(now, a)
+		p.Tick(now)
+	}
+}
+
 // setAside returns the poll's path, or nil if there is no room for it. A write keeps
 // its claim, and its ID goes into the next cut as if it were listed as running (I3).
 func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
@@ -88,6 +98,9 @@ func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
 		return nil
 	}
 	p.lane(a).Withdraw(&a.ticket)
+	if a.Write {
+		p.asideWrites++
+	}
 	if a.Write && a.recordedIn == nil {
 		p.results = append(p.results, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		a.recordedIn = p.next
@@ -107,6 +120,9 @@ func (p *Pipeline) leaveApp(now time.Duration, a *Attempt, answered bool) {
 	case a.aside:
 		path := p.pollPaths[a.PollPath]
 		p.aside, path.aside = p.aside-1, path.aside-1
+		if a.Write {
+			p.asideWrites--
+		}
 		if now >= path.expectedUntil {
 			path.expected = 0
 		}

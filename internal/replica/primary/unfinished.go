@@ -1,0 +1,109 @@
+package primary
+
+// An app may send the head of its answer, or news of its progress, long before it has finished
+// a write. Such an answer is relayed as a stream, but the write lasts until the answer ends.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// isUnfinished reports whether the app may still be working on the write that it has begun to
+// answer. A WebSocket or a stream of events is not meant to end, so its write is over with its head.
+func isUnfinished(answer *exchange.Answer) bool {
+	return answer.Stream != nil && answer.Status != http.StatusSwitchingProtocols && !app.IsEvents(answer.Header)
+}
+
+// releaseHead returns the answer of an unfinished write once the write's ID is committed. Until
+// the answer ends, the write is set aside like a long poll, and a fault leaves it in doubt (I3).
+func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) (*exchange.Answer, error) {
+	p.update(func(now time.Duration) { p.pipeline.SetAside(now, &a.Attempt) })
+	headAt, hold := p.now(), p.nextHold()
+	answer.Stream = p.followWrite(a, current, answer)
+	p.gateStream(current, req, answer)
+	if err := hold.Wait(context.Background()); err != nil {
+		answer.Close()
+		return nil, &exchange.Unknown{Reason: err.Error()}
+	}
+	answer.Version = hold.Version
+	answer.Timing = exchange.Timing{Queue: a.began - a.arrived, App: headAt - a.began, Commit: p.now() - headAt}
+	return answer, nil
+}
+
+// followWrite takes over an answer's stream, and returns the end for its client. It finishes the
+// attempt when the answer ends or the request's time is up, whether or not the client is still there.
+func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer) stream.Conn {
+	source, head := answer.Stream, exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()}
+	finished, markFinished := context.WithCancel(current.streams)
+	var once sync.Once
+	finish := func(record ledger.Record) { once.Do(func() { a.finish(record); markFinished() }) }
+	overdue := time.AfterFunc(a.began+p.cfg.Spec.Limits.RequestTimeout-p.now(), func() { finish(ledger.Record{State: ledger.Running}) })
+	fromApp, toClient := io.Pipe()
+	go func() {
+		defer overdue.Stop()
+		rest := &relayedBody{source: source, client: toClient}
+		finish(p.recordOf(head, rest)) // before the end is passed on, so that it waits for this record's cut
+		_ = toClient.CloseWithError(rest.err)
+	}()
+	return &followedConn{Conn: source, fromApp: fromApp, finished: finished}
+}
+
+// recordOf reads the rest of an answer, and returns what the ledger is to say of its write.
+func (p *Primary) recordOf(answer exchange.Answer, rest *relayedBody) ledger.Record {
+	limitBytes := p.cfg.Spec.Limits.SavedAnswerBytes
+	body, err := p.cfg.Spool.Read(rest, limitBytes)
+	if err == nil {
+		defer body.Close()
+	} else {
+		_ = stream.Copy(io.Discard, rest) // rest keeps the error
+	}
+	if !errors.Is(rest.err, io.EOF) {
+		return ledger.Record{State: ledger.Running}
+	}
+	if answer.Body = body; err == nil {
+		if saved, ok := encodeAnswer(&answer, limitBytes); ok {
+			return ledger.Record{State: ledger.Answered, Answer: saved}
+		}
+	}
+	return ledger.Record{State: ledger.AnswerGone}
+}
+
+// relayedBody passes on all that is read from it, for as long as the client takes it.
+type relayedBody struct {
+	source io.Reader
+	client io.Writer
+	err    error
+}
+
+func (b *relayedBody) Read(p []byte) (n int, _ error) {
+	if b.err == nil {
+		n, b.err = b.source.Read(p)
+	}
+	if n > 0 {
+		_, _ = b.client.Write(p[:n]) // fails only if the client has left
+	}
+	return n, b.err
+}
+
+// followedConn is the client's end of an unfinished write's answer. Closing it hangs up on the app only once the write is over.
+type followedConn struct {
+	stream.Conn
+	fromApp  *io.PipeReader
+	finished context.Context
+}
+
+func (c *followedConn) Read(p []byte) (int, error) { return c.fromApp.Read(p) }
+
+func (c *followedConn) Close() error {
+	context.AfterFunc(c.finished, func() { _ = c.Conn.Close() })
+	return c.fromApp.Close()
+}
