@@ -48,6 +48,7 @@ type rig struct {
 	callers [][]string
 	hosts   []string
 	readers spec.Readers
+	unquiet bool
 
 	full       atomic.Bool
 	deposed    atomic.Bool
@@ -94,6 +95,7 @@ func (r *rig) failOver() {
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
+		Unquiet: r.unquiet,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{

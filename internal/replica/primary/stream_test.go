@@ -208,6 +208,16 @@ func TestNoCutIsQuietWhileAWriteIsTakenForALongPoll(t *testing.T) {
 	})
 }
 
+func TestANewPrimaryTellsReadersThatNoWriteIsRunning(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.unquiet = true
+		r.failOver()
+		if <-time.After(time.Second); r.primary.Stats().BytesShipped == 0 {
+			r.t.Error("readers are not shown the last version until the next request")
+		}
+	})
+}
+
 func (r *rig) poll(key string) *call {
 	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/slow", Write: key != "", Key: key})
 }
