@@ -225,6 +225,9 @@ func (c *Container) assemble(config Config) (err error) {
 
 // execute lets a container that has been set up run its command.
 func (c *Container) execute() error {
+	if err := c.cgroup.LimitSockets(c.config.Resources.memoryBytes()); err != nil {
+		return fmt.Errorf("limit the memory of its sockets: %w", err)
+	}
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
 	_ = c.process.Signal(unix.SIGCONT) // in case it was stopped while it waited; Exec reports a dead one

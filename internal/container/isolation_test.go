@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,6 +74,19 @@ func TestLimitsOnDiskTellTheApp(t *testing.T) {
 		config.StateSource, config.State, config.Scratch = t.TempDir(), wholeAtData, []string{"/data/logs"}
 		config.Resources = Resources{MemoryBytes: 256 << 20, ScratchBytes: 64 << 20}
 		wantOutput(t, config, unix.ENOSPC.Error())
+	}
+}
+
+func TestAnAppsSocketsHoldNoMoreThanItsMemory(t *testing.T) {
+	const memoryBytes = 64 << 20
+	for _, sidecars := range [][]Sidecar{nil, {sidecar("idle", 0, "wait", "")}} {
+		config := probe("clog", "64")
+		config.Resources.MemoryBytes, config.Sidecars = memoryBytes, sidecars
+		output, _ := run(t, config) // On cgroup v2 the app may be killed.
+		// The kernel lets each socket have a little beyond the limit.
+		if held, err := strconv.Atoi(output[strings.LastIndex(output, " ")+1:]); err != nil || held > 2*memoryBytes {
+			t.Errorf("with %d sidecars its sockets took %d MiB: %v", len(sidecars), held>>20, err)
+		}
 	}
 }
 

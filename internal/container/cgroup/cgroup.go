@@ -166,6 +166,17 @@ func (g Group) Limit(limits cgroups.Resources) error {
 	return m.Set(&limits)
 }
 
+// LimitSockets bounds the buffers of the TCP sockets that are made in g from now on. On v2 they count as memory already.
+// On v1 they are counted only in a group that has such a limit itself, so each one beneath g is given it too.
+func (g Group) LimitSockets(bytes int64) error {
+	for _, dir := range tree(g["memory"]) {
+		if err := write(dir, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(bytes, 10)); err != nil && !gone(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // Weigh gives g as much of a busy machine as that many threads outside it get.
 // A new group, however many processes it holds, gets as much as one.
 func (g Group) Weigh(threads int) error {

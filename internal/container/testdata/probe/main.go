@@ -81,6 +81,20 @@ func run(verb, arg string) {
 		for i := range memory {
 			memory[i] = 1
 		}
+	case "clog": // so many connections that nobody reads, and say after each how many bytes all have taken
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(err)
+		total, data := 0, make([]byte, 4<<20)
+		for range number {
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			check(err)
+			defer func() { _ = conn.Close() }()
+			check(conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
+			n, _ := conn.Write(data)
+			total += n
+			fmt.Println(total)
+		}
+		check(listener.Close())
 	case "spawn":
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())
