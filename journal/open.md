@@ -49,7 +49,14 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - An idle stream that once had a burst keeps three or four buffers of 32 KiB at its primary, uncharged. By calculation that is up to 2.5 GiB at a node with 20,000.
 - What was buffered before an answer became a stream, up to `limits.body`, keeps its room in the primary's spool until the stream ends. Slow clients of a large download
   without a length can so use up that service's share. This was found by reading.
-- The kernel's memory for TCP is one pool for the machine. Nothing but a container's memory limit bounds what its own sockets take of it, and on cgroup v1 perhaps not that. This was not tested.
+- **With the default terms, one tenant can have another's apps killed.** Its containers may take 200 GiB at one node, and the kernel then kills the largest process, whoever owns it.
+  With a control group of 256 MiB standing in for the machine, six containers of 30 MB had one of 80 MB killed, and all six lived. Only [smaller terms](../docs/operating.md#before-you-admit-tenants) prevent it.
+  To try: a control group for each tenant above its containers, limited to a part of the machine's memory.
+- **One tenant can empty the kernel's pool of memory for TCP,** unless the operator has enlarged it as `doctor` advises and has chosen smaller terms. The pool is 9% of the machine's memory
+  by default, and one unread connection on loopback holds 3.7 MiB, so 400 fill it on a machine of 16 GiB, within a container's 2 GiB. With a control group's limit standing in for the pool,
+  a connection beside them fell from 1.3 GB/s to 2 MB/s. To try: `net.core.bypass_prot_mem` in containers, on kernels that have it.
+- The node's own sockets take from that pool too, by reading: an outbound connection's buffers are not limited, a stream's are charged only while a write blocks, and a client's
+  connection counts as 32 KiB though it can leave 128 KiB or more unread. So some 10,000 stalled clients could fill the default pool of a machine of 16 GiB. To try: weigh each by `SO_MEMINFO`.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)

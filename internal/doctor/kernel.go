@@ -18,6 +18,9 @@ import (
 // wantedOpenFiles leaves room for some 30,000 clients.
 const wantedOpenFiles = 1 << 16
 
+// leastTCPMemoryPercent is a little below the half that is recommended, since a machine's memory varies between boots.
+const leastTCPMemoryPercent = 45
+
 func checkRoot() Finding {
 	if os.Geteuid() != 0 {
 		return failure("a node runs containers and mounts their state, and so do these checks", "run it with sudo")
@@ -89,4 +92,26 @@ func checkOpenFiles() Finding {
 		return warning(fmt.Sprintf("a node started from here may open %d, half of them for clients", limit.Max), "use the systemd unit, or raise `ulimit -Hn`")
 	}
 	return okf("up to %d", limit.Max)
+}
+
+func checkTCPMemory() Finding {
+	setting, err := os.ReadFile("/proc/sys/net/ipv4/tcp_mem")
+	if err != nil {
+		return warning(err, "run this in the machine's own network namespace")
+	}
+	return judgeTCPMemory(string(setting), container.MachineBytes()/int64(os.Getpagesize()))
+}
+
+// judgeTCPMemory takes net.ipv4.tcp_mem, whose last number is the most pages that all of a machine's
+// sockets may hold. By default that is under a tenth of its memory, which one container's limit may exceed.
+func judgeTCPMemory(setting string, machinePages int64) Finding {
+	var low, pressure, most int64
+	_, _ = fmt.Sscan(setting, &low, &pressure, &most) // what cannot be read counts as too little
+	percent := 100 * most / machinePages
+	if percent < leastTCPMemoryPercent {
+		return warning(fmt.Sprintf("all sockets share %d%% of the memory, and an app that takes that much slows every connection of this machine", percent),
+			fmt.Sprintf("put `net.ipv4.tcp_mem = %d %d %d` in /etc/sysctl.d/driftwell.conf and run `sysctl --system`, or run only apps that you trust",
+				machinePages*3/8, machinePages*7/16, machinePages/2))
+	}
+	return okf("all sockets share %d%% of the memory", percent)
 }
