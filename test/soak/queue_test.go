@@ -60,8 +60,11 @@ func cutOffAsia(t *testing.T, nodesInTokyo int, lastVictims ...string) {
 			topology.RTTMillis[near][far] = 220
 		}
 	}
+	// Every Location is asked at the end, so answers must outlast the test.
+	answersKept := *cutOffFor + time.Hour
+	spec := rig.Hostile("journal").Queueing().With(rig.Spec{"idempotency": rig.Spec{"answers": answersKept.String()}})
 	c := rig.Up(t, topology)
-	service := c.Deploy(rig.Hostile("journal").Queueing(), "--primary", "paris")
+	service := c.Deploy(spec, "--primary", "paris")
 	clients := service.Load(load.Config{Rate: 150, MaxInFlight: 3 * maxInFlight, Mix: load.QueueMix})
 	clients.Accepts(50)
 
@@ -82,7 +85,7 @@ func cutOffAsia(t *testing.T, nodesInTokyo int, lastVictims ...string) {
 	c.Must(c.Heal(t.Context()))
 	faults.Together(c, c.Start, append(lastVictims, victim)...)
 	clients.Accepts(50)
-	report := clients.Check(check.Options{MinQueued: 100})
+	report := clients.Check(check.Options{MinQueued: 100, AnswersKept: answersKept})
 	service.Verify()
 
 	record := clients.Record()
