@@ -119,6 +119,48 @@ the test of a cut-off continent, whose primary meets no fault, allows none in do
 
 `TestPlantedBugsInStreams` and `TestPlantedBugsInQueuedWrites` make 17 and 22 changes to two short records, each of which must break its rule.
 
+## What those rules found
+
+**Bugs planted in the real program,** with `go build -overlay`, one run each. The first three met
+`TestStreamsKeepTheirPromisesThroughAMoveAndAFailover`, and the others a continent that was cut off for 10 s.
+
+| Bug | Rules broken |
+|---|---|
+| a stream's bytes do not wait for their commit | `saved`, `never-rolled-back`, `write-order`, `reads-follow-stream` |
+| a gateway ignores that the client has a stream | `reads-follow-stream` |
+| a WebSocket closes with 1001 | `closes-cleanly` |
+| the second holder confirms a write and does not keep it | `runs-or-is-listed` |
+| a holder delivers with an altered key, and drops what the ledger turns down | `runs-or-is-listed` |
+| a `Location` is not bound to its caller | `location-is-private` |
+
+**One real bug,** in the first minute: [queued writes were delivered to readers, and lost](bugs.md#gateway-a-queued-write-could-be-delivered-to-a-reader-and-so-lost).
+
+**Two mistakes of the tests' own.** Each failed two runs.
+
+- A write was reported as lost. Drawing the workload again from its seed showed, both times, that it was one that the app turns down, and that only its twin
+  had got the 202. Nobody asked at a twin's `Location`. Now its client does.
+- Between storms the test waited two minutes for the older writes to be delivered, while new ones kept coming. With the `renames` app on a machine whose CPU was
+  fully used, delivery yielded to the live load and the queue grew to about 3,000. Nothing promises otherwise. The test now makes no new queued writes while it waits, and
+  demands that the queue keeps shrinking until it is empty. The first of those seeds then passed, but took seven minutes.
+
+**The runs,** on several commits, since the code was still changing. Those with queued writes are the ones after both corrections.
+
+| | Runs | Faults | Result |
+|---|---|---|---|
+| `make soak-streams`, in rounds of at least 3 to 15 faults | 78 rounds | 1,016 | no violation |
+| `make soak-queue`, likewise | 44 rounds | 540 | no violation; in the 28 longest, 58 of 52,899 accepted writes were listed as in doubt, and none expired |
+| `make soak-continent`, ten minutes | 2 of each of its 3 cases | | no violation; Asia took about 4,900 writes in the first half, and then 4,500 with a spare node and none without; none ended in doubt |
+
+**Waits,** as medians of one run each, on a quiet machine of 8 cores that ran all three nodes and the clients:
+
+| | Beyond the floor | The bare app | Target |
+|---|---|---|---|
+| `make bench-streams`: 10 of 1,000 streams hear each of 400 bookings a second | 4.9, 6.5 and 5.1 ms | 0.8 ms | 10 ms |
+| all 1,000 hear each of 10 | **29 ms, and then 19.2, 16.8 and 17.0** ([why](streams.md#what-it-costs)) | 5.1 ms | 10 ms |
+| `make bench-queue`: a 202, at 2,000 a second | 2.9 and 1.9 ms | | 5 ms |
+
+The second shape was first reported as far below zero. The closing retries of old writes had been taken for their first sending.
+
 ## What the checker cannot see
 
 - Bookings from before the run are not listed. Reads must only agree about them, and a read from before the run's
@@ -126,6 +168,8 @@ the test of a cut-off continent, whose primary meets no fault, allows none in do
 - An effect that comes after the closing listing.
 - One run has one level and one clock. Runs on several machines may share a service, but each is checked alone.
 - Whether a slow client stalls others, and how a stream treats bad frames: all of these clients are quick and well behaved.
+- A queued write whose holders' machines have all restarted. The nodes of a development cluster share one kernel, so after a power loss
+  they still have its boot clock, by which [a write's age](queued-writes.md#age-without-a-wall-clock) is known. The storms therefore deliver what real machines would let expire.
 - A queued write's 503 that took effect, if a retry of it was then accepted.
 - How long IDs are remembered, beyond the length of the run; and whether weak levels *keep serving* in a partition,
   which shows in the reported waits but is not a rule.
