@@ -651,3 +651,8 @@ has only one try. The price is that a release with sidecars whose app can never 
 - **Found by** an app that writes a debit, flushes a line of text, and writes the credit two seconds later. The load's own writes are all prompt.
 - **Rejected:** buffering a write's answer until `limits.request_timeout`, which would hold back news of its progress, and making a move wait for it, which an endless answer would block.
 - **Tests:** `TestAWriteLastsUntilItsStreamedAnswerEnds`, `TestAStreamedWriteThatDoesNotEndIsInDoubt` and `TestNoCutIsQuietWhileAWriteIsTakenForALongPoll`.
+## catalog: a tombstone could erase another service of the same name
+
+A name was deleted, the catalog was rebuilt, and the name was deployed again while the nodes that had the tombstone were down. Both records then counted from the same start. A node that
+returned kept its tombstone, and after a second rebuild wrote it back, so that every mirror took the live service for deleted. Found by an independent attack. A tombstone now gives way to a live
+record with another token key. `TestATombstoneSparesAServiceThatTookItsNameAfterALoss` holds it.

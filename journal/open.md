@@ -32,6 +32,8 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork and report it.
   The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often. A machine that is restored with its memory asks nobody.
 - If a service is deleted with `--force` while its leader is cut off, and the catalog is then rebuilt, that leader can write its record back before any node writes the tombstone. The service then lives on.
+- If the catalog is rebuilt and a name is deployed anew while every node that knew the name is down, two unrelated records count from the same start. A tombstone gives way to the other
+  record, but of two live ones the higher numbers win, and a higher incarnation erases the other service. This was found by reading. To try: make the token key part of a service's ID.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.

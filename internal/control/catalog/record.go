@@ -20,6 +20,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net/netip"
@@ -96,6 +97,11 @@ func (p Publication) Shows(other Publication) bool {
 
 // newerThan reports whether s supersedes other, a record of the same name.
 func (s Service) newerThan(other Service) bool {
+	// A name gets another key, and counts from the start, only if it is used again after the catalog has lost its
+	// record. Then the numbers say nothing, and the tombstone of one service must not erase the other.
+	if (s.State == Deleted) != (other.State == Deleted) && s.TokenKey != nil && other.TokenKey != nil && !bytes.Equal(s.TokenKey, other.TokenKey) {
+		return other.State == Deleted
+	}
 	if s.ID.Incarnation != other.ID.Incarnation {
 		return s.ID.Incarnation > other.ID.Incarnation
 	}

@@ -39,9 +39,18 @@ func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
 	var shown struct {
 		ID       id.Service `json:"id"`
 		Revision uint64     `json:"revision"`
+		State    State      `json:"state"`
+		TokenKey []byte     `json:"token_key"`
 	}
-	if known := set[name]; isService && known != nil && json.Unmarshal(stored.Value, &shown) == nil &&
-		!(Service{ID: known.ID, Revision: known.revision}).newerThan(Service{ID: shown.ID, Revision: shown.Revision}) {
+	known := set[name]
+	if !isService || known == nil || json.Unmarshal(stored.Value, &shown) != nil {
+		return
+	}
+	held := Service{ID: known.ID, Revision: known.revision}
+	if (known.State == Deleted) != (shown.State == Deleted) { // only then does the key matter, which takes unpacking
+		held = known.service()
+	}
+	if !held.newerThan(Service{ID: shown.ID, Revision: shown.Revision, State: shown.State, TokenKey: shown.TokenKey}) {
 		delete(set, name)
 	}
 }

@@ -65,3 +65,33 @@ func TestAMirrorNoticesTheLossOfARecordThatItsWatchNeverShowed(t *testing.T) {
 	cluster.Start(0)
 	await(t, "the loss is reported", func() bool { return c.Unstored(record.ID.Name) })
 }
+
+func TestATombstoneSparesAServiceThatTookItsNameAfterALoss(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	rebuild := func() {
+		cluster.Stop(0)
+		check(t, os.RemoveAll(cluster.Members[0].Dir))
+		cluster.Start(0)
+	}
+	retired, present := cluster.Config(node("a")), cluster.Config(node("b"))
+	a, stop := follow(t, retired)
+	_, err := a.Delete(t.Context(), deploy(t, a, declare("shop")).ID)
+	check(t, err)
+	stop()
+	rebuild()
+	b, stop := follow(t, present)
+	live := deploy(t, b, declare("shop")).ID
+	stop()
+	rebuild()
+
+	a, _ = follow(t, retired)
+	await(t, "the tombstone is written back", a.Connected)
+	b, _ = follow(t, present)
+	await(t, "the mirror has read all records", b.Connected)
+	if record, _ := b.Service("shop"); record.State != catalog.Ready || !b.Unstored("shop") {
+		t.Fatalf("the service is %s, and its loss is noticed: %v", record.State, b.Unstored("shop"))
+	}
+	check(t, b.PublishMembers(t.Context(), live, "b", []id.Node{"b"}, catalog.Voting{}))
+	await(t, "the tombstone gives way", func() bool { record, _ := a.Service("shop"); return record.State == catalog.Ready })
+}
