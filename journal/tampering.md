@@ -39,6 +39,10 @@ The experiment runs when a store is first seen, beside the reader, which keeps i
 starts, or three if the file is not there yet or proves not to be disposable, once for each release at each copy, and again for each new place that a live reader stores to. Running it beforehand would cost every app those starts, and would miss an
 app that opens its store only when a read comes.
 
+A start counts only if the app became healthy at its first try. Beside sidecars it is started again on the same mount, and two tries of the ticker `alternating` always truncate the same
+file first. With a sidecar that opened its port late, one reader in 16 was excused, and all 233 of its answers showed its own ticks. So an app that maps a disposable
+file and also exits while it waits for a sidecar must declare that file. `TestAStartThatWasRepeatedShowsNoFileToBeDisposable` holds this.
+
 **The price.** LMDB resets its lock file by stores, which look like any others. We found no sound way to tell that file from
 data, so the tenant names it (`disposable`). An app that opens SQLite in WAL mode anew for each request makes and removes
 `-wal` and `-shm` in every read, and now gets no use from readers. Its new files cannot be told from records.

@@ -32,6 +32,10 @@ const EnvTickAtStart = "TICK_AT_START"
 // and until it is set up, each process that finds no other running formats the file.
 const EnvTickWhenSetUp = "TICK_WHEN_SET_UP"
 
+// EnvExitsOnceIf names a file. If that exists, the app exits after it has opened its ticks for the first
+// time in a container, as it would if a sidecar turned it away.
+const EnvExitsOnceIf = "EXITS_ONCE_IF"
+
 // TickerMeans are the ways in which ticks can be saved.
 var TickerMeans = []string{
 	"mapped",      // by stores to a mapping, whose file is closed
@@ -70,6 +74,9 @@ func startTicker(dir string) (*ticker, error) {
 	t, errOpen := open(dir, means)
 	if err := cmp.Or(errPeriod, errOpen); err != nil {
 		return nil, err
+	}
+	if exists(os.Getenv(EnvExitsOnceIf)) && os.Mkdir("/tmp/exited", 0o755) == nil {
+		return nil, errors.New("exiting once, as asked")
 	}
 	if os.Getenv(EnvTickAtStart) != "" {
 		if err := t.tick(); err != nil {

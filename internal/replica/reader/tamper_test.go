@@ -2,9 +2,12 @@ package reader
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/images"
@@ -60,6 +63,29 @@ func TestAStoreIntoANewPlaceWaitsForANewExperiment(t *testing.T) {
 	}
 	g.wantRefusal("/copy-header?to=200", g.write("/setup", ""), patience)
 	g.wantEvent(EventDemoted, `stored through mmap into "ticks"`)
+}
+
+// In two starts on one mount, an app that alternates between two files always truncates the same one first.
+func TestAStartThatWasRepeatedShowsNoFileToBeDisposable(t *testing.T) {
+	t.Parallel()
+	img := imageOf(t, images.Hostile, "mmap")
+	g := newRig(t, img, spec.ReadersSnapshot, apps.EnvTicker+"=alternating 1h", apps.EnvExitsOnceIf+"=/turned-away")
+	check(t, g.primary.Kill()) // the second of the two files is made at the next start
+	g.startPrimary()
+	g.addIdleSidecar()
+	g.wantRead("/tick", 0, "\"0 0\"\n")
+	check(t, os.WriteFile(filepath.Join(img.Root, "turned-away"), nil, 0o644))
+	g.wantRefusal("/copy-header?to=100", 0, patience)
+	g.wantEvent(EventRestarted, "stored through mmap into")
+}
+
+// addIdleSidecar gives the readers a sidecar, so that an app which exits as it starts is started again.
+func (g *rig) addIdleSidecar() {
+	launcher := g.cfg.Launcher
+	launcher.Image.Sidecars = map[string]*image.Image{"idle": imageOf(g.t, images.Hostile, apps.NeverListens)}
+	launcher.Spec.Sidecars = []spec.Sidecar{{Name: "idle"}}
+	g.Switch(launcher)
+	g.commit(true)
 }
 
 func readTicksUntilThreeReadersAreCaught(g *rig) {

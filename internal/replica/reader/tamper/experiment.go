@@ -91,7 +91,8 @@ func (w *Watch) startAndKill(view *volume.View, read *exchange.Request) (changes
 			}
 			answer.Body.Close()
 		}
-		if err := started.Close(); err != nil {
+		// An app that was started again beside its sidecars has read from the cache what it discarded before.
+		if err := started.Close(); err != nil || started.Retried() != nil {
 			return err
 		}
 		changes, err = mount.Tamperings()
