@@ -1,8 +1,11 @@
 # Known defects and missed targets
 
-Each entry gives the evidence, and what to try next. An entry leaves this page when a test or a benchmark shows that it is gone.
+Each entry gives its evidence, and what to try next where we have an idea.
+An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ## Promises and availability
+
+### Readers
 
 - **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
   runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
@@ -11,21 +14,9 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
   A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
   ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
+- **Readers can show half of a write that was answered with a stream of events,** with no fault at all. If a move stops that write halfway, a retry gets `answer-gone` and not `in-doubt`.
 
-- **A queued write is not delivered if the machines of all its holders restart together,** or if its last holder's does. None knows its age then, so it waits until it expires and is listed
-  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). To try: note other nodes' boot clocks, and ask one that stayed up how much time has passed.
-- A holder that is paused between checking a queued write's age and sending it, for over half of `idempotency.keys`, could run it a second time. So could a client that retries
-  on a queued route in the second half of that time, if the retry then waits in the queue until the key is forgotten. To try: have the ledger check an age that is given in its own clock.
-- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f answers no recall, so under it a delivered write's `Location` says 503.
-- A node whose flusher is killed in the same instant can hang, if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
-  just changed. It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
-- **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
-  members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
-  withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
-  is up but keeps the log full, and measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
-- **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
-  warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
-- **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
+### Former members
 
 - **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
   Nothing then makes one of the two give way ([why](former-members.md#a-second-group-is-not-stopped)), and `status` does not say that there are two.
@@ -37,6 +28,32 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.
+
+### Queued writes
+
+- **A queued write is not delivered if the machines of all its holders restart together,** or if its last holder's does. None knows its age then, so it waits until it expires and is listed
+  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). To try: note other nodes' boot clocks, and ask one that stayed up how much time has passed.
+- **A queued write could run twice** if its holder is paused between checking its age and sending it, for over half of `idempotency.keys`. The same goes for a client that retries
+  on a queued route in the second half of that time, if the retry then waits in the queue until the key is forgotten. To try: have the ledger check an age that is given in its own clock.
+- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f answers no recall, so under it a delivered write's `Location` says 503.
+- The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
+  ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
+
+### Disks
+
+- **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
+  members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
+  withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
+  is up but keeps the log full, and measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
+- **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
+  warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
+- **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
+
+### Nodes and apps
+
+- **A node can hang when it is killed in the same instant as its flusher,** if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
+  just changed. The common form of this is [fixed](bugs.md), and this one has not been seen since.
+  It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
 - **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
   has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change
@@ -81,8 +98,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - Routes match case and a final slash exactly. If the app does not, as in Express, `GET /BUMP/` passes by `writes: [GET /bump]` and runs as a read.
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
-- The container of an experiment or a twin is not counted in placement.
-  Accepting its disposable files takes time that is quadratic in their number.
+- The extra container in which a reader's files or start-up are [tested](tampering.md) is not counted in placement. Accepting its disposable files takes time that is quadratic in their number.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
 
@@ -103,12 +119,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
   With others, the two slow apps miss their bounds in a third to a half of 24 seeds, and one app that calls out has part of a backlog refused in three.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
-- Writes that overlap and each take over a second still stop readers. The primary then answers their reads.
 
 ## Failovers and moves
 
-- **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches all of an imported state, so with no readers its successor is
-  warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for an app with `scratch`.
+- **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
+  warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
@@ -122,8 +137,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
   still [restarts](readers.md#what-a-restart-costs), and an app that starts more slowly keeps its fresh reads waiting longer.
 - **No run shows that a backlog is gone within 4 s of a power loss.** The 3.6 s on record leaves out the slowest hundredth, and a read in that run waited 3.9 s by itself. The 7.6 to 10.5 s before it
   counted ordinary retries long afterwards ([both measures](handover.md#three-moves-and-three-power-losses)). Next: run `make bench-move` on separate machines with its present measure.
-- `BenchmarkMove` no longer requires an answer to every request that is due after a power loss, which 34 missed. It excuses writes in doubt, and writes without a key
-  whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
 - Writes without a key that are sent to a lost node's own gateway, in the second before its health check fails, get no answer. Their clients cannot tell whether they ran.
 - Nothing gives the primary's writes priority on the disk, since [`ioprio_set` gained nothing](repair.md#priority-on-the-disk) on virtual disks. A copy that arrives faster than its disk can take delays
   that node's logs. Write p99 during a copy was no worse in one run, and 37 ms worse in another whose hosts grew busier meanwhile.
@@ -132,7 +145,7 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 
 - **At 8 GiB the primary's machine takes about as much CPU as at ee1446f:** 4% less at `linearizable` and 4% more at `session`, against aims of a half and a third less
   ([cost.md](cost.md#results)). Its writes wait far less. Its node takes nearly twice what its containers do.
-- **Streams between nodes take nearly twice the CPU of plain TLS,** because they [go through gRPC](deletions.md#grpc-between-nodes), which older nodes require.
+- **Copies and other bulk between nodes take nearly twice the CPU of plain TLS,** because they [go through gRPC](deletions.md#grpc-between-nodes), which older nodes require.
 - **The steady p99 excess of writes is 27 to 30 ms on separate 8-core machines at 8 GiB, and 45 to 60 when their host is busy,** against a target of 25 ([tail.md](tail.md)).
   With eight copies on one machine it was 65 to 250 ms, which was not traced. Next: time the logs' syncs there, while the volumes' checkpoints share their disk.
 - **9,000 requests a second leave nothing to spare.** An 8-core primary answered all of 8,750 at both levels, with a writes' p99 excess of up to 0.5 s. On a busy host, with all of 9,000 entering at
@@ -141,7 +154,6 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - A primary that wakes with no standby is warmed only if its volume's index tells of recent changes. If not, it takes some 25 s to catch up with the peak.
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.
-
 - **A warm small file takes over four times as long to read as on a plain directory,** against a target of three. All of it is the one round trip for the open
   ([why it is still made](capture.md#round-trips-for-a-small-file)). Under the race detector 20,000 files take 2 to 3 s, so the soak's audit has a margin of only about two.
   Listing a directory still takes three round trips, since the kernel may not cache listings whose offsets shift.
@@ -164,34 +176,38 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - A crowd from a region that was silent waits for a whole copy.
 - A node declines members by the machine's free memory, and does not look at a limit on its own control group. Only the limit on open files has a test.
 
-## Apps that are not supported yet
+## Streams
 
-- **`exec`** ([exec.md](exec.md)) needs a healthy app, so it cannot repair one that will not start. The planner does not know of a running command, and may move the
-  primary under it. It was tested only on the hybrid of cgroup v1 and v2.
-- **Sidecars** ([sidecars.md](sidecars.md)): a standby has no waiting container for a service with several directories, as for one with `scratch`, so its failover
-  also creates the containers. Each release stores every image again. A service cannot go back from several directories to one in place, so the release
-  that adds the second cannot be rolled back. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
-  The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll whose client has left stays in the app until its deadline.
   its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
 - **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second or its answer has become a stream. A retry gets `in-doubt`.
-  If the answer was a stream of events, it gets `answer-gone` instead, and readers can show that write half done with no fault at all.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.
 - A client that takes 128 KiB a second can slow an app that writes to its sockets in turn. Streams between nodes share connections with full copies.
-- A sidecar that exits because an earlier one has opened its port, but does not serve yet, restarts them all, and may never start. Only the app is started again alone.
-  With sidecars, a release whose app always exits is refused only after `start_timeout`.
-- `init --compose` has no equivalent for a volume that two services share, a mounted file, a job that runs once, `user` or `working_dir`. It says so. It was never run against a registry.
-- `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
-  It takes recovery that shows, but changes no file, for lost data.
 
+## Sidecars, Compose files and commands
+
+- **A sidecar that exits because an earlier one has opened its port, but does not serve yet, restarts them all,** and may never start. Only the app is started again alone. To try: do the same for sidecars.
+  With sidecars, a release whose app always exits is refused only after `start_timeout`.
+- **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
+- Each release stores all of a service's images again. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
+  The alarm for a wrong `state` stays silent once any container's writes reach the volume.
+- `init --compose` has no equivalent for a volume that two services share, a mounted file, a job that runs once, `user` or `working_dir`. It says so. It was never run against a registry.
+- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. The planner does not know of a running command, and may move the
+  primary under it. It was tested only on the hybrid of cgroup v1 and v2.
+
+## Apps that get little from readers
+
+- **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
+  ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
 - **Snapshot readers do little for a client that often writes,** or for one that reads without a pause from an app that takes 2 s or more to start
   ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
   The allowance was not measured on real apps.
-- **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
-  ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
+- Writes that overlap and each take over a second still stop readers. The primary then answers their reads.
+- `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
+  It takes recovery that shows, but changes no file, for lost data. Without sample requests it calls even Quaystall unsafe under `readers: live`, where "untested" would be true.
 
 ## Code and tests
 
@@ -199,9 +215,11 @@ Each entry gives the evidence, and what to try next. An entry leaves this page w
 - **The product has about 75,100 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.
 - The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.
-- Three old words remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
+- Three old names remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
-- Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
+- `BenchmarkMove` became easier. It no longer requires an answer to every request that is due after a power loss, which 34 missed. It excuses writes in doubt, and writes without a key
+  whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
+- Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
