@@ -1,10 +1,12 @@
 package gateway
 
-// An answer from the primary carries its newest version. If that keeps changing, through other clients' writes or
-// the reads' own side effects, a client that reads more often than snapshots start is always ahead of
-// the nearest, and goes to the primary for ever. One wait for the next snapshot ends that, because a reader's answer does not
-// advance the token. But the wait is wasted on a client that is about to write. So a client earns it, with a part
-// of the time that its reads have spent at the primary since it last wrote.
+// An answer from the primary puts the primary's newest version in the client's token. That version keeps rising,
+// through other clients' writes or the reads' own side effects. So a client that reads more often than snapshot
+// readers start is always ahead of the nearest one, and all its reads go to the primary.
+//
+// One wait for the next snapshot ends that, because a reader's answer does not advance the token. But the wait
+// is wasted on a client that is about to write. So each client has an allowance for waiting, which is
+// a fraction of the time that its reads have spent at the primary since it last wrote.
 
 import (
 	"hash/maphash"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	// allowanceShare is the part that is earned, so such waits add at most a quarter to a client's total.
+	// allowanceShare is the denominator of that fraction, so such waits add at most a quarter to a client's total.
 	allowanceShare = 4
 	maxAllowance   = 2 * time.Second
 	// maxAllowances bounds each of the two generations that are kept. Forgetting one costs only time.

@@ -179,7 +179,7 @@ func (a *attempt) make(ctx context.Context) (o outcome) {
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	o.target = a.target
-	// One tenant's bug must not take the node and the others down.
+	// A bug that one service's request meets must not take down the node and its other services.
 	defer func() {
 		if v := recover(); v != nil {
 			a.cfg.Logger.Error("an attempt panicked", "service", a.req.Service, "panic", v, "stack", string(debug.Stack()))

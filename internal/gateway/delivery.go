@@ -53,10 +53,10 @@ type delivery struct {
 	shown id.Version
 }
 
-func newDelivery(cfg *Config, isolation *isolation, svc Service, t *tenant, req *exchange.Request) *delivery {
-	req.Need.Linearizable = req.Need.Linearizable || req.Write // whoever made the request
+func newDelivery(cfg *Config, isolation *isolation, svc Service, state *serviceState, req *exchange.Request) *delivery {
+	req.Need.Linearizable = req.Need.Linearizable || req.Write // also for a write that the queue delivers
 	d := &delivery{
-		cfg: cfg, isolation: isolation, svc: svc, route: t.route, newestRules: &t.newestRules, req: req, start: time.Now(),
+		cfg: cfg, isolation: isolation, svc: svc, route: state.route, newestRules: &state.newestRules, req: req, start: time.Now(),
 		choice:   choice{need: req.Need, anyCopy: svc.anyCopyMeets(req.Need) && !req.Subscribes()},
 		patience: cfg.Deadline, host: req.Host,
 		obstacle: "no working primary was found",

@@ -20,8 +20,8 @@
 //
 // Each request runs on the HTTP server's goroutine. Only while it looks for a
 // primary does it start others, one for each attempt, and cancels them as it ends.
-// A duplicate of a read that tries out a copy has one of its own, and so has a question to the primary.
-// A WebSocket has one more, which reads from its client.
+// Three other things have a goroutine each: a duplicate read that tests whether a copy can answer,
+// a request for the primary's read index, and a WebSocket, to read from its client.
 package gateway
 
 import (
@@ -185,19 +185,19 @@ type Gateway struct {
 	room      room
 	transfers transfers
 	cpu       saturation
-	// refusingUntil counts from began. See [Gateway.Refusing].
+	// refusingUntil is a time since began. See [Gateway.Refusing].
 	began         time.Time
 	refusingUntil atomic.Int64
-	// streams ends when they all must.
+	// streams is cancelled when the node stops, which closes every stream.
 	streams    context.Context
 	endStreams context.CancelFunc
 
-	mu      sync.RWMutex
-	tenants map[string]*tenant
+	mu       sync.RWMutex
+	services map[string]*serviceState
 }
 
-// tenant is what the gateway keeps for one incarnation of a service.
-type tenant struct {
+// serviceState is what the gateway keeps for one incarnation of a service.
+type serviceState struct {
 	incarnation id.Incarnation
 	route       *route
 	load        load
@@ -207,11 +207,11 @@ type tenant struct {
 	reads, writes throttle
 }
 
-func (t *tenant) throttle(write bool) *throttle {
+func (s *serviceState) throttle(write bool) *throttle {
 	if write {
-		return &t.writes
+		return &s.writes
 	}
-	return &t.reads
+	return &s.reads
 }
 
 // New returns a gateway that is ready for requests.
@@ -227,7 +227,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{
 		cfg: cfg, room: room{fair.NewPool(cfg.MaxNodeRequests), fair.NewPool(cmp.Or(cfg.MaxNodeHeadBytes, 1<<30))},
 		transfers: transfers{spool: cfg.Spool, maxBytes: 2 * cfg.MaxBufferedBytes, leastBytes: 4 * cfg.MaxBufferedBytes / cfg.MaxNodeRequests},
-		cpu:       saturation{runQueue: cfg.RunQueue}, began: time.Now(), tenants: map[string]*tenant{},
+		cpu:       saturation{runQueue: cfg.RunQueue}, began: time.Now(), services: map[string]*serviceState{},
 	}
 	g.isolation.cfg = &g.cfg
 	g.streams, g.endStreams = context.WithCancel(context.Background())
@@ -264,7 +264,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, tenant: g.tenant(svc.ID), transfers: &g.transfers}
+	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, state: g.stateOf(svc.ID), transfers: &g.transfers}
 	if p := v.serve(); p != nil {
 		g.transfers.shed() // The cause may be that another tenant has taken the spool's room since they began.
 		v.session.write(w.Header())
@@ -284,138 +284,20 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (g *Gateway) tenant(svc id.Service) *tenant {
+func (g *Gateway) stateOf(svc id.Service) *serviceState {
 	g.mu.RLock()
-	t := g.tenants[svc.Name]
+	s := g.services[svc.Name]
 	g.mu.RUnlock()
-	if t != nil && t.incarnation == svc.Incarnation {
-		return t
+	if s != nil && s.incarnation == svc.Incarnation {
+		return s
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t = g.tenants[svc.Name]; t == nil || t.incarnation != svc.Incarnation {
-		t = &tenant{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room}}
-		tell := g.cfg.saturationTeller(svc, t.route)
-		t.reads, t.writes = throttle{cpu: &g.cpu, route: t.route, tellSaturated: tell}, throttle{cpu: &g.cpu, route: t.route, tellSaturated: tell}
-		g.tenants[svc.Name] = t
+	if s = g.services[svc.Name]; s == nil || s.incarnation != svc.Incarnation {
+		s = &serviceState{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room}}
+		tell := g.cfg.saturationTeller(svc, s.route)
+		s.reads, s.writes = throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell}, throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell}
+		g.services[svc.Name] = s
 	}
-	return t
-}
-
-// clientRequest is one client's request for a known service, from its head to its answer.
-type clientRequest struct {
-	cfg       *Config
-	isolation *isolation
-	w         http.ResponseWriter
-	r         *http.Request
-	svc       Service
-	tenant    *tenant
-	transfers *transfers
-	session   session
-	seen      Observation
-	// stream is an answer that is one. It is relayed once the request has been counted.
-	stream *exchange.Answer
-}
-
-// serve relays the app's answer, or returns the problem to give instead.
-func (v *clientRequest) serve() *problem {
-	v.svc = v.tenant.newestRules.update(v.svc)
-	route := v.svc.Router.Route(v.r)
-	v.seen = observe(v.svc, route, v.r)
-	v.session = readSession(v.svc, v.r)
-	v.session.secure = v.cfg.Proxies.isSecure(v.r)
-	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
-		return p
-	}
-	if isLocation(v.r) {
-		return v.serveLocation()
-	} else if route.Queue != "" && !opensWebSocket(v.r) {
-		return v.serveQueued(route)
-	}
-	throttle := v.tenant.throttle(route.Write)
-	if p := throttle.refuse(v.r.Context()); p != nil {
-		v.seen.Unanswered = true
-		return p
-	}
-	req, p := v.newRequest(route)
-	if p != nil {
-		return p
-	}
-
-	if req.Body, p = v.readBody(v.svc.Spec.Limits.BodyBytes); p != nil {
-		return p
-	}
-	defer req.Body.Close()
-
-	start := time.Now()
-	answer, p := v.admitAndDeliver(req, throttle)
-	v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil
-	if v.seen.Unanswered = !v.seen.Answered; answer == nil {
-		return p
-	}
-	req.Body.Close()
-	v.respond(answer, time.Since(start))
-	return nil
-}
-
-// respond takes over the app's answer. A stream is relayed later, once the request has been counted.
-func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
-	v.seen.Status = answer.Status
-	if v.setHead(answer, took); answer.Stream != nil {
-		v.stream = answer
-		return
-	}
-	defer answer.Close()
-	v.relay(answer)
-}
-
-// admitAndDeliver is the part of a request in which its client waits for the node. Only this part
-// counts against the service, or clients that send or read slowly could get the others refused.
-func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttle) (*exchange.Answer, *problem) {
-	admitted, p := v.admit(req)
-	if p != nil {
-		return nil, p
-	}
-	defer admitted.leave()
-	start := time.Now()
-	throttle.enter()
-	answer, p := v.deliver(req)
-	throttle.leave(time.Since(start), answer, p)
-	return answer, p
-}
-
-// newRequest returns all of the request but its body.
-func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
-	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
-	if p != nil {
-		return nil, p
-	}
-	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
-	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
-		// No token tells what the client's streams have shown it, but all of that is committed.
-		req.Need.Linearizable = true
-		exchange.AsksForStreams.Set(req.Header)
-	}
-	return req, nil
-}
-
-// deliver routes a read anew each time that it meets a later release, by whose
-// spec it may need more, or be a write.
-func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
-	for body := req.Body; ; req.Body = body {
-		d := newDelivery(v.cfg, v.isolation, v.svc, v.tenant, req)
-		answer, p := d.run(v.r.Context())
-		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
-		if answer != nil && !d.choice.anyCopy {
-			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
-		}
-		v.session.cover(d.shown)
-		if p != reroute {
-			return answer, p
-		}
-		v.svc = v.tenant.newestRules.update(v.svc)
-		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
-			return nil, p
-		}
-	}
+	return s
 }

@@ -39,7 +39,7 @@ func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 // rerouteWithin is how long a load balancer is given to act on a failed health check.
 const rerouteWithin = time.Second
 
-// isolation is what health checks have said of this node's touch with the other sites.
+// isolation remembers whether health checks have found this node cut off from the other sites.
 type isolation struct {
 	cfg *Config
 	// reroutedAt is set while they fail. From then on, clients are taken to be sent elsewhere.
@@ -57,8 +57,9 @@ func (i *isolation) check() bool {
 	return true
 }
 
-// strands reports whether a request that came at some time was sent here before its load balancer
-// knew better, and would now be sent to another node. One that came later has nowhere else to go.
+// strands reports whether a request that arrived at that time should give up here. That is so if it arrived before
+// the load balancer had turned away from this node, because a retry would now go to another node.
+// A request that arrived later shows that its client has nowhere else to go.
 func (i *isolation) strands(came time.Time) bool {
 	at := i.reroutedAt.Load()
 	return at != nil && came.Before(*at) && time.Now().After(*at) && !i.inTouch()

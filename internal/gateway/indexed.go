@@ -21,7 +21,7 @@ const (
 	// sameSite is the round trip to a copy that counts as no cost.
 	sameSite = 2 * time.Millisecond
 	// A copy gains a point of credit with each answer, and loses refusalCost with each refusal.
-	// It is used while it has any, so until it refuses one read in fifty, or four in a row.
+	// It is used while it has any credit. So it loses its reads if it refuses over one in fifty, or four in a row.
 	refusalCost, maxCredit = 50, 200
 	// creditLife is shorter than the time after which an unused reader stops.
 	creditLife = 30 * time.Second

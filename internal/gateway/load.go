@@ -8,8 +8,8 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
-// waitingPerFree is how many times the spool's free room the bodies that wait for their clients may take.
-// It is less than a service's share, so strangers cannot use that up, however little other tenants have left.
+// The bodies that wait for slow clients may together take waitingPerFree times what is free of the spool. That is
+// less than one service's share of the spool, so stalled clients cannot use up a share, however little is left.
 const waitingPerFree = 3
 
 // load is what one service's requests hold at this gateway while they are delivered.
@@ -60,11 +60,11 @@ type admission struct {
 func (v *clientRequest) admit(req *exchange.Request) (admission, *problem) {
 	place := fair.PlaceOf(v.r.Context())
 	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}
-	if !v.tenant.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
+	if !v.state.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
 		return admission{}, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
 	}
 	place.BeginServing()
-	return admission{&v.tenant.load, held, place}, nil
+	return admission{&v.state.load, held, place}, nil
 }
 
 func (a admission) leave() {

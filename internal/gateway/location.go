@@ -28,8 +28,9 @@ type ticket struct {
 	key         string
 }
 
-// callerCipher returns the cipher for one caller's tickets, and a key for their nonces. Both come from the caller's credentials,
-// so nobody else can open a ticket. They also come from the spec's binding, under another of which the ticket would match no write.
+// callerCipher returns the cipher for one caller's tickets, and a key for their nonces. Both are derived from the caller's
+// credentials, so nobody else can open a ticket. They also depend on the spec's [exchange.Binding]. A release that changes
+// it changes every request's fingerprint, so an earlier ticket would match no write, and must not open.
 func callerCipher(svc Service, header http.Header) (aead cipher.AEAD, nonceKey []byte) {
 	var caller wire.Writer
 	binding := exchange.BindingOf(svc.Spec)
@@ -115,7 +116,8 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 		return nil, p
 	}
 	defer admitted.leave()
-	// A write may leave a holder that has not been asked yet for one that has, or for the ledger. It cannot keep on doing so.
+	// One search can miss a write that moves meanwhile, to a holder that has already been asked or into the ledger.
+	// It is very unlikely to move during each of three searches.
 	for range 3 {
 		recall := queue.Recall(v.svc.ID, t.key, t.request)
 		recall.Host, recall.Release = req.Host, v.svc.Release

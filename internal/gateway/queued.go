@@ -28,10 +28,12 @@ type Queue interface {
 
 // outage spares requests that can do without the primary the wait for one, while it is known to be out of reach.
 type outage struct {
-	// retryAt is when one of them is to look again, on the gateway's clock. It is zero unless the last has failed.
+	// retryAt is when the next such request is to look for the primary again, on the gateway's clock.
+	// It is zero if the last one that looked reached the primary.
 	retryAt atomic.Int64
 }
 
+// goesOn reports whether a request should skip the primary. Once retryAt has passed, it lets one request try.
 func (o *outage) goesOn(r *route, now time.Duration) bool {
 	at := o.retryAt.Load()
 	if at == 0 {
@@ -45,11 +47,11 @@ func (o *outage) goesOn(r *route, now time.Duration) bool {
 
 // tryPrimary delivers a write or a recall, unless the primary cannot be reached in a short time.
 func (v *clientRequest) tryPrimary(req *exchange.Request) (*exchange.Answer, *problem) {
-	outage := &v.tenant.outage
-	if outage.goesOn(v.tenant.route, v.cfg.Clock()) {
+	outage := &v.state.outage
+	if outage.goesOn(v.state.route, v.cfg.Clock()) {
 		return nil, refusal(codeUnavailable, "The service's primary cannot be reached.")
 	}
-	d := newDelivery(v.cfg, v.isolation, v.svc, v.tenant, req)
+	d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
 	d.patience = min(d.patience, fallbackAfter)
 	answer, p := d.run(v.r.Context())
 	v.session.cover(d.shown)
@@ -106,7 +108,7 @@ func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (
 	}
 	defer admitted.leave()
 	if when == spec.QueueFallback {
-		throttle, start := &v.tenant.writes, time.Now()
+		throttle, start := &v.state.writes, time.Now()
 		if p := throttle.refuse(v.r.Context()); p != nil {
 			return nil, t, p
 		}
@@ -158,14 +160,14 @@ func (g *Gateway) DeliverQueued(ctx context.Context, req *exchange.Request, with
 	} else if svc.ID != req.Service {
 		return 0, &exchange.Refused{Code: exchange.Deleted, Reason: fmt.Sprintf("the service has become %s", svc.ID)}
 	}
-	t := g.tenant(svc.ID)
-	if t.writes.active() {
+	state := g.stateOf(svc.ID)
+	if state.writes.active() {
 		return 0, &exchange.Refused{Code: exchange.Overloaded, Reason: "live writes are being refused"}
 	}
-	svc = t.newestRules.update(svc)
+	svc = state.newestRules.update(svc)
 	req.Release = svc.Release
 	delete(req.Header, string(exchange.TakesStream)) // Nobody is there to read one.
-	d := newDelivery(&g.cfg, &g.isolation, svc, t, req)
+	d := newDelivery(&g.cfg, &g.isolation, svc, state, req)
 	d.host, d.patience = svc.ID.Name, within // The spec may no longer have the request's host.
 	answer, p := d.run(ctx)
 	switch {

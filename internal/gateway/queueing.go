@@ -7,7 +7,7 @@ const (
 	queueingWindow = 500 * time.Millisecond
 	// maxSampleWeight keeps one slow request from counting for much at a quiet service.
 	maxSampleWeight = 1.0 / 16
-	// maxCourtesy is how much further a read goes for the sake of the primary's writes, for which it would not itself wait.
+	// maxCourtesy is the most that a read's trip is lengthened in order to leave the primary's CPU to its queued writes.
 	maxCourtesy = 50 * time.Millisecond
 )
 
@@ -31,8 +31,8 @@ func (q *queueing) current() time.Duration {
 	return q.average
 }
 
-// primaryQueues has the primary's writes apart as well. Reads that are answered promptly beside the
-// primary can take the CPU that its writes need, and would hide that in one average.
+// primaryQueues has one average for all of the primary's requests, and one for its writes alone. Reads that
+// are answered promptly on its node can take the CPU that the writes need, and one average would hide that.
 type primaryQueues struct{ all, writes queueing }
 
 // noteQueueing takes in how long a member kept a request waiting.

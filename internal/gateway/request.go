@@ -32,7 +32,7 @@ func unsupported(r *http.Request) *problem {
 		"Only HTTP and WebSockets can be replicated. Other upgrades and CONNECT are not supported.")
 }
 
-// endless is for a stream that the primary could not pass on.
+// endless returns the problem for a stream that the primary could not pass on.
 func endless() *problem {
 	return refusal(exchange.AppFailed, "The app answered with a stream, and the primary's node has no room for it or is of a version that has no streams.")
 }

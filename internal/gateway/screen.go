@@ -29,10 +29,10 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	if err != nil || isHealthCheck(r) || prefersPage(r) {
 		return nil
 	}
-	tenant := g.tenant(svc.ID)
-	svc = tenant.newestRules.update(svc)
+	state := g.stateOf(svc.ID)
+	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
-	throttle := tenant.throttle(route.Write)
+	throttle := state.throttle(route.Write)
 	if throttle.hasRoom() { // Unlike refuses, this does not count the request, which ServeHTTP will do.
 		return nil
 	}

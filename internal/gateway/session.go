@@ -69,7 +69,7 @@ func (s *session) add(text string) {
 	case err != nil:
 		s.forged = true
 	case token.Service.Incarnation == 0 && token.Version != s.streamMark:
-		s.streamMark += token.Version
+		s.streamMark += token.Version // two different marks become a third, whose answer expires both cookies
 	case token.After(s.token):
 		s.token = token
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A window changes by these amounts, so it is steady when a member refuses about one request in twelve.
-	// Sending a little too much keeps the app busy, and shows at once when it can take more. The
-	// last makes the gateway that is refusing most grow fastest, so that all refuse about the same share.
+	// A window changes by perRefusal and perAnswer, so it is steady when a member refuses about one request in twelve.
+	// Sending a little too much keeps the app busy, and shows at once when it can take more. With perOwnRefusal,
+	// the gateway that itself refuses the most grows its window fastest, so that all gateways refuse about the same share.
 	perRefusal, perAnswer, perOwnRefusal = -0.5, 0.04, 0.004
 	minWindow                            = 4
 	// manyRequests is how many a service may have in progress even if the node has no CPU to spare.
@@ -129,7 +129,7 @@ func (t *throttle) leave(took time.Duration, answer *exchange.Answer, p *problem
 func (t *throttle) change(took time.Duration, answer *exchange.Answer, p *problem) float64 {
 	switch calm := time.Since(t.refusedAt) > calmAfter; {
 	case answer == nil && !calm && took > longQueue && (p.Code == exchange.Overloaded || p.Code == codeClientLeft || p.Code == codeOutcomeUnknown):
-		return -1 // Its place was of no use.
+		return -1 // It held a place in the window for long, and got no answer.
 	case answer == nil && p.Code == exchange.Overloaded:
 		return perRefusal
 	case answer == nil:

@@ -159,7 +159,7 @@ func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.
 		if took := time.Since(began); took != time.Second+hangUpGrace || w.path() != "a" {
 			t.Errorf("the write was given up after %v", took)
 		}
-		if w.tenants["shop"].writes.window != 0 {
+		if w.services["shop"].writes.window != 0 {
 			t.Error("a client that left was taken for an overload")
 		}
 	})

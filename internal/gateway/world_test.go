@@ -83,8 +83,8 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	}
 	w.Gateway = New(cfg)
 	t.Cleanup(func() {
-		for _, tenant := range w.tenants {
-			if requests, bytes := tenant.load.requests.Load(), tenant.load.bytes.Load(); requests != 0 || bytes != 0 {
+		for _, state := range w.services {
+			if requests, bytes := state.load.requests.Load(), state.load.bytes.Load(); requests != 0 || bytes != 0 {
 				t.Errorf("%d requests and %d bytes were never released", requests, bytes)
 			}
 		}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// clientRequest is one client's request for a known service, from its head to its answer.
+type clientRequest struct {
+	cfg       *Config
+	isolation *isolation
+	w         http.ResponseWriter
+	r         *http.Request
+	svc       Service
+	state     *serviceState
+	transfers *transfers
+	session   session
+	seen      Observation
+	// stream is an answer that is one. It is relayed once the request has been counted.
+	stream *exchange.Answer
+}
+
+// serve relays the app's answer, or returns the problem to give instead.
+func (v *clientRequest) serve() *problem {
+	v.svc = v.state.newestRules.update(v.svc)
+	route := v.svc.Router.Route(v.r)
+	v.seen = observe(v.svc, route, v.r)
+	v.session = readSession(v.svc, v.r)
+	v.session.secure = v.cfg.Proxies.isSecure(v.r)
+	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
+		return p
+	}
+	if isLocation(v.r) {
+		return v.serveLocation()
+	} else if route.Queue != "" && !opensWebSocket(v.r) {
+		return v.serveQueued(route)
+	}
+	throttle := v.state.throttle(route.Write)
+	if p := throttle.refuse(v.r.Context()); p != nil {
+		v.seen.Unanswered = true
+		return p
+	}
+	req, p := v.newRequest(route)
+	if p != nil {
+		return p
+	}
+
+	if req.Body, p = v.readBody(v.svc.Spec.Limits.BodyBytes); p != nil {
+		return p
+	}
+	defer req.Body.Close()
+
+	start := time.Now()
+	answer, p := v.admitAndDeliver(req, throttle)
+	v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil
+	if v.seen.Unanswered = !v.seen.Answered; answer == nil {
+		return p
+	}
+	req.Body.Close()
+	v.respond(answer, time.Since(start))
+	return nil
+}
+
+// respond takes over the app's answer. A stream is relayed later, once the request has been counted.
+func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
+	v.seen.Status = answer.Status
+	if v.setHead(answer, took); answer.Stream != nil {
+		v.stream = answer
+		return
+	}
+	defer answer.Close()
+	v.relay(answer)
+}
+
+// admitAndDeliver is the part of a request in which its client waits for the node. Only this part
+// counts against the service, or clients that send or read slowly could get the others refused.
+func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttle) (*exchange.Answer, *problem) {
+	admitted, p := v.admit(req)
+	if p != nil {
+		return nil, p
+	}
+	defer admitted.leave()
+	start := time.Now()
+	throttle.enter()
+	answer, p := v.deliver(req)
+	throttle.leave(time.Since(start), answer, p)
+	return answer, p
+}
+
+// newRequest returns all of the request but its body.
+func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
+	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
+	if p != nil {
+		return nil, p
+	}
+	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
+	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
+		// No token tells what the client's streams have shown it, but all of that is committed.
+		req.Need.Linearizable = true
+		exchange.AsksForStreams.Set(req.Header)
+	}
+	return req, nil
+}
+
+// deliver routes a read anew each time that it meets a later release, by whose
+// spec it may need more, or be a write.
+func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
+	for body := req.Body; ; req.Body = body {
+		d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
+		answer, p := d.run(v.r.Context())
+		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
+		if answer != nil && !d.choice.anyCopy {
+			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
+		}
+		v.session.cover(d.shown)
+		if p != reroute {
+			return answer, p
+		}
+		v.svc = v.state.newestRules.update(v.svc)
+		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
+			return nil, p
+		}
+	}
+}
