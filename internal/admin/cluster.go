@@ -121,8 +121,7 @@ func (s *Server) events(r *http.Request) ([]event.Event, error) {
 			return nil, s.unknown(query.Service)
 		}
 	}
-	// A node of an earlier release knows no tenants, so its answer is sifted here too.
-	return orEmpty(s.visible(caller.Tenant, event.Merge(limit, askAll[[]event.Event](r.Context(), s, peerTimeout, methodEvents, query)...))), nil
+	return orEmpty(event.Merge(limit, askAll[[]event.Event](r.Context(), s, peerTimeout, methodEvents, query)...)), nil
 }
 
 // visible keeps the events that a tenant may see, or all if there is no tenant.
