@@ -86,7 +86,7 @@ func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStat
 	archive, err := app.Archive(ctx)
 	must(f.b, err)
 	var packed bytes.Buffer
-	digest, err := image.Pack(ctx, archive, &packed)
+	digest, err := image.Pack(ctx, archive, nil, &packed)
 	must(f.b, err)
 	return func(spec rig.Spec, home admin.NodeStatus) (fleetTenant, error) {
 		name := spec["name"].(string)

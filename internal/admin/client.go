@@ -135,7 +135,7 @@ func isCode(err error, code Code) bool {
 	return ok && described.Code == code
 }
 
-// IsRefusal reports whether err is about the client's token, and so will not pass.
+// IsRefusal reports whether err is about the client's token, so that waiting will not help.
 func IsRefusal(err error) bool { return isCode(err, Unauthorized) || isCode(err, Forbidden) }
 
 func isLost(err error) bool {
@@ -153,7 +153,7 @@ func atAnyNode[T any](ctx context.Context, c *Client, try func(address string) (
 	return atEachNode(ctx, c, isLost, try)
 }
 
-// atEachNode calls try with one node's address after another, while again says so of its error.
+// atEachNode calls try with one node's address after another, for as long as again returns true for its error.
 func atEachNode[T any](ctx context.Context, c *Client, again func(error) bool, try func(address string) (T, error)) (result T, err error) {
 	var tried []string
 	for len(tried) < min(maxTries, len(c.config.Endpoints)) {

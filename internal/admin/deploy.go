@@ -17,8 +17,8 @@ import (
 
 var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
 
-// deploy founds a service on this node. The body is a [Deployment], and straight
-// after it the packed image and then any tar to import.
+// deploy carries out a service's first deploy, which founds it on this node. The body is a [Deployment],
+// and straight after it the packed image and then any tar to import.
 func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	request, payload, err := readJSON[Deployment](r)
 	if err != nil {

@@ -95,7 +95,7 @@ func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Se
 	return held, copying, err
 }
 
-// holds goes by the primary's word, or by the catalog's hint if there is none.
+// holds reports whether node has a member of the service. It asks the primary, and without one uses the catalog's hint.
 func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, status.Service) {
 	record, _ := s.Catalog.Service(name)
 	if record.State == catalog.Deleted {

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/execution"
-	bytestream "github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // exec joins a call's two bodies to the primary, as a transport for package execution.
@@ -23,8 +23,8 @@ func (s *Server) exec(w http.ResponseWriter, r *http.Request) {
 	if http.NewResponseController(w).Flush() != nil {
 		return
 	}
-	go func() { _ = errors.Join(bytestream.Copy(primary, untimed(r.Body)), primary.Close()) }()
-	_ = bytestream.Copy(flushingWriter{w}, primary)
+	go func() { _ = errors.Join(stream.Copy(primary, untimed(r.Body)), primary.Close()) }()
+	_ = stream.Copy(flushingWriter{w}, primary)
 }
 
 func (s *Server) reachPrimary(r *http.Request) (io.ReadWriteCloser, error) {

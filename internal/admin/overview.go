@@ -232,7 +232,7 @@ func (s *Server) survey(query trafficQuery) Overview {
 	return view
 }
 
-// keepBusiest can miss a service that is among the busiest at no single gateway.
+// keepBusiest cuts the list down to [MaxOverviewServices]. It can miss a service that is among the busiest at no single gateway.
 func (o *Overview) keepBusiest(gateways []map[string]int) {
 	requests := map[string]float64{}
 	for _, busiest := range gateways {

@@ -24,6 +24,7 @@ const (
 	settlePoll    = 100 * time.Millisecond
 )
 
+// plan decides whether a deploy is a service's first, and if so on which node it begins.
 func (s *Server) plan(r *http.Request, request Deployment) (plan, error) {
 	declared, _, err := s.admit(r.Context(), request)
 	if err != nil {
@@ -53,12 +54,12 @@ func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id
 	return founder, err
 }
 
-// settle calls try again, for a short while, as long as it fails with passing.
-func settle(ctx context.Context, passing error, try func() error) error {
+// settle calls try again, for a short while, as long as it fails with the transient error.
+func settle(ctx context.Context, transient error, try func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	for {
-		if err := try(); !errors.Is(err, passing) || !notify.Sleep(ctx, settlePoll) {
+		if err := try(); !errors.Is(err, transient) || !notify.Sleep(ctx, settlePoll) {
 			return err
 		}
 	}

@@ -43,7 +43,8 @@ func (s *Server) clearQueue(r *http.Request) (unreachable []id.Node, err error) 
 	return s.Queue.Clear(r.Context(), service.ID.Name, requests), nil
 }
 
-// queuedAt returns a test for the services of which a node holds queued writes. One that is down can hand nothing on, and the other holders replace it.
+// queuedAt returns a function that reports whether a node holds queued writes of a service.
+// A node that is down counts as holding none, because it can hand nothing on and the other holders replace it.
 func (s *Server) queuedAt(ctx context.Context, node id.Node) func(name string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

@@ -147,7 +147,7 @@ func (d Deployment) code(declared spec.Spec) *release.Code {
 	return &release.Code{Source: d.Spec, Spec: declared, ImageDigest: d.ImageDigest}
 }
 
-// checkSuccessor finds what it can before any image is sent.
+// checkSuccessor refuses a release for any reason that is known before its image is sent.
 func (s *Server) checkSuccessor(service catalog.Service, request Deployment, declared spec.Spec) error {
 	if request.Import {
 		return errorf(Conflict, "%s is already deployed, and neither --import nor a restore replaces a service's state; delete it first", declared.Name)
@@ -166,7 +166,7 @@ func (s *Server) checkSuccessor(service catalog.Service, request Deployment, dec
 	return checkEnoughSites(declared, usable(declared, s.Catalog.Nodes()))
 }
 
-// seal completes a request with what its rollout says.
+// seal adds a rollout's options to a request, and its secrets in encrypted form.
 func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ release.Request, err error) {
 	if rollout.ID == "" || len(rollout.ID) > maxRequestIDBytes {
 		return request, errorf(Invalid, "the request needs an id of up to %d bytes", maxRequestIDBytes)

@@ -108,12 +108,12 @@ func (s *Server) routes() map[string]route {
 	return map[string]route{
 		"GET /v1/fitness":                    {allTenants, answer(s.fitness)},
 		"GET /v1/nodes":                      {operators, answer(s.nodes)},
-		"POST /v1/nodes/{name}/drain":        {operators, stream(s.drain)},
+		"POST /v1/nodes/{name}/drain":        {operators, withProgress(s.drain)},
 		"DELETE /v1/nodes/{name}/drain":      {operators, answer(s.undrain)},
 		"GET /v1/overview":                   {allTenants, answer(s.overview)},
 		"GET /v1/events":                     {allTenants, answer(s.events)},
 		"POST /v1/plans":                     {allTenants, answer(withBody(s.plan))},
-		"POST /v1/deploys":                   {allTenants, stream(s.deploy)},
+		"POST /v1/deploys":                   {allTenants, withProgress(s.deploy)},
 		"DELETE /v1/deploys/{name}":          {owners, answer(s.clearDeploy)},
 		"GET /v1/services":                   {allTenants, answer(s.list)},
 		"GET /v1/services/{name}":            {owners, answer(onReady(s, s.Host.Status))},
@@ -122,7 +122,7 @@ func (s *Server) routes() map[string]route {
 		"GET /v1/services/{name}/state":      {owners, s.download(s.Host.Export)},
 		"GET /v1/services/{name}/snapshot":   {owners, s.download(s.Host.Snapshot)},
 		"GET /v1/services/{name}/comparison": {owners, answer(onReady(s, s.Host.Verify))},
-		"POST /v1/services/{name}/changes":   {owners, stream(s.change)},
+		"POST /v1/services/{name}/changes":   {owners, withProgress(s.change)},
 		"GET /v1/services/{name}/recovery":   {owners, answer(onReady(s, s.Host.PlanRecovery))},
 		"POST /v1/services/{name}/recovery":  {owners, answer(s.recover)},
 		"GET /v1/services/{name}/placement":  {owners, answer(onReady(s, s.placement))},
@@ -135,9 +135,9 @@ func (s *Server) routes() map[string]route {
 		"/debug/pprof/trace":                 {operators, http.HandlerFunc(pprof.Trace)},
 
 		"GET /v1/services/{name}/releases":   {owners, answer(onReady(s, s.releases))},
-		"POST /v1/services/{name}/releases":  {owners, stream(s.redeploy)},
-		"POST /v1/services/{name}/rollbacks": {owners, stream(s.rollBack)},
-		"POST /v1/services/{name}/secrets":   {owners, stream(s.changeSecrets)},
+		"POST /v1/services/{name}/releases":  {owners, withProgress(s.redeploy)},
+		"POST /v1/services/{name}/rollbacks": {owners, withProgress(s.rollBack)},
+		"POST /v1/services/{name}/secrets":   {owners, withProgress(s.changeSecrets)},
 
 		"GET /v1/services/{name}/queue":             {owners, answer(s.listQueue)},
 		"POST /v1/services/{name}/queue/clearances": {owners, answer(s.clearQueue)},
@@ -184,9 +184,9 @@ func answer[T any](work func(*http.Request) (T, error)) http.Handler {
 	})
 }
 
-// stream serves a function's progress, and then its result. Progress is dropped
+// withProgress serves a function's progress, and then its result. Progress is dropped
 // rather than let a slow client hold up the work.
-func stream[T any](work func(*http.Request, func(operator.Progress)) (T, error)) http.Handler {
+func withProgress[T any](work func(*http.Request, func(operator.Progress)) (T, error)) http.Handler {
 	const backlog = 256
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)

@@ -21,7 +21,7 @@ import (
 const (
 	// maxStrangersCalls is for all callers without a valid token, shared fairly by address.
 	maxStrangersCalls = 1024
-	// maxExcessCalls more are let in beyond their share, each until that many later ones are running.
+	// A call beyond that share is let in too, but is ended once maxExcessCalls later ones like it are running.
 	// Every command begins with a call without a token, so strangers must not be able to shut those out.
 	maxExcessCalls = 256
 	// Calls are counted by token, so that a stolen one cannot keep its tenant from

@@ -76,7 +76,7 @@ func (n *noise) learn(a, b *answer) {
 	}
 }
 
-// difference is where two answers part, beyond noise.
+// difference is the first word at which two answers differ, other than by noise.
 type difference struct {
 	a, b *answer
 	at   int

@@ -27,7 +27,7 @@ const (
 	needSamples = "No sample read showed what a sample write had changed. List some that do in the requests file."
 )
 
-// harmless reports whether every app may lose a file.
+// harmless reports whether a file's path shows it to be one that any app may lose, such as a log.
 func harmless(path string) bool { return statecheck.Disposable(path) || statecheck.NamedLikeLog(path) }
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
@@ -175,7 +175,7 @@ func listPaths(paths []string) string {
 	return strings.Join(paths, ", ")
 }
 
-// readAll asks for 1 where a read has the counter, which the first round of writes makes.
+// readAll sends every sample read. In a read the counter is always 1, so it asks for what the first round of writes made.
 func (t *trial) readAll(a *app.App) (answers []*answer) {
 	for _, read := range t.reads {
 		answers = append(answers, t.send(a, read, 1))

@@ -58,8 +58,8 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return usageError{err}
 	}
-	if info, err := os.Stat(f.importDir); f.importDir != "" && (err != nil || !info.IsDir()) {
-		return usagef("--import: %s is not a directory", f.importDir)
+	if err := checkImportDir(f.importDir); err != nil {
+		return err
 	}
 	if err := requireHost("check"); err != nil {
 		return err

@@ -141,11 +141,14 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
 
-	addGroup(root, "Services:", newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(),
-		newReleasesCommand(), newRollbackCommand(), newSecretsCommand(), newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(),
-		newEventsCommand(), newQueueCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(), newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(),
-		newRecoverCommand(), newDeleteCommand())
-	addGroup(root, "Clusters:", newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(), newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
+	addGroup(root, "Services:",
+		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
+		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
+		newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(),
+		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand())
+	addGroup(root, "Clusters:",
+		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),
+		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
 	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root

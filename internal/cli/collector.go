@@ -13,8 +13,6 @@ const (
 	// cushionBytes count as live, but are never touched and so take no memory. A process
 	// that only forwards has almost no live heap, and would collect many times a second.
 	cushionBytes = 32 << 20
-	// leastThreads lets requests go on while one goroutine computes, or waits for the disk.
-	leastThreads = 2
 )
 
 // tuneCollector suits the garbage collector to a process that carries requests,

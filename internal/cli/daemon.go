@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/etcd"
+	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/node"
 	"github.com/driftwell/driftwell/internal/node/logqueue"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -29,6 +30,9 @@ const (
 	defaultCredentialsDir = "/etc/driftwell"
 	credentialsUsage      = "this machine's `directory` from \"driftwell join\" or \"driftwell credentials\""
 )
+
+// leastThreads lets requests go on while one goroutine computes, or waits for the disk.
+const leastThreads = 2
 
 // nodeFlags are a node's configuration, and the flags from which the rest of it
 // is worked out.
@@ -90,7 +94,7 @@ func newNodeCommand() *cobra.Command {
 	addOutboundFlags(cmd, &f.Outbound)
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
-	flags.DurationVar(&f.RequestDeadline, "request-deadline", 20*time.Second, "how long the gateway tries to get a request answered")
+	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")
 	flags.DurationVar(&f.Drain, "drain", time.Second, "how long a stopping node fails its health check and still takes requests")
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
 	f.front.register(cmd, &f.Config)

@@ -50,15 +50,15 @@ func (f specFile) imageRef(ref string) string {
 	return ref
 }
 
-// packImage sets the images of all containers aside, and shows meter their bytes. The digest is known
-// only once it has all been read, and is needed before any of it is sent.
+// packImage packs the images of all containers into a temporary file, and also writes their bytes to meter. The file is
+// needed because the digest is known only once everything has been read, and must be sent before the images.
 func (f specFile) packImage(ctx context.Context, meter io.Writer) (digest string, packed *io.SectionReader, discard func(), err error) {
 	sidecars := map[string]string{}
 	for _, sidecar := range f.Sidecars {
 		sidecars[sidecar.Name] = f.imageRef(sidecar.Image)
 	}
 	packed, discard, err = setAside(func(w io.Writer) (err error) {
-		digest, err = image.PackWithSidecars(ctx, f.imageRef(f.Image), sidecars, io.MultiWriter(w, meter))
+		digest, err = image.Pack(ctx, f.imageRef(f.Image), sidecars, io.MultiWriter(w, meter))
 		return err
 	})
 	return digest, packed, discard, err
@@ -115,8 +115,8 @@ func newDeployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if info, err := os.Stat(*importDir); *importDir != "" && (err != nil || !info.IsDir()) {
-			return usagef("--import: %s is not a directory", *importDir)
+		if err := checkImportDir(*importDir); err != nil {
+			return err
 		}
 		client, err := connect(cmd)
 		if err != nil {
@@ -145,6 +145,14 @@ func newDeployCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// checkImportDir checks the value of --import, which is empty if the flag was not given.
+func checkImportDir(dir string) error {
+	if info, err := os.Stat(dir); dir != "" && (err != nil || !info.IsDir()) {
+		return usagef("--import: %s is not a directory", dir)
+	}
+	return nil
 }
 
 // advice returns one line about what a deploy cannot tell the tenant but `check` can, or nothing.

@@ -44,7 +44,7 @@ const readsText = `
 
 var (
 	notInName = regexp.MustCompile(`[^a-z0-9]+`)
-	// plainText begins with a letter or a slash, so YAML takes it for no number.
+	// plainText needs no quotes in YAML. It begins with a letter or a path, so it cannot be read as a number.
 	plainText = regexp.MustCompile(`^\.{0,2}[/a-zA-Z]([\w./:@-]*\w)?$`)
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 )
 
 func addJSONFlag(cmd *cobra.Command) *bool {
@@ -71,11 +71,7 @@ func printable(text string) string {
 
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
-	if !ok {
-		return false
-	}
-	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
-	return err == nil
+	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 // confirm asks for a service's name to be typed. The caller has made sure that
@@ -98,7 +94,8 @@ func confirm(cmd *cobra.Command, name string) error {
 	}
 }
 
-// addFinalityFlag adds --yes, and returns what warns and asks for a name in its absence, if there is a terminal.
+// addFinalityFlag adds --yes to a command that cannot be undone. Without that flag, and on a terminal,
+// confirmed shows the warning and asks for the name to be typed.
 func addFinalityFlag(cmd *cobra.Command, warning string) (confirmed func(name string) error) {
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask, even on a terminal")
 	return func(name string) error {

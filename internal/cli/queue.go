@@ -38,10 +38,10 @@ func newQueueCommand() *cobra.Command {
 
 func printQueue(cmd *cobra.Command, listing queue.Listing) error {
 	if len(listing.Unreachable) > 0 {
-		cmd.PrintErrf("These nodes did not answer, and may hold more: %v\n", listing.Unreachable)
+		note(cmd, "These nodes did not answer, and may hold more: %v", listing.Unreachable)
 	}
 	if len(listing.Holders) == 0 {
-		cmd.PrintErrln("The queue is empty.")
+		note(cmd, "The queue is empty.")
 		return nil
 	}
 	age := func(seconds float64) string {

@@ -10,7 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// refusalCauses explains the reasons for which readers refuse reads. A later version's may be missing.
+// refusalCauses explains the reasons for which readers refuse reads. A newer node may give a reason that is not listed.
 var refusalCauses = map[string]string{
 	"starting":      "a reader was starting",
 	"no-container":  "no reader could run; see `driftwell events`",

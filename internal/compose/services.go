@@ -133,7 +133,8 @@ func best[T any](candidates []T, preferences ...func(T) bool) T {
 	return candidates[0]
 }
 
-// needed reports whether another service needs s. If s publishes a port, only those that do too count, so a worker does not.
+// needed reports whether another service needs s. If s publishes a port, only others that publish one count.
+// So a worker that calls the web service does not keep that from being chosen.
 func (c *conversion) needed(s *service) bool {
 	return slices.ContainsFunc(c.services, func(other *service) bool {
 		return slices.Contains(other.needs, s) && (len(other.published()) > 0 || len(s.published()) == 0)

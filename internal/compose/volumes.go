@@ -71,7 +71,7 @@ func belongsToKernel(name string) bool {
 	return name == "/" || path.Ext(name) == ".sock" || within(name, "/dev") || within(name, "/proc") || within(name, "/sys")
 }
 
-// isFile goes by the name if there is nothing there yet. Directories are often named as conf.d and .config are.
+// isFile guesses from the extension if the path does not exist yet. Names such as conf.d and .config count as directories.
 func isFile(name string) bool {
 	if info, err := os.Stat(name); err == nil {
 		return !info.IsDir()

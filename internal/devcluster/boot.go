@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
+	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -92,7 +93,7 @@ func (s *supervisor) settle(ctx context.Context, m *machine) {
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (m *machine) checkHealth(ctx context.Context) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.listen+"/.driftwell/health", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.listen+gateway.HealthPath, nil)
 	if err != nil {
 		return err
 	}

@@ -73,13 +73,13 @@ func receiveRequest(from io.Reader) (request Request, err error) {
 	return request, nil
 }
 
-// run returns the last record of a command. It calls attend on a goroutine of its own once the command has started.
-func (runner Runner) run(ctx context.Context, request Request, records io.Writer, attend func(Process)) record {
+// run returns the last record of a command. Once the command is running, it calls started on a goroutine of its own.
+func (runner Runner) run(ctx context.Context, request Request, records io.Writer, started func(Process)) record {
 	process, err := runner.Start(request, recordWriter{records, kindStdout}, recordWriter{records, kindStderr})
 	if err != nil {
 		return jsonRecord(kindFailure, Failure{Reason: err.Error()})
 	}
-	go attend(process)
+	go started(process)
 	status, err := process.Wait(ctx)
 	if err != nil {
 		return jsonRecord(kindFailure, Failure{Reason: err.Error(), MayHaveRun: true})

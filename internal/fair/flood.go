@@ -38,24 +38,24 @@ type FloodLimit struct {
 }
 
 // Work counts one request or small commit of this service.
-func (p *FloodLimit) Work() {
-	p.own.Add(1)
-	p.Node.work.Add(1)
+func (l *FloodLimit) Work() {
+	l.own.Add(1)
+	l.Node.work.Add(1)
 }
 
 // Delay counts bytes for the log, and returns how long they should wait.
-func (p *FloodLimit) Delay(now time.Time, bytes int) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.spentBytes = max(0, p.spentBytes-now.Sub(p.spentAt).Seconds()*floodBytesPerSecond) + float64(bytes)
-	p.spentAt = now
-	if since := now.Sub(p.lookedAt); since >= lookInterval {
-		others := p.Node.work.Load() - p.own.Load()
-		p.busy = float64(others-p.others) >= busyWorkPerSecond*since.Seconds()
-		p.others, p.lookedAt = others, now
+func (l *FloodLimit) Delay(now time.Time, bytes int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spentBytes = max(0, l.spentBytes-now.Sub(l.spentAt).Seconds()*floodBytesPerSecond) + float64(bytes)
+	l.spentAt = now
+	if since := now.Sub(l.lookedAt); since >= lookInterval {
+		others := l.Node.work.Load() - l.own.Load()
+		l.busy = float64(others-l.others) >= busyWorkPerSecond*since.Seconds()
+		l.others, l.lookedAt = others, now
 	}
-	if !p.busy {
-		p.spentBytes = min(p.spentBytes, burstBytes)
+	if !l.busy {
+		l.spentBytes = min(l.spentBytes, burstBytes)
 	}
-	return time.Duration(max(0, p.spentBytes-burstBytes) / floodBytesPerSecond * float64(time.Second))
+	return time.Duration(max(0, l.spentBytes-burstBytes) / floodBytesPerSecond * float64(time.Second))
 }

@@ -11,7 +11,7 @@ import "sync"
 // The rule is the "dynamic threshold" by which switches share their buffers.
 const shareFactor = 4
 
-// Allows reports whether a holder may have held, if that leaves free to all.
+// Allows reports whether a holder may have the amount held, given that the amount free would be left.
 func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*free }
 
 // poolFactor takes the place of shareFactor in a [Pool], which applies the rule twice. A tenant

@@ -27,34 +27,34 @@ type waiter struct {
 }
 
 // Enter returns at the caller's turn, or when ctx ends. Either way leave must be called.
-func (t *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (leave func()) {
+func (s *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (leave func()) {
 	w := &waiter{busyness, make(chan struct{})}
-	t.mu.Lock()
-	t.waiting = append(t.waiting, w)
-	t.admit()
-	t.mu.Unlock()
+	s.mu.Lock()
+	s.waiting = append(s.waiting, w)
+	s.admit()
+	s.mu.Unlock()
 	notify.Await(ctx, w.admitted)
 	return func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		if notify.Closed(w.admitted) {
-			t.free++
-			t.admit()
+			s.free++
+			s.admit()
 		} else {
-			t.remove(w)
+			s.remove(w)
 		}
 	}
 }
 
-func (t *PrioritySemaphore) admit() {
-	for ; t.free > 0 && len(t.waiting) > 0; t.free-- {
-		first := slices.MaxFunc(t.waiting, func(a, b *waiter) int { return cmp.Compare(a.busyness(), b.busyness()) })
-		t.remove(first)
+func (s *PrioritySemaphore) admit() {
+	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
+		first := slices.MaxFunc(s.waiting, func(a, b *waiter) int { return cmp.Compare(a.busyness(), b.busyness()) })
+		s.remove(first)
 		close(first.admitted)
 	}
 }
 
-func (t *PrioritySemaphore) remove(w *waiter) {
-	i := slices.Index(t.waiting, w)
-	t.waiting = slices.Delete(t.waiting, i, i+1)
+func (s *PrioritySemaphore) remove(w *waiter) {
+	i := slices.Index(s.waiting, w)
+	s.waiting = slices.Delete(s.waiting, i, i+1)
 }

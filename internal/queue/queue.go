@@ -103,7 +103,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Queue is one node's part in queued writes, as a gateway's helper and as a holder. It is safe for concurrent use.
+// Queue is one node's part in queued writes, which is to accept them for its gateway and to hold them. It is safe for concurrent use.
 type Queue struct {
 	cfg  Config
 	self id.Node

@@ -38,7 +38,7 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 		t.Helper()
 		var packed bytes.Buffer
 		request := admin.Deployment{Spec: "name: costly\nimage: x\nport: 80\nstate: /data\n" + more, Primary: "london", Restore: state != nil}
-		request.ImageDigest = testkit.Must(image.Pack(t.Context(), imageWith(s.Cluster, nil, layer...), &packed))
+		request.ImageDigest = testkit.Must(image.Pack(t.Context(), imageWith(s.Cluster, nil, layer...), nil, &packed))
 		img := io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, int64(packed.Len()))
 		var stream io.Reader
 		if state != nil {

@@ -179,7 +179,7 @@ func bareConfig(c *rig.Cluster, stateDir string, declared spec.Sidecar) containe
 
 func unpack(c *rig.Cluster, archive, dir string) *image.Image {
 	var packed bytes.Buffer
-	digest, err := image.Pack(c.T.Context(), archive, &packed)
+	digest, err := image.Pack(c.T.Context(), archive, nil, &packed)
 	c.Must(err)
 	store, err := image.OpenStore(dir, image.Limits{})
 	c.Must(err)

@@ -28,6 +28,7 @@ type Summary struct {
 	// Configuration is the newest known to be committed, or nil. It must not be modified.
 	Configuration *Configuration
 	// Absent counts the members whose nodes have said that they are not running.
+	// Nothing reads it. It is here so that the Summary changes when they do, which wakes whoever watches the group.
 	Absent int
 	// Problem says why this node is not part of a working group.
 	Problem string

@@ -175,7 +175,7 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 	} {
 		t.Run(source, func(t *testing.T) {
 			var pack bytes.Buffer
-			digest, err := Pack(t.Context(), ref, &pack)
+			digest, err := Pack(t.Context(), ref, nil, &pack)
 			check(t, err)
 			if digest != id.String() {
 				t.Errorf("the digest is %s, want %s", digest, id)
@@ -190,11 +190,11 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 }
 
 func TestBadSourcesAreRefused(t *testing.T) {
-	if _, err := Pack(t.Context(), "missing.tar", io.Discard); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := Pack(t.Context(), "missing.tar", nil, io.Discard); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a missing archive gave %v", err)
 	}
 	for _, ref := range []string{writeTemp(t, []byte("not an archive")), t.TempDir()} {
-		if _, err := Pack(t.Context(), ref, io.Discard); err == nil {
+		if _, err := Pack(t.Context(), ref, nil, io.Discard); err == nil {
 			t.Errorf("%s was packed", ref)
 		}
 	}

@@ -28,12 +28,8 @@ const (
 // takes, and returns its digest. Ref is the path of a `docker save` archive or
 // an OCI archive (either may be gzipped), the path of an OCI layout, or a
 // registry reference, for which Docker's saved credentials are used.
-func Pack(ctx context.Context, ref string, w io.Writer) (digest string, err error) {
-	return PackWithSidecars(ctx, ref, nil, w)
-}
-
-// PackWithSidecars is like [Pack], and adds the images that sidecars refers to, by their names.
-func PackWithSidecars(ctx context.Context, ref string, sidecars map[string]string, w io.Writer) (digest string, err error) {
+// Sidecars has more such references, by the sidecars' names, and may be nil.
+func Pack(ctx context.Context, ref string, sidecars map[string]string, w io.Writer) (digest string, err error) {
 	refs := map[string]string{appName: ref}
 	maps.Copy(refs, sidecars)
 	images := map[string]v1.Image{}
