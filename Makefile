@@ -86,38 +86,39 @@ moves: can-run
 
 ## soak: 1,000 faults on real processes, CLUSTERS at a time on two cores each, and 100,000 simulated seeds
 CLUSTERS ?= 4
+STORMS = DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak
 soak: can-run build
 	go build $(TAGS) -race -o build/driftwell-race ./cmd/driftwell
 	GORACE=atexit_sleep_ms=0 DRIFTWELL_BINARY=$(CURDIR)/bin/driftwell DRIFTWELL_KEEP=$(CURDIR)/build/failures \
 		$(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak \
 		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithImpatientClients -rounds 16 -faults 15
+	$(STORMS) -run TestStormsWithImpatientClients -rounds 16 -faults 15
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithDeploys -rounds 16 -faults 15
+	$(STORMS) -run TestStormsWithDeploys -rounds 16 -faults 15
 
 ## soak-disks: storms in which disks also hang or are very slow
 soak-disks: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithStalledDisks -rounds 16 -faults 15
+	$(STORMS) -run TestStormsWithStalledDisks -rounds 16 -faults 15
 
 ## soak-former: the same storms, and between them the service leaves its nodes, which return on old or empty disks
 soak-former: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithFormerMembers -rounds 16 -faults 12
+	$(STORMS) -run TestStormsWithFormerMembers -rounds 16 -faults 12
 
 ## soak-streams: the same storms, with clients that hold WebSockets and server-sent events open
 soak-streams: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithStreams -rounds 16 -faults 15
+	$(STORMS) -run TestStormsWithStreams -rounds 16 -faults 15
 
 ## soak-queue: the same storms, with queued writes
 soak-queue: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestStormsWithQueuedWrites -rounds 16 -faults 15
+	$(STORMS) -run TestStormsWithQueuedWrites -rounds 16 -faults 15
 
 ## soak-continent: two sites take queued writes while they are cut off for CUT_OFF, and one of their nodes is destroyed
 CUT_OFF ?= 10m
 soak-continent: can-run
-	DRIFTWELL_KEEP=$(CURDIR)/build/failures $(GO_TEST) -v -timeout 0 -parallel $(CLUSTERS) ./test/soak -run TestAContinentIsCutOff -cut-off $(CUT_OFF)
+	$(STORMS) -run TestAContinentIsCutOff -cut-off $(CUT_OFF)
 
 ## large-bodies: 1 GiB up and 1 GiB down, with every node's memory watched
 large-bodies: can-run
