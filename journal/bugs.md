@@ -183,7 +183,7 @@ With `readers: live`, a loop of open, `flock(LOCK_NB)` and close was refused 13 
 file in the background, and the mount waited only 20 ms for that. A second run showed none, so the cause is inferred.
 It waits 500 ms now. Regression test: `TestALockEndsWithCloseThoughTheReleaseIsLate`.
 
-## group: an transferee that had missed its peers' return could never be handed the lead
+## group: a transferee that had missed its peers' return could never be handed the lead
 
 Followers hear when another member stops, but do not talk to each other, so one lost message left that mark for good. With
 enough such marks a follower reported that it had no quorum, and every handover to it was dropped. Found by `test/sim` with

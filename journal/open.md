@@ -179,7 +179,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 ## Streams
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
-  its first seconds. A poll whose client has left stays in the app until its deadline.
   its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
 - **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second or its answer has become a stream. A retry gets `in-doubt`.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
