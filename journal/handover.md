@@ -229,12 +229,37 @@ but only the second has the last of them. **In the second the hosts withheld 4 t
   so the first run gave 2.9 to 5.4 s for the moves and 7.6 to 10.5 s for the power losses. The second took the end of the last half second whose p99 is that slow, plus that p99. By its timelines,
   the first run's waits were normal 2.0, 1.0 and 1.2 s after the handovers.
 - **The second measure is too kind.** It leaves out the backlog's slowest hundredth: one read took 3.9 s, so it was answered after the backlog was "gone" at 3.6 s.
-  The benchmark now takes the last answer to any request that was due by the end of that half second. It has not been run on separate machines since.
+  The benchmark now takes the last answer to any request that was due by the end of that half second, as in the third run.
 - **So most of "reads are slow for 10 s after a continent loses its copy" was that measure.** No read took over 3.9 s in the second run, and none was refused. The slowest are probably
   those that waited a second at the lost gateway, and then timed out twice in the backlog.
 - **What is slow after a move is the new primary's reader.** It takes 4,300 reads a second on a new mount, and they queue for up to 2 s, with a fifth of the CPU idle. That points to
   misses of its cache, which were not counted. Reusing the old mount [was tried](readers.md#through-a-change-of-primary), and leaves nobody to answer meanwhile.
 - The reads at other copies leave out clients that changed continent faster than a packet could. Amsterdam sends about 160 reads a second, so its p99 rests on three to six of them.
+
+### A third run
+
+The same machines and command, at 710029b, with the stricter measure of a backlog. The hosts withheld 1 to 28% of the processors' time, by machine and half minute. The checker passed.
+
+| | Target | Three rounds |
+|---|---|---|
+| Writes resume after the power loss, on the slower continent | 1.5 s | 0.95, 1.34, 1.40 s |
+| Backlog gone, in Europe | 4 s | 3.1, 3.3, 2.7 s |
+| The same in Asia, which has lost its only copy | 4 s | **10.6, 4.3, 5.2 s** |
+| Writes stop at the move, on the slower continent | 500 ms | 310, 287, 317 ms |
+| Requests failed or in doubt in the move | 0 | 0 |
+| Half seconds after the handover with a p99 of over 550 ms | none after 2 s | none |
+| p99 excess of reads at the other copies, through the move | 50 ms | **120, 73, 83 ms** |
+| The same through the power loss | 50 ms | **58, 307, 337 ms** |
+| The same beside the new primary, through the move | | 126, 183, 123 ms |
+| Write p99, worse during the copy | 10 ms | −11 ms |
+| Copy, against the link's time | 1.3× | **1.47×** |
+| Unanswered: writes without a key, sent to the lost node's own gateway | | 10, 17, 13 |
+| Unanswered for any other reason | 0 | 0 |
+
+- Writes were back to normal 3 s after each power loss. What lasts longer is Asia's reads. All 4,300 a second now cross the ocean, and those of the second in which
+  nobody answered were abandoned and sent again. The longest took 4.9 s. The first round's 10.6 s comes from a later slow half second, which was not traced.
+- The misses at other copies are all Amsterdam's, whose host withheld up to 28%. Paris met the target in every move.
+- The cold reader of the second run did not show: by the timelines, reads beside the new primary had a median excess of at most 29 ms from 0.4 s after the handover.
 
 ## A stopping node
 

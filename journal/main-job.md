@@ -72,6 +72,20 @@ does not show in the day at all. What is left:
    began their first copies within 6 s, and moved at 304, 906 and about 1,525 s. So the difference of 11 to 16 ms is excess. Its medians were 7 to 9 ms for a read and 24 to 29 ms
    for a write, which alone make 11 ms. A day now prints both plans, and splits its mean by continent, kind and cause.
 
+## A generated day
+
+Day 30001, which had not been used before, in 15 minutes at 8 GiB on twelve 8-core machines with impatient clients, at ebe6763. Each level ran once. Links were limited for each machine and not for each site.
+No promise was broken.
+
+| Level | Score | Mean | Unanswered |
+|---|---|---|---|
+| `session` | 169 ms | 41.5 ms, or 0.50× the network time of the best single site | 0 |
+| `linearizable` | **4,072 ms** | **95.6 ms**, or 1.15× | **15**, and one write without a key at a fault |
+
+At `linearizable` the primary stayed on a machine whose host withheld about 30% of its processors, and was overloaded there. It went on answering, and refused the excess.
+**The planner does not move a primary off a machine that has become too slow for it,** though its site had another.
+The day also showed that a gateway's first report could look like a swing in demand, which delayed a copy. That is fixed, but the day has not been played again.
+
 ## A short day that seemed slower
 
 On a 70 s day the mean at `session` was 53 ms, against 39 at ee1446f, and about 20 requests went unanswered, against 4 at most. The first guess was that admission

@@ -128,15 +128,15 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
-- **A copy across an ocean takes 1.4 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
+- **A copy across an ocean takes 1.4 to 1.5 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
   Most of those come from its own bursts. To try: pace the sender's sockets.
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
-- **For up to 2 s after a move, reads beside the new primary have a p99 excess of 0.2 to 0.9 s,** so on busy hosts waits were normal only after 2.1 to 2.6 s, against a target of 2
+- **In one run of three, waits were normal only 2.1 to 2.6 s after a move,** against a target of 2, and reads beside the new primary had a p99 excess of up to 0.9 s
   ([the runs](handover.md#three-moves-and-three-power-losses)). Its reader restarts on a cold mount. To try: keep the spare's mount from the start of a move, and fill it as a standby's is.
-- **`session` reads at other copies had a p99 excess of up to 67 ms through a change of primary,** against a target of 50, which four changes in six met. Every live reader of a SQLite app
+- **`session` reads at other copies had a p99 excess of up to 120 ms through a move and 337 ms through a failover,** against a target of 50. Those were on a busy host, and an earlier run's worst was 67. Every live reader of a SQLite app
   still [restarts](readers.md#what-a-restart-costs), and an app that starts more slowly keeps its fresh reads waiting longer.
-- **No run shows that a backlog is gone within 4 s of a power loss.** The 3.6 s on record leaves out the slowest hundredth, and a read in that run waited 3.9 s by itself. The 7.6 to 10.5 s before it
-  counted ordinary retries long afterwards ([both measures](handover.md#three-moves-and-three-power-losses)). Next: run `make bench-move` on separate machines with its present measure.
+- **Where the busy continent loses its only copy, its backlog lasted 4.3, 5.2 and 10.6 s,** against a target of 4 ([the run](handover.md#a-third-run)). Writes were normal after 3 s, and the rest is reads that now cross an ocean.
+  To try: let a gateway give up sooner on a reader whose node is suspected, and trace the longest of the three.
 - Writes without a key that are sent to a lost node's own gateway, in the second before its health check fails, get no answer. Their clients cannot tell whether they ran.
 - Nothing gives the primary's writes priority on the disk, since [`ioprio_set` gained nothing](repair.md#priority-on-the-disk) on virtual disks. A copy that arrives faster than its disk can take delays
   that node's logs. Write p99 during a copy was no worse in one run, and 37 ms worse in another whose hosts grew busier meanwhile.
@@ -167,7 +167,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](../docs/performance.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
-- **Not run on this code:** a generated day at full size, the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
+- **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
+  with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.
+- **Not run on this code:** the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
 - **The worst of 200 generated days at session level is about 1.75 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
   One day in 50 is over it. They have few writes and more busy sites than copies, and the rule for swings delays the correction of a wrong guess.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
