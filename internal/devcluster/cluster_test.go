@@ -267,7 +267,8 @@ func TestContainersShareTheirNodesFate(t *testing.T) {
 	archive, err := images.Quaystall.Archive(ctx)
 	check(t, err)
 	spec := filepath.Join(t.TempDir(), "driftwell.yaml")
-	check(t, os.WriteFile(spec, fmt.Appendf(nil, "{name: shop, image: %q, port: 8080, state: /data, f: 0}", archive), 0o600))
+	// A restarted member would otherwise be asleep, unless it happened to have a cut to replay.
+	check(t, os.WriteFile(spec, fmt.Appendf(nil, "{name: shop, image: %q, port: 8080, state: /data, f: 0, sleep: never}", archive), 0o600))
 	if output, err := exec.Command(binary, "deploy", spec, "--config", c.ConfigPath()).CombinedOutput(); err != nil {
 		t.Fatalf("deploy: %v: %s", err, output)
 	}
