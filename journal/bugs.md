@@ -656,3 +656,15 @@ has only one try. The price is that a release with sidecars whose app can never 
 A name was deleted, the catalog was rebuilt, and the name was deployed again while the nodes that had the tombstone were down. Both records then counted from the same start. A node that
 returned kept its tombstone, and after a second rebuild wrote it back, so that every mirror took the live service for deleted. Found by an independent attack. A tombstone now gives way to a live
 record with another token key. `TestATombstoneSparesAServiceThatTookItsNameAfterALoss` holds it.
+
+## queue: a queued write could run twice, or never
+
+- **What.** Holders judged by their own boot clocks whether the ledger still had a write's key. One that was paused after that check could run the write again, and so could a client's late retry that then
+  waited in the queue. Holders whose machines had all restarted knew no age, and delivered nothing. The ledger now [makes the check itself](queued-writes.md#age-without-a-wall-clock).
+- **Found by** reading. No storm lasts for a key's lifetime, and a development cluster keeps its boot clock through a power loss.
+- **Tests:** `TestAHolderThatIsPausedAsItDeliversDoesNotRunAWriteAgain`, `TestALateRetryThatWaitsDoesNotRunAgain`, `TestAWriteOutlivesThePowerOfAllItsHolders` and `TestAForgottenKeyIsNeverCovered`.
+
+## queue: one stranger could fill a service's queue
+
+The app checks credentials only at delivery, so anybody's writes took room, and all other clients then got 503. Each client now has [a share](queued-writes.md#a-share-for-each-client). Found by reading.
+`TestAClientCannotFillTheQueue` holds it.

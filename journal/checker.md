@@ -168,8 +168,8 @@ The second shape was first reported as far below zero. The closing retries of ol
 - An effect that comes after the closing listing.
 - One run has one level and one clock. Runs on several machines may share a service, but each is checked alone.
 - Whether a slow client stalls others, and how a stream treats bad frames: all of these clients are quick and well behaved.
-- A queued write whose holders' machines have all restarted. The nodes of a development cluster share one kernel, so after a power loss
-  they still have its boot clock, by which [a write's age](queued-writes.md#age-without-a-wall-clock) is known. The storms therefore deliver what real machines would let expire.
+- A queued write whose gateway's machine has restarted, or whose key is forgotten. The nodes of a development cluster share one kernel, so after a power loss they still have its boot clock,
+  and no storm lasts for a key's lifetime. Tests on a fake clock cover [both](queued-writes.md#age-without-a-wall-clock).
 - A queued write's 503 that took effect, if a retry of it was then accepted.
 - How long IDs are remembered, beyond the length of the run; and whether weak levels *keep serving* in a partition,
   which shows in the reported waits but is not a rule.

@@ -31,11 +31,11 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Queued writes
 
-- **A queued write is not delivered if the machines of all its holders restart together,** or if its last holder's does. None knows its age then, so it waits until it expires and is listed
-  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). To try: note other nodes' boot clocks, and ask one that stayed up how much time has passed.
-- **A queued write could run twice** if its holder is paused between checking its age and sending it, for over half of `idempotency.keys`. The same goes for a client that retries
-  on a queued route in the second half of that time, if the retry then waits in the queue until the key is forgotten. To try: have the ledger check an age that is given in its own clock.
-- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f answers no recall, so under it a delivered write's `Location` says 503.
+- **A queued write can expire early if the node that accepted it is lost,** or its machine restarts. Its 12 hours then count from the last age of the ledger that this node had heard of
+  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). So a site that has been cut off from the catalog for over eight hours, and then loses power, may have all its writes listed as expired.
+  To try: let the other holders count from the offer too, by a reading of their own clocks that the gateway took beforehand.
+- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
+  It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
 
@@ -61,8 +61,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ## Security
 
-- **Strangers can fill a service's queue of writes,** since the app checks credentials only at delivery, and the queue is not shared fairly between clients. Writes that reuse a key
-  keep their room until the owner clears them, and 128 of the largest fill a holder. To try: a share for each client, as in the ledger.
+- **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
+  another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **One client can take all of a service's 12,000 long polls,** and its other clients are then refused. A share for each client would not end that, since polls at ever new
   paths each hold a place in the app for a second. To try: share admission by client, and end a poll when its client leaves.
 - An idle stream that once had a burst keeps three or four buffers of 32 KiB at its primary, uncharged. By calculation that is up to 2.5 GiB at a node with 20,000.

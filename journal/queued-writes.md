@@ -35,14 +35,29 @@ A recall has a method of its own between nodes. With a flag in the request, an o
 
 ## Age without a wall clock
 
-A request carries its age from holder to holder, and each counts on from there by its boot clock. Two gaps needed more.
+A delivery is safe only if the ledger would still have the key of any earlier run: another holder's, or that of an attempt which the client made up to `idempotency.keys` before.
 
-- **A machine that was off** cannot tell for how long. Its requests are undated until another holder sends them again, which each does anyway when a peer restarts.
-  Expiring them at once was rejected: the `Location` would say 409 while a holder out of reach could still deliver.
-- **A process that was paused** may read a request from its socket long after it was sent. It refuses what arrives just after a pause of a quarter of the request's lifetime.
+| Option | Outcome |
+|---|---|
+| Each holder checks the write's age by its boot clock | Built first, and replaced. A holder could be paused after its check. A retry could be older than the slack. Machines that had all been off knew no age, and delivered nothing. |
+| The write carries a version, as a gateway's own keys do | Rejected. A gateway learns versions only from its own traffic, and the ledger can turn one into a time only to the nearest of its files, which is six hours. |
+| Every node asks the primary for its clock now and then | Rejected. With many nodes, the service would never sleep. |
+| **The write carries an age of the ledger, which the leader publishes in the catalog** | Chosen. Every node has it on disk, even one that has never seen a request for the service. It costs 16 changes to the record in a day of writes. |
 
-A gateway's own keys carry a version in place of an age, and the ledger refuses those that it may have forgotten. That would be exact here too, but a gateway
-that is cut off may know no recent version, and all that it accepted would then expire.
+The ledger keeps one number for this, its **horizon**: the last age at which any key that it has forgotten had to be remembered. It refuses a write that was accepted before then, once the key is claimed and
+has not been found. That covers a late retry as well as a second holder. For a write to be able to wait at all, keys must outlast their promise, so a service with a queued route keeps them half as long again.
+
+- **Only committed ages are used,** since a failover can take back any other. `recover` and a restore begin a new incarnation, whose record has no age until its own leader publishes one.
+- **An old age is safe, but makes a write expire early.** With nothing more, a site that had been cut off for 12 hours would accept only writes that are doomed. So a refusal tells the ledger's age, and the
+  node that accepted the write counts back from that by its boot clock, since a ledger ages no faster than time passes. Other holders ask it to. No age passes from clock to clock, as a pause on the way would falsify it.
+- **An idle ledger's age stands still, and used to leap at the next write.** The first delivery would then have expired all the others. With a queued route it now advances by at most an eighth of a write's lifetime at once.
+- **Holders no longer expire a write by themselves.** One that did could have told the client so, while another, which had been off, was still able to deliver it.
+- **Older nodes** must read the ledger's header, so the horizon is kept in a field that tables of keys did not use. A delivery is encoded so that they find it malformed, and cannot run it unchecked.
+
+## A share for each client
+
+A holder applies the ledger's rule: a client may hold four times what is still free. That goes for whichever is nearer of the service's bound and the node's, and not for repairs, since those writes have been accepted.
+A fixed share, such as a tenth, would have turned away the usual user, which is one source of webhooks. The rule does little against many addresses ([open.md](open.md#security)).
 
 ## Yielding to live requests
 
@@ -68,3 +83,4 @@ In the same runs a request cost about 0.5 ms of CPU at its gateway and 0.25 ms a
 The first version lost writes at sites that had a reader ([bugs.md](bugs.md)). Its own tests passed, since none had readers, and the checker found it at once.
 
 Twelve faults were then planted in package `queue`, such as a missing sync and a boot clock that is believed after a restart. Its tests caught ten, and got two more cases for the others.
+Of nine that were planted in the ledger's check and the shares, they caught seven, and got a case for the other two.

@@ -26,7 +26,7 @@ func (req *Request) code(c wire.Codec) {
 	wire.Text(c, &req.Host)
 	CodeHeader(c, &req.Header)
 	wire.Number(c, &req.Release)
-	c.Flags(&req.Write)
+	req.codeKind(c)
 	wire.Text(c, &req.Key)
 	wire.Number(c, &req.Need.MinVersion)
 	wire.Signed(c, &req.Need.MaxStaleness)
@@ -34,6 +34,32 @@ func (req *Request) code(c wire.Codec) {
 	wire.Signed(c, &req.MaxWait)
 	wire.Text(c, &req.Unreachable)
 	wire.Text(c, &req.RelayTo)
+}
+
+// The kinds of request. A node that knows only the first two finds the third malformed, and so cannot run it unchecked.
+const (
+	kindRead byte = iota
+	kindWrite
+	kindQueuedWrite
+)
+
+func (req *Request) codeKind(c wire.Codec) {
+	switch {
+	case c.R != nil:
+		kind := c.R.Byte()
+		if req.Write, req.Queued = kind != kindRead, kind == kindQueuedWrite; kind > kindQueuedWrite {
+			c.R.Fail()
+		}
+	case req.Queued:
+		c.W.Byte(kindQueuedWrite)
+	case req.Write:
+		c.W.Byte(kindWrite)
+	default:
+		c.W.Byte(kindRead)
+	}
+	if req.Queued {
+		wire.Signed(c, &req.AcceptedAt)
+	}
 }
 
 func decodeRequest(r *wire.Reader) *Request {
@@ -63,7 +89,9 @@ func (e *Refused) code(c wire.Codec) {
 	wire.List(c, &e.Members, func(member *id.Node) { wire.Text(c, member) })
 	wire.Number(c, &e.Version)
 	wire.Number(c, &e.Release)
-	wire.Text(c, &e.Spec)
+	if wire.Text(c, &e.Spec); e.Code == TooLate {
+		wire.Signed(c, &e.LedgerAge)
+	}
 }
 
 // encodeError writes any error that it does not know as an [Unknown], which is

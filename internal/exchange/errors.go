@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"errors"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -53,6 +54,9 @@ const (
 	Endless Code = "endless"
 	// NoRecord answers a [Request.Recall] of a key that the ledger does not have.
 	NoRecord Code = "no-record"
+	// TooLate means that the ledger has no record of a [Request.Queued], but may have forgotten one. That is
+	// committed, so no attempt with the same AcceptedAt will run from now on. The refusal carries a LedgerAge.
+	TooLate Code = "too-late"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"
 )
@@ -83,6 +87,8 @@ type Refused struct {
 	// Release and Spec, which is JSON, come with [Outdated].
 	Release id.Release
 	Spec    string
+	// LedgerAge, which is committed, comes with [TooLate].
+	LedgerAge time.Duration
 }
 
 func (e *Refused) Error() string { return "refused (" + string(e.Code) + "): " + e.Reason }

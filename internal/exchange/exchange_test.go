@@ -51,7 +51,7 @@ func holds(b *Body, want []byte) bool {
 func sampleRequest() *Request {
 	return &Request{
 		Service: id.Service{Name: "shop", Incarnation: 3}, Method: "POST", URI: "/a%2Fb?c", Host: "shop.localhost",
-		Header: http.Header{"Accept": {"a", "b"}, "User-Agent": nil}, Write: true, Key: "k",
+		Header: http.Header{"Accept": {"a", "b"}, "User-Agent": nil}, Write: true, Key: "k", Queued: true, AcceptedAt: 6,
 		Need:   consistency.Need{MinVersion: 7, MaxStaleness: 8, Linearizable: true},
 		Nearby: true, MaxWait: 9, Unreachable: "c",
 	}
@@ -152,10 +152,11 @@ func TestForwardKeepsFatesApart(t *testing.T) {
 	}
 	refused := &Refused{Code: NotPrimary, Reason: "r", Primary: "c", Members: []id.Node{"b", "c"}, Version: 4}
 	for sent, want := range map[error]error{
-		fmt.Errorf("wrapped: %w", refused): refused,
-		&Final{Code: InDoubt, Version: 5}:  &Final{Code: InDoubt, Version: 5},
-		&Unknown{Reason: "deposed"}:        &Unknown{Reason: "deposed"},
-		errors.New("anything else"):        &Unknown{Reason: "anything else"},
+		fmt.Errorf("wrapped: %w", refused):    refused,
+		&Final{Code: InDoubt, Version: 5}:     &Final{Code: InDoubt, Version: 5},
+		&Refused{Code: TooLate, LedgerAge: 6}: &Refused{Code: TooLate, LedgerAge: 6},
+		&Unknown{Reason: "deposed"}:           &Unknown{Reason: "deposed"},
+		errors.New("anything else"):           &Unknown{Reason: "anything else"},
 	} {
 		got := forward(0, func(context.Context, *Request) (*Answer, error) { return nil, sent })
 		if !reflect.DeepEqual(got, want) {

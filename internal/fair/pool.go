@@ -14,6 +14,9 @@ const shareFactor = 4
 // Allows reports whether a holder may have the amount held, given that the amount free would be left.
 func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*free }
 
+// Spare returns how much must stay free for [Allows] to let a holder have held.
+func Spare(held int64) int64 { return (held + shareFactor - 1) / shareFactor }
+
 // poolFactor takes the place of shareFactor in a [Pool], which applies the rule twice. A tenant
 // takes at most 8/9 of a pool, and a service 8/9 of what its tenant could: about 4/5 in all.
 const poolFactor = 2 * shareFactor

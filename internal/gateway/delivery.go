@@ -51,6 +51,8 @@ type delivery struct {
 	obstacle string
 	// shown covers what the outcome tells the client.
 	shown id.Version
+	// ledgerAge came with [exchange.TooLate].
+	ledgerAge time.Duration
 }
 
 func newDelivery(cfg *Config, isolation *isolation, svc Service, state *serviceState, req *exchange.Request) *delivery {
@@ -200,6 +202,9 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		return nil
 	case refused.Code == exchange.Endless:
 		return endless()
+	case refused.Code == exchange.TooLate: // The ledger has no record, whatever became of earlier attempts.
+		d.ledgerAge = refused.LedgerAge
+		return refusal(refused.Code, refused.Reason)
 	case refused.Code == exchange.StaleKey:
 		// A new key is a new write, so it is safe only if the old key never ran. Had an
 		// attempt of unknown fate run so lately, the ledger would still have its record.

@@ -22,7 +22,7 @@ const fallbackAfter = 2 * time.Second
 
 // Queue holds writes for later. See [queue.Queue].
 type Queue interface {
-	Accept(queue.Service, *exchange.Request) (queue.ID, error)
+	Accept(svc queue.Service, req *exchange.Request, arrived time.Duration) (queue.ID, error)
 	Find(context.Context, id.Service, queue.ID) (state queue.State, complete bool)
 }
 
@@ -107,6 +107,7 @@ func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (
 		return nil, t, p
 	}
 	defer admitted.leave()
+	arrived := v.cfg.Clock() // before any attempt can have run
 	if when == spec.QueueFallback {
 		throttle, start := &v.state.writes, time.Now()
 		if p := throttle.refuse(v.r.Context()); p != nil {
@@ -119,7 +120,7 @@ func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (
 		}
 	}
 	// An attempt that may have run does no harm, since the queue delivers with the same key. But it rules out a refusal.
-	request, err := v.cfg.Queue.Accept(queue.Service{ID: v.svc.ID, Tenant: v.svc.Tenant, Spec: v.svc.Spec}, req)
+	request, err := v.cfg.Queue.Accept(queue.Service{ID: v.svc.ID, Tenant: v.svc.Tenant, Spec: v.svc.Spec}, req, arrived)
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
 	switch {
 	case err == nil:
@@ -176,7 +177,7 @@ func (g *Gateway) DeliverQueued(ctx context.Context, req *exchange.Request, with
 		// Even at an idle primary a write may wait for a cut, which waits for the writes that are in the app.
 		return answer.Timing.Queue - answer.Timing.App, nil
 	case p.Status == http.StatusServiceUnavailable:
-		return 0, &exchange.Refused{Code: p.Code, Reason: p.Detail}
+		return 0, &exchange.Refused{Code: p.Code, Reason: p.Detail, LedgerAge: d.ledgerAge}
 	case p.Code == exchange.InDoubt, p.Code == exchange.AnswerGone, p.Code == exchange.KeyReused:
 		return 0, &exchange.Final{Code: p.Code, Version: d.shown}
 	}

@@ -22,7 +22,7 @@ type fakeQueue struct {
 	keys     []string // of the writes that it was given
 }
 
-func (q *fakeQueue) Accept(_ queue.Service, req *exchange.Request) (queue.ID, error) {
+func (q *fakeQueue) Accept(_ queue.Service, req *exchange.Request, _ time.Duration) (queue.ID, error) {
 	q.keys = append(q.keys, req.Key)
 	return queue.ID{7}, q.err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -12,16 +13,16 @@ import (
 )
 
 // Accept puts a write on disk at f+1 of its service's sites, the nearest that take it.
-// Its error is an [*exchange.Refused] or an [*exchange.Unknown].
+// arrived is on the boot clock, and before any attempt at the write. The error is an [*exchange.Refused] or an [*exchange.Unknown].
 //
 // That takes one round trip, so a holder cannot know whether the others have confirmed, and must deliver
 // what it has if this node dies. The write can therefore be refused only once every holder has given it back.
-func (q *Queue) Accept(svc Service, req *exchange.Request) (ID, error) {
+func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration) (ID, error) {
 	var r record
 	giveBack, err := q.reserve(svc.owner(svc.ID.Name), req.Body.Len())
 	if err == nil {
 		defer giveBack()
-		r, err = q.newRecord(svc, req)
+		r, err = q.newRecord(svc, req, arrived)
 	}
 	if err != nil {
 		return r.id, &exchange.Refused{Code: exchange.Overloaded, Reason: err.Error()}
@@ -56,13 +57,14 @@ func (q *Queue) Accept(svc Service, req *exchange.Request) (ID, error) {
 	return r.id, &exchange.Unknown{Reason: why}
 }
 
-func (q *Queue) newRecord(svc Service, req *exchange.Request) (r record, err error) {
+func (q *Queue) newRecord(svc Service, req *exchange.Request, arrived time.Duration) (r record, err error) {
 	c := content{Request: *req}
 	sum, err := exchange.BindingOf(svc.Spec).Fingerprint(req, svc.Spec)
 	if err == nil {
 		c.body, err = req.Body.Bytes()
 	}
-	r.status = status{id: ID(sum[:]), state: Waiting, lifetime: svc.Spec.Idempotency.Keys / 2, since: q.cfg.Clock(), dated: true}
+	r.status = status{id: ID(sum[:]), state: Waiting, client: req.Client(), since: q.cfg.Clock()}
+	r.origin = q.redate(svc.ID, origin{node: q.self, boot: q.cfg.Boot, at: arrived, lifetime: svc.Spec.QueueLifetime()})
 	r.content = encode(&c)
 	return r, err
 }
@@ -110,8 +112,8 @@ func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, 
 	if _, ok := v.find(q.self); !ok {
 		return "the node is draining, or is not at one of the service's sites", nil
 	}
-	if len(r.holders) == 0 || q.pauses.note(now) > r.lifetime/4 {
-		return "the node cannot tell how old the request is", nil
+	if len(r.holders) == 0 {
+		return "the request has no holders", nil
 	}
 	r.since += now
 	b, err := q.ensure(m.service)

@@ -39,18 +39,14 @@ type entry struct {
 	released bool
 	// scheduled is set while it is in line or being delivered, and sending only for the latter.
 	scheduled, sending bool
-	// recalled is set once the ledger has been asked about a request that may not be delivered.
-	recalled bool
+	// late is set once the ledger has refused it as too late. The node that accepted it may yet redate it, until its lifetime ends.
+	// unasked is set if that node could not be reached then.
+	late, unasked bool
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
 }
 
-func (e *entry) deliverable() bool { return e.state == Waiting && e.dated }
-
-// needsPrimary reports whether the request is to be delivered, or else the ledger asked whether it was.
-func (e *entry) needsPrimary() bool {
-	return !e.gone && !e.state.final() && (e.deliverable() || !e.recalled)
-}
+func (e *entry) needsPrimary() bool { return !e.gone && e.state == Waiting && !e.late }
 
 // backlog is the requests that one node holds for one incarnation of a service.
 // It ignores the errors of changes to its log that nobody waits for, because the whole log is then read again.
@@ -68,7 +64,9 @@ type backlog struct {
 	records []*entry
 	// bytes is the sum of the entries'. Of those, pooledBytes are counted in the node's pool, which may have had no room at a restart.
 	bytes, pooledBytes int64
-	schedule           schedule
+	// clientBytes is that sum for each client.
+	clientBytes map[string]int64
+	schedule    schedule
 	// unreported lists, for other holders, the requests that were delivered from here.
 	unreported map[id.Node]*report
 	sweepAt    time.Duration
@@ -80,7 +78,7 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 	b := &backlog{
 		q: q, service: service, wal: q.wal, log: q.wal.Log(service.String()),
 		owner:   q.cfg.Service(service.Name).owner(service.Name),
-		entries: map[ID]*entry{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
+		entries: map[ID]*entry{}, clientBytes: map[string]int64{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
 	}
 	now := q.cfg.Clock()
 	for index, last := b.log.First(), b.log.Last(); index <= last; index++ {
@@ -99,7 +97,7 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 			}
 		case decode(stored[0].Data, &r) == nil && len(r.holders) > 0:
 			if r.boot != q.cfg.Boot || r.since > now {
-				r.since, r.dated = 0, false
+				r.since = 0
 			}
 			if old := b.entries[r.id]; old != nil {
 				b.forget(old)
@@ -142,8 +140,7 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 		return nil
 	}
 	bytes := sizeOf(r)
-	if limit := svc.Spec.Resources.DiskBytes; b.bytes+bytes > maxServiceBytes || limit > 0 && b.bytes+bytes > limit ||
-		!b.q.room.TakeFrom(b.owner, bytes, b.q.freeBytes.Load()) {
+	if !b.takeRoom(r, fresh, svc) {
 		return errFull
 	}
 	index, err := b.put(r)
@@ -161,6 +158,22 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	return nil
 }
 
+// takeRoom leaves room for other clients, whichever bound is nearest. A request that has been accepted may use that too.
+func (b *backlog) takeRoom(r record, fresh bool, svc Service) bool {
+	bytes, spare, limit := sizeOf(r), int64(0), int64(maxServiceBytes)
+	if fresh {
+		spare = fair.Spare(b.clientBytes[r.client] + bytes)
+	}
+	if quota := svc.Spec.Resources.DiskBytes; quota > 0 {
+		limit = min(limit, quota)
+	}
+	if b.bytes+bytes+spare > limit || !b.q.room.TakeFrom(b.owner, bytes+spare, b.q.freeBytes.Load()) {
+		return false
+	}
+	b.q.room.Give(b.owner, spare)
+	return true
+}
+
 // idle reports whether the backlog has nothing to do until it is given a request.
 func (b *backlog) idle() bool {
 	b.mu.Lock()
@@ -175,15 +188,14 @@ func merge(mine, theirs status, fresh bool) status {
 	case mine.state.final():
 	case theirs.state.final():
 		mine.state = theirs.state
-	case fresh && mine.state == Expired, mine.state == Waiting && !mine.dated && theirs.dated:
-		// A client's retry begins a new lifetime, and a holder that stayed up knows how long this one was off.
-		mine.state, mine.since, mine.dated, mine.lifetime = theirs.state, theirs.since, true, theirs.lifetime
+	case fresh && mine.state == Expired: // A client's retry begins a new lifetime.
+		mine.state, mine.origin, mine.since = Waiting, theirs.origin, theirs.since
 	}
 	return mine
 }
 
 func (s status) equal(other status) bool {
-	return s.state == other.state && s.since == other.since && s.dated == other.dated && slices.Equal(s.holders, other.holders)
+	return s.state == other.state && s.origin == other.origin && slices.Equal(s.holders, other.holders)
 }
 
 // withdraw drops a request if nothing has come of it, and reports whether that is so for good.
@@ -261,6 +273,7 @@ func (b *backlog) remember(r record, index id.Index) *entry {
 	e := &entry{status: r.status, index: index, bytes: sizeOf(r)}
 	b.entries[r.id], *b.slot(index) = e, e
 	b.bytes += e.bytes
+	b.clientBytes[e.client] += e.bytes
 	return e
 }
 
@@ -268,6 +281,9 @@ func (b *backlog) forget(e *entry) {
 	delete(b.entries, e.id)
 	e.gone, *b.slot(e.index) = true, nil
 	b.bytes -= e.bytes
+	if b.clientBytes[e.client] -= e.bytes; b.clientBytes[e.client] == 0 {
+		delete(b.clientBytes, e.client)
+	}
 	if excess := b.pooledBytes - b.bytes; excess > 0 {
 		b.q.room.Give(b.owner, excess)
 		b.pooledBytes = b.bytes
@@ -277,6 +293,11 @@ func (b *backlog) forget(e *entry) {
 func (b *backlog) drop(e *entry) {
 	_, _ = b.append(kindDrop, &e.id)
 	b.forget(e)
+}
+
+func (b *backlog) expire(e *entry) {
+	e.state, e.late = Expired, false
+	_, _ = b.append(kindExpire, &e.id)
 }
 
 // update writes a request's record again, with a new status. It reads the content unless it is given it.

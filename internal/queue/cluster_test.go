@@ -28,11 +28,13 @@ type cluster struct {
 	mu       sync.Mutex
 	machines map[id.Node]*machine
 	service  Service
-	// primaryUp lets deliveries through. The ledger forgets a key as soon as it may.
+	// primaryUp lets deliveries through. The ledger's age is the time since began, and it forgets a key as soon as it may.
 	primaryUp  bool
 	ledger     map[string]ledgerRecord
 	runs       map[string]int
 	deliveries int
+	// beforeDelivery, if set, is called when a holder has sent a request, and the primary has yet to get it.
+	beforeDelivery func(from id.Node)
 	// intercept, if set, wraps each call between nodes.
 	intercept func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error)
 }
@@ -60,6 +62,7 @@ type machine struct {
 func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*cluster)) {
 	testkit.Bubble(t, func(t *testing.T) {
 		s := spec.Default()
+		s.Queues = map[string]spec.Queue{"POST /events": spec.QueueAlways}
 		if change != nil {
 			change(&s)
 		}
@@ -178,6 +181,10 @@ func (m *machine) Call(ctx context.Context, to id.Node, method string, req []byt
 func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Duration) (time.Duration, error) {
 	c := m.c
 	defer time.Sleep(20 * time.Millisecond)
+	var before func(id.Node)
+	if c.change(func() { before = c.beforeDelivery }); before != nil {
+		before(m.name)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.primaryUp || !m.up {
@@ -186,14 +193,14 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 		return 0, &exchange.Refused{Code: exchange.Deleted}
 	}
 	sum := testkit.Must(exchange.BindingOf(c.service.Spec).Fingerprint(req, c.service.Spec))
-	if req.Recall {
-		copy(sum[:], testkit.Must(req.Body.Bytes()))
-	}
 	c.deliveries++
-	switch r, known := c.ledger[req.Key]; {
-	case (!known || time.Since(r.at) >= c.service.Spec.Idempotency.Keys) && req.Recall:
-		return 0, &exchange.Refused{Code: exchange.NoRecord}
-	case !known || time.Since(r.at) >= c.service.Spec.Idempotency.Keys:
+	keys := c.service.Spec.Idempotency.Keys
+	keep, age := keys+c.service.Spec.QueueLifetime(), time.Since(c.began)
+	r, known := c.ledger[req.Key]
+	switch known = known && time.Since(r.at) < keep; {
+	case !known && req.Queued && age >= keep && req.AcceptedAt <= age-keep+keys:
+		return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: age}
+	case !known:
 		c.ledger[req.Key] = ledgerRecord{request: ID(sum[:]), at: time.Now()}
 		c.runs[req.Key]++
 	case r.inDoubt:
@@ -204,15 +211,22 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	return 0, nil
 }
 
+// publishAge does what the primary does now and then.
+func (c *cluster) publishAge() { c.change(func() { c.service.LedgerAge = time.Since(c.began) }) }
+
 // send returns the status that a client would get.
 func (c *cluster) send(at id.Node, key, body string) int {
+	return c.sendFrom("192.0.2.1", at, key, body)
+}
+
+func (c *cluster) sendFrom(client string, at id.Node, key, body string) int {
 	c.mu.Lock()
 	q, svc := c.machines[at].queue, c.service
 	c.mu.Unlock()
 	_, err := q.Accept(svc, &exchange.Request{
 		Service: svc.ID, Method: "POST", URI: "/events", Write: true, Key: key, Body: exchange.NewBody([]byte(body)),
-		Header: http.Header{"Authorization": {"secret"}},
-	})
+		Header: http.Header{"Authorization": {"secret"}, "X-Forwarded-For": {client}},
+	}, q.cfg.Clock())
 	if _, refused := errors.AsType[*exchange.Refused](err); refused {
 		return http.StatusServiceUnavailable
 	} else if err != nil {

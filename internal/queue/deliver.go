@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,11 @@ const (
 	maxAttemptTime = 2 * time.Second
 	// maxUnreported bounds the deliveries that one holder has yet to hear of. It makes any others again, and gets their saved answers.
 	maxUnreported = 1 << 16
+)
+
+var (
+	errTooLate = errors.New("the ledger may have forgotten the request's key")
+	errUnasked = fmt.Errorf("%w, and the node that accepted it cannot be reached", errTooLate)
 )
 
 // Recall returns a request for the saved outcome of a queued write.
@@ -35,17 +41,17 @@ func (b *backlog) pump() {
 		}
 		e.private = false
 		b.q.work.Go(func() {
-			waited, recalled, err := b.deliver(e)
-			b.finish(e, began, waited, recalled, err)
+			waited, err := b.deliver(e)
+			b.finish(e, began, waited, err)
 		})
 	}
 }
 
-// deliver gives a request to the primary. If that is no longer safe, it only asks whether another holder has done so.
-func (b *backlog) deliver(e *entry) (waited time.Duration, recalled bool, err error) {
+// deliver gives a request to the primary. If that finds it too late, it tries again for as long as the request can be redated.
+func (b *backlog) deliver(e *entry) (waited time.Duration, err error) {
 	giveBack, err := b.q.reserve(b.owner, e.bytes)
 	if err != nil {
-		return 0, false, err
+		return 0, err
 	}
 	defer giveBack()
 	var c content
@@ -54,31 +60,30 @@ func (b *backlog) deliver(e *entry) (waited time.Duration, recalled bool, err er
 		err = decode(r.content, &c)
 	}
 	if err != nil {
-		return 0, false, err
+		return 0, err
 	}
-	req, within := &c.Request, min(r.since+lifetime(r.status, b.q.cfg.Service(b.service.Name))-b.q.cfg.Clock(), maxAttemptTime)
+	req := &c.Request
 	req.Service, req.Write, req.Body = b.service, true, exchange.NewBody(c.body)
-	if r.state != Waiting || !r.dated || within <= 0 {
-		req, within = Recall(b.service, c.Key, r.id), maxAttemptTime
+	for o := b.q.redate(b.service, r.origin); ; {
+		req.Queued, req.AcceptedAt = true, o.ledgerAge
+		waited, err = b.q.cfg.Deliver(b.q.ctx, req, maxAttemptTime)
+		refused, ok := errors.AsType[*exchange.Refused](err)
+		if !ok || refused.Code != exchange.TooLate {
+			return waited, err
+		}
+		if o, err = b.q.askOrigin(b.service, r.origin, refused.LedgerAge); err != nil {
+			return 0, errUnasked
+		} else if o.ledgerAge <= req.AcceptedAt {
+			return 0, errTooLate
+		}
+		req.Header = req.Header.Clone() // a member may still hold the old one
 	}
-	waited, err = b.q.cfg.Deliver(b.q.ctx, req, within)
-	return waited, req.Recall, err
 }
 
-// lifetime returns the age at which a request expires. The other half of the time for which keys are remembered is
-// slack, for an attempt that is under way and for a request that had first been sent, and had run, some time before.
-func lifetime(s status, svc Service) time.Duration {
-	if svc.Spec == nil || svc.Deleted {
-		return s.lifetime
-	}
-	return min(s.lifetime, svc.Spec.Idempotency.Keys/2)
-}
-
-func (b *backlog) finish(e *entry, began, waited time.Duration, recalled bool, err error) {
+func (b *backlog) finish(e *entry, began, waited time.Duration, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	final, isFinal := errors.AsType[*exchange.Final](err)
-	refused, isRefused := errors.AsType[*exchange.Refused](err)
 	failed := false
 	switch {
 	case b.closed || e.gone:
@@ -90,9 +95,10 @@ func (b *backlog) finish(e *entry, began, waited time.Duration, recalled bool, e
 		next := e.status
 		next.state, e.stamp = State(final.Code), 0 // so the other holders are sent it again
 		failed = b.update(e, next, nil) != nil
-	case recalled && isRefused && (refused.Code == exchange.NoRecord || refused.Code == exchange.Deleted):
-		e.recalled = true
-		failed = e.deliverable() // It is about to expire, and must not be asked after in a tight loop.
+	case errors.Is(err, errTooLate) && e.outlived(began):
+		b.expire(e)
+	case errors.Is(err, errTooLate):
+		e.late, e.unasked = true, errors.Is(err, errUnasked)
 	default:
 		failed = true
 	}

@@ -17,6 +17,7 @@ const (
 	releaseMethod   = "queue.release"
 	withdrawMethod  = "queue.withdraw"
 	deliveredMethod = "queue.delivered"
+	dateMethod      = "queue.date"
 	stateMethod     = "queue.state"
 	listMethod      = "queue.list"
 	clearMethod     = "queue.clear"
@@ -28,10 +29,11 @@ const (
 
 // message is the argument of every call. Each uses only some of it.
 type message struct {
-	service id.Service
-	record  record
-	fresh   bool
-	ids     []ID
+	service   id.Service
+	record    record
+	fresh     bool
+	ids       []ID
+	ledgerAge time.Duration
 }
 
 func (m *message) code(c wire.Codec) {
@@ -40,6 +42,7 @@ func (m *message) code(c wire.Codec) {
 	m.record.code(c)
 	c.Flags(&m.fresh)
 	wire.List(c, &m.ids, func(i *ID) { i.code(c) })
+	wire.Signed(c, &m.ledgerAge)
 }
 
 type handler func(q *Queue, ctx context.Context, from id.Node, m *message) (reply string, err error)
@@ -47,7 +50,7 @@ type handler func(q *Queue, ctx context.Context, from id.Node, m *message) (repl
 func (q *Queue) handlePeers() {
 	q.handlers = map[string]handler{
 		holdMethod: (*Queue).hold, releaseMethod: (*Queue).released, withdrawMethod: (*Queue).withdraw, deliveredMethod: (*Queue).delivered,
-		stateMethod: (*Queue).state, listMethod: (*Queue).list, clearMethod: (*Queue).clear, depthsMethod: (*Queue).depths,
+		dateMethod: (*Queue).date, stateMethod: (*Queue).state, listMethod: (*Queue).list, clearMethod: (*Queue).clear, depthsMethod: (*Queue).depths,
 	}
 	for method, handle := range q.handlers {
 		q.cfg.Peers.Handle(method, func(ctx context.Context, from id.Node, data []byte) ([]byte, error) {

@@ -10,8 +10,9 @@
 //     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
 //   - A holder forgets a request only when the ledger has its answer, f+1 other holders have
 //     it, the service is deleted, or its owner clears it after it has ended.
-//   - A request is delivered only while its age is known, by the boot clock (I9), to be less
-//     than half the time for which keys are remembered (I13). After that it has expired.
+//   - Each delivery names an age that the ledger had reached when the request was accepted, so that the
+//     ledger can refuse one whose key it may have forgotten (I13). Only then can a request expire.
+//   - No one client can fill a service's queue.
 //
 // Which nodes hold a request (view.go) and when it is delivered (schedule.go) are decided without I/O
 // or a clock. All goroutines have ended when [Queue.Run] returns, but for calls to a disk that hangs.
@@ -78,6 +79,8 @@ type Service struct {
 	Tenant  id.Tenant
 	Deleted bool
 	Spec    *spec.Spec
+	// LedgerAge is one that the service's ledger has committed.
+	LedgerAge time.Duration
 }
 
 func (s Service) owner(name string) fair.Holder {
@@ -118,8 +121,10 @@ type Queue struct {
 	work      sync.WaitGroup
 	wake      chan struct{}
 	nodes     nodeHistory
-	pauses    pauses
 	handlers  map[string]handler
+
+	heardMu sync.Mutex
+	heard   map[string]heardAge // by service
 
 	mu       sync.Mutex
 	wal      *wal.WAL // nil until it is needed, and while it cannot be opened
@@ -129,10 +134,9 @@ type Queue struct {
 // New returns a queue that answers its peers at once.
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1)}
+	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1), heard: map[string]heardAge{}}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
-	q.pauses.last = cfg.Clock()
 	q.reopen()
 	q.handlePeers()
 	return q
@@ -148,7 +152,6 @@ func (q *Queue) Run(ctx context.Context) {
 		}
 	})
 	for ctx.Err() == nil {
-		q.pauses.note(q.cfg.Clock())
 		pause := idleTick
 		for _, b := range q.all() {
 			if !b.idle() {
@@ -308,23 +311,4 @@ func (q *Queue) all() []*backlog {
 // named returns the backlogs of all of a service's incarnations.
 func (q *Queue) named(name string) []*backlog {
 	return slices.DeleteFunc(q.all(), func(b *backlog) bool { return b.service.Name != name })
-}
-
-// pauses notices when the process has not run for a while. A request that is read from the
-// network just afterwards may have waited there all that time, and is older than it says.
-type pauses struct {
-	mu            sync.Mutex
-	last          time.Duration
-	length, ended time.Duration // of the longest recent pause
-}
-
-// note returns the length of a pause that has just ended, which is next to nothing if there was none.
-func (p *pauses) note(now time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if gap := now - p.last - idleTick; gap > p.length || now-p.ended > callTimeout {
-		p.length, p.ended = max(gap, 0), now
-	}
-	p.last = max(p.last, now)
-	return p.length
 }

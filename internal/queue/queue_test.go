@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -182,17 +183,162 @@ func TestARetryThatFailsDoesNotTakeBackAnAcceptedWrite(t *testing.T) {
 	})
 }
 
-func TestAWriteIsNotDeliveredLateEvenBeforeItIsMarkedAsExpired(t *testing.T) {
-	inCluster(t, "a", func(s *spec.Spec) { shortKeys(s); s.F = 0 }, func(c *cluster) {
+func TestAHolderThatIsPausedAsItDeliversDoesNotRunAWriteAgain(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.change(func() {
+			c.beforeDelivery = func(from id.Node) {
+				if from == "a" {
+					time.Sleep(10 * time.Minute)
+				}
+			}
+		})
+		c.heal()
 		c.expect(202, "a", "one", "x")
-		b := c.machines["a"].queue.all()[0]
-		b.mu.Lock()
-		b.sweepAt = time.Hour
-		b.mu.Unlock()
-		time.Sleep(time.Minute)
+		c.settle()
+		c.expectRuns("one", 1) // by the other holder
+		time.Sleep(10 * time.Minute)
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestALateRetryThatWaitsDoesNotRunAgain(t *testing.T) {
+	for _, wait := range []time.Duration{50 * time.Second, 10 * time.Minute} {
+		inCluster(t, "ab", shortKeys, func(c *cluster) {
+			c.heal()
+			c.expect(202, "a", "one", "x")
+			time.Sleep(c.service.Spec.Idempotency.Keys - time.Second)
+			c.publishAge()
+			c.change(func() { c.primaryUp = false })
+			c.expect(202, "a", "one", "x")
+			time.Sleep(wait)
+			c.heal()
+			c.expectRuns("one", 1)
+		})
+	}
+}
+
+func TestAWriteOutlivesThePowerOfAllItsHolders(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		c.crash("b")
+		time.Sleep(30 * time.Second)
+		c.boot("a")
+		c.boot("b")
+		c.heal()
+		c.expectRuns("one", 1)
+		c.expectHolders("")
+	})
+}
+
+func TestANodeThatWasLongOutOfTouchDeliversWhatItAcceptedLately(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.expect(202, "a", "early", "x")
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "lately", "y")
+		c.settle() // so that the other holder, which cannot date it, tries too
+		c.heal()
+		c.expectRuns("early", 0)
+		c.expectRuns("lately", 1)
+		c.expectEnded("b", Expired, "x")
+
+		// It now knows the ledger's age without the catalog, and passes that on.
+		c.change(func() { c.primaryUp = false })
+		c.expect(202, "a", "next", "z")
+		c.destroy("a")
+		c.heal()
+		c.expectRuns("next", 1)
+	})
+}
+
+func TestHoldersAskTheNodeThatAcceptedAWriteToDateIt(t *testing.T) {
+	inCluster(t, "abc", func(s *spec.Spec) { shortKeys(s); s.Sites = []id.Site{"b", "c"} }, func(c *cluster) {
+		time.Sleep(time.Hour) // without the catalog
+		c.expect(202, "a", "one", "x")
+		c.settle()
+		c.crash("a")
 		c.heal()
 		c.expectRuns("one", 0)
+		c.start("a")
+		c.settle()
+		c.expectRuns("one", 1)
+		c.expectHolders("")
 	})
+}
+
+func TestANodeCountsBackOnlyWithinAWritesLifetime(t *testing.T) {
+	inCluster(t, "a", shortKeys, func(c *cluster) {
+		q := c.machines["a"].queue
+		o := origin{ledgerAge: time.Second, node: "a", boot: q.cfg.Boot, lifetime: time.Minute}
+		for _, want := range []time.Duration{time.Hour - 40*time.Second, o.ledgerAge} {
+			time.Sleep(40 * time.Second)
+			if got := testkit.Must(q.askOrigin(c.service.ID, o, time.Hour)); got.ledgerAge != want {
+				c.t.Errorf("it dates the write at %v, want %v", got.ledgerAge, want)
+			}
+		}
+	})
+}
+
+func TestAMachineThatHasRestartedDoesNotGoByItsClock(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.expect(202, "b", "one", "x")
+		c.crash("b")
+		c.heal()
+		c.crash("a")
+		time.Sleep(time.Hour)
+		c.boot("b") // Its clock now says that next to no time has passed.
+		c.settle()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestAWriteExpiresOnlyOnceNoHolderCanDeliverIt(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		c.heal()
+		if ended := c.ended("b"); len(ended) > 0 {
+			c.t.Fatalf("%+v has ended, though the node that accepted it can still deliver it", ended)
+		}
+		time.Sleep(time.Minute)
+		c.expectEnded("b", Expired, "x")
+		c.start("a")
+		c.settle()
+		c.expectRuns("one", 0)
+	})
+}
+
+func TestAClientCannotFillTheQueue(t *testing.T) {
+	const roomBytes = 4 << 20
+	for name, bound := range map[string]func(*cluster){
+		"the service's": func(c *cluster) { c.service.Spec.Resources.DiskBytes = roomBytes },
+		"the node's":    func(c *cluster) { c.machines["a"].queue.room = fair.NewPool(roomBytes * 5 / 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "ab", nil, func(c *cluster) {
+				c.change(func() { bound(c) })
+				body, accepted := strings.Repeat("x", 10<<10), 0
+				for c.sendFrom("192.0.2.66", "a", fmt.Sprint(accepted), body) == 202 {
+					accepted++
+				}
+				if accepted*len(body) < roomBytes*7/10 {
+					c.t.Errorf("a client that was alone got room for only %d writes", accepted)
+				}
+				c.crash("b") // The shares are counted again from the log.
+				c.start("b")
+				if status := c.sendFrom("192.0.2.66", "a", "more", body); status != 503 {
+					c.t.Errorf("the client that has most got %d", status)
+				}
+				for i := range accepted / 10 {
+					c.expect(202, "a", fmt.Sprint("another's ", i), body)
+				}
+				c.settle()
+			})
+		})
+	}
 }
 
 func TestACopyThatIsLostWhileItIsSentIsNotReportedAsDelivered(t *testing.T) {
@@ -247,10 +393,10 @@ func TestAFullQueueLosesNothing(t *testing.T) {
 		}
 		c.expect(503, "b", "more", body)
 		c.heal()
-		for i := range 10 {
+		for i := range 8 { // one client's share
 			c.expectRuns(fmt.Sprint(i), 1)
 		}
-		c.expectRuns("10", 0)
+		c.expectRuns("8", 0)
 		c.expectRuns("more", 0)
 		c.expect(202, "b", "more", body)
 		c.settle()
@@ -265,7 +411,7 @@ func TestAHolderThatWasAwayForTooLongDoesNotDeliver(t *testing.T) {
 				c.crash("b")
 				c.heal()
 				c.crash("a") // so it forgets that b has yet to hear
-				time.Sleep(3 * time.Minute)
+				time.Sleep(4 * time.Minute)
 				comeBack(c, "b")
 				time.Sleep(2 * time.Minute)
 				c.expectRuns("one", 1)
@@ -275,42 +421,14 @@ func TestAHolderThatWasAwayForTooLongDoesNotDeliver(t *testing.T) {
 	}
 }
 
-func TestAMachineThatWasOffLearnsTheAgeFromAnotherHolder(t *testing.T) {
-	inCluster(t, "ab", nil, func(c *cluster) {
-		c.expect(202, "a", "one", "x")
-		c.crash("b")
-		c.boot("b")
-		c.settle()
-		c.destroy("a")
-		c.heal()
-		c.expectRuns("one", 1)
-	})
-}
-
-func TestAnOfferThatWaitedThroughALongPauseIsRefused(t *testing.T) {
-	var p pauses
-	for _, step := range []struct{ now, want time.Duration }{
-		{time.Second, 0}, {time.Hour + 2*time.Second, time.Hour}, {time.Hour + 3*time.Second, time.Hour}, {time.Hour + 12*time.Second, time.Hour}, {time.Hour + 13*time.Second, 0},
-	} {
-		if got := p.note(step.now); got != step.want {
-			t.Errorf("at %v the pause is %v, want %v", step.now, got, step.want)
-		}
-	}
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		p := &c.machines["b"].queue.pauses
-		p.mu.Lock()
-		p.length = time.Hour
-		p.mu.Unlock()
-		c.expect(503, "a", "one", "x")
-	})
-}
-
 func TestAnExpiredWriteStaysSoUntilItsClientRetries(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		c.expect(202, "a", "one", "x")
-		time.Sleep(61 * time.Second)
-		c.expect(202, "a", "synced", "y")
+		time.Sleep(3 * time.Minute)
 		c.heal()
+		c.publishAge()
+		c.expect(202, "a", "synced", "y")
+		c.settle()
 		c.expectRuns("one", 0)
 		c.crash("a")
 		c.boot("a")
@@ -432,7 +550,7 @@ func TestEveryAcceptedWriteRunsOnceUnderCrashes(t *testing.T) {
 func TestDeliveriesMakeWayForLiveRequests(t *testing.T) {
 	s, now := newSchedule("a"), time.Duration(0)
 	for range 100_000 {
-		s.add(&entry{status: status{state: Waiting, dated: true, holders: []id.Node{"a"}}, released: true})
+		s.add(&entry{status: status{state: Waiting, holders: []id.Node{"a"}}, released: true})
 	}
 	roundTrips := func(count int, waited time.Duration, failed bool) (sent int) {
 		for range count {
@@ -464,7 +582,7 @@ func TestDeliveriesMakeWayForLiveRequests(t *testing.T) {
 
 func TestAnotherHolderLeavesDeliveryToAFirstThatIsAtWork(t *testing.T) {
 	s, now := newSchedule("b"), time.Minute
-	missed := &entry{status: status{state: Waiting, dated: true, holders: []id.Node{"a", "b"}}}
+	missed := &entry{status: status{state: Waiting, holders: []id.Node{"a", "b"}}}
 	s.add(missed)
 	if s.heard("a", &entry{status: status{since: time.Second}}, now); s.next(now) != nil {
 		t.Error("it delivered beside the first holder")

@@ -39,7 +39,7 @@ type State string
 // The states of a request.
 const (
 	Waiting State = "waiting"
-	// Expired means that it can no longer be delivered safely. Another holder may have delivered it, unheard.
+	// Expired means that the ledger has no record of it, but may have forgotten one: another holder may have delivered it, unheard.
 	Expired State = "expired"
 	// InDoubt and KeyReused are the ledger's last word.
 	InDoubt   = State(exchange.InDoubt)
@@ -55,13 +55,15 @@ type status struct {
 	state State
 	// holders lists the nodes that may have the request, in the order in which they are to deliver it.
 	holders []id.Node
-	// lifetime is the age at which it expires.
-	lifetime time.Duration
-	// since is when it was accepted, on this machine's boot clock. Unless dated is set, the
-	// machine has been off meanwhile, and it is only known to have been accepted before then.
+	// client is who is charged for it.
+	client string
+	origin origin
+	// since is about when it was accepted, on this machine's boot clock, and never earlier. It leaves out
+	// the time before the machine last started. It orders deliveries, and never decides whether one is safe.
 	since time.Duration
-	dated bool
 }
+
+func (s status) outlived(now time.Duration) bool { return now-s.since >= s.origin.lifetime }
 
 // record is a request as it is stored, and as it is sent to another holder.
 type record struct {
@@ -75,9 +77,9 @@ func (r *record) code(c wire.Codec) {
 	r.id.code(c)
 	wire.Text(c, &r.state)
 	codeNodes(c, &r.holders)
-	wire.Signed(c, &r.lifetime)
+	wire.Text(c, &r.client)
+	r.origin.code(c)
 	wire.Signed(c, &r.since)
-	c.Flags(&r.dated)
 	wire.Number(c, &r.boot)
 	c.Bytes(&r.content)
 }

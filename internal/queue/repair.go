@@ -54,16 +54,19 @@ type copying struct {
 	to    *destination
 }
 
-// sweep expires requests, and finds those that some holder may lack. It needs b.mu.
+// sweep finds the requests that are due to expire, and those that some holder may lack. It needs b.mu.
 func (b *backlog) sweep(svc Service, now time.Duration) {
 	v := b.q.view(svc)
 	var known []*destination
 	var work []copying
 	for e := range b.inOrder {
-		// A later incarnation has another history, in which the request may have no place.
-		if e.state == Waiting && !e.sending && (now-e.since >= lifetime(e.status, svc) || svc.ID != b.service) {
-			e.state, e.recalled = Expired, false
-			_, _ = b.append(kindExpire, &e.id)
+		switch {
+		case e.state != Waiting || e.sending:
+		case svc.ID != b.service: // A later incarnation has another history, in which the request may have no place.
+			b.expire(e)
+		case e.late && (e.outlived(now) || e.unasked && b.q.cfg.Peers.Answers(e.origin.node)):
+			// Even before it expires the ledger is asked once more, since another holder may have delivered it.
+			e.late = false
 			b.schedule.add(e)
 		}
 		if b.repairing || e.private && now-e.since < takeOverAfter {

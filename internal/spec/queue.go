@@ -1,6 +1,8 @@
 package spec
 
 import (
+	"time"
+
 	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/consistency"
@@ -15,6 +17,14 @@ const (
 	// QueueFallback queues a write only if the primary cannot be reached in time.
 	QueueFallback Queue = "fallback"
 )
+
+// QueueLifetime returns for how long a queued write can wait and still be delivered, or zero if no route has a queue.
+func (s *Spec) QueueLifetime() time.Duration {
+	if len(s.Queues) == 0 {
+		return 0
+	}
+	return s.Idempotency.Keys / 2
+}
 
 func parseQueue(text string) (Queue, error) {
 	return oneOf(text, "a time to queue", QueueAlways, QueueFallback)

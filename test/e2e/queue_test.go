@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -136,13 +137,28 @@ func TestSitesThatAreCutOffQueueWrites(t *testing.T) {
 	awaitQueue(s, "london-1", "the queue to be cleared", func(l queue.Listing) bool { return len(l.Holders) == 0 })
 }
 
+// awaitAKeyForgotten makes a booking, and others, until the ledger has forgotten the first.
+func awaitAKeyForgotten(s *rig.Service) {
+	const booking = "POST /stalls/3/bookings"
+	key := []string{"Idempotency-Key", rand.Text()}
+	awaitOutcome(s, "201", "london-1", booking, aBooking, key...)
+	s.Cluster.Eventually("the ledger to forget a key", func() error {
+		s.Send("london-1", booking, aBooking)
+		if a := s.Send("london-1", booking, aBooking, key...); a.Outcome() != "201" || a.Header.Get("Idempotent-Replayed") != "" {
+			return fmt.Errorf("a retry gives %s", a.Outcome())
+		}
+		return nil
+	})
+}
+
 func TestAnExpiredWriteIsKeptUntilItsServiceIsDeleted(t *testing.T) {
 	t.Parallel()
 	c, s := deployQueueing(t, rig.Spec{"idempotency": rig.Spec{"keys": "4s"}}, "tokyo", "seoul")
 	cutOffFromEurope(s, "tokyo", "seoul")
 	accepted := awaitOutcome(s, "202", "tokyo-1", alwaysQueued, aBooking, "Idempotency-Key", "late")
-	awaitOutcome(s, "409 expired", "tokyo-1", "GET "+accepted.Header.Get("Location"), "")
+	awaitAKeyForgotten(s)
 	c.Must(c.Heal(t.Context()))
+	awaitOutcome(s, "409 expired", "tokyo-1", "GET "+accepted.Header.Get("Location"), "")
 
 	c.Eventually("the drain to end", func() error { _, err := c.At("tokyo-1").Try("node", "drain", "tokyo-1"); return err })
 	if bytes := c.Metrics("tokyo-1").Sum("driftwell_queue_bytes"); bytes > 0 {

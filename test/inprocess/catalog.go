@@ -100,6 +100,13 @@ func (m mirror) PublishMembers(_ context.Context, _ id.Service, primary id.Node,
 	})
 }
 
+func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Duration) error {
+	return m.write(func(s *catalog.Service) bool {
+		s.LedgerAge = max(s.LedgerAge, age)
+		return true
+	})
+}
+
 func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
 	return m.write(func(s *catalog.Service) bool {
 		current := p.Release >= s.Release

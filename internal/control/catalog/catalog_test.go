@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -86,8 +87,11 @@ func TestLifeOfAName(t *testing.T) {
 		t.Error("a host was served under the cluster's domain")
 	}
 
+	check(t, a.PublishLedgerAge(ctx, first.ID, time.Hour))
 	second, err := b.Reincarnate(ctx, first.ID, "b")
-	check(t, err)
+	if check(t, err); second.LedgerAge != 0 {
+		t.Error("a new incarnation has the age of another's ledger")
+	}
 	_, err = a.Reincarnate(ctx, first.ID, "a")
 	wantConflict(t, "reincarnating twice", err)
 	wantConflict(t, "publishing for an old incarnation", a.PublishMembers(ctx, first.ID, "a", nil, catalog.Voting{}))

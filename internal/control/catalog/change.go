@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -115,6 +116,18 @@ func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primar
 	return err
 }
 
+// PublishLedgerAge raises a service's LedgerAge.
+func (c *Catalog) PublishLedgerAge(ctx context.Context, service id.Service, age time.Duration) error {
+	_, err := c.updateLive(ctx, service, func(s *Service) error {
+		if age <= s.LedgerAge {
+			return errUnchanged
+		}
+		s.LedgerAge = age
+		return nil
+	})
+	return err
+}
+
 // PublishRelease records what a service now runs, and claims its hosts. It never
 // goes back to an earlier release.
 func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
@@ -151,7 +164,7 @@ func (s Service) CheckOwner(owner id.Tenant) error {
 
 func (s *Service) refound(founder id.Node) {
 	s.ID.Incarnation++
-	s.Revision = 0
+	s.Revision, s.LedgerAge = 0, 0
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 

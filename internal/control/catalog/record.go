@@ -25,6 +25,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -63,6 +64,8 @@ type Service struct {
 	Primary id.Node   `json:"primary,omitempty"`
 	// Voting is more than a hint. Members that have all restarted go by it to find out whether they are still the group.
 	Voting Voting `json:"voting,omitzero"`
+	// LedgerAge is one that this incarnation's ledger has committed, for dating queued writes. It is kept up only if a route has a queue.
+	LedgerAge time.Duration `json:"ledger_age_ns,omitempty"`
 	// Router is compiled from Spec by the mirror. It is nil in a tombstone.
 	Router *spec.Router `json:"-"`
 }

@@ -46,7 +46,7 @@ type file struct {
 	closed   bool
 	closedAt time.Duration
 	closedIn id.Version
-	start    int64 // a segment's first address
+	start    int64 // a segment's first address, or in the oldest table of clients' keys, [header.keyHorizon]
 	records  int64 // roughly how many a table holds
 
 	// These come from the volume and are not saved.

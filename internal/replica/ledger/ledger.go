@@ -13,6 +13,8 @@
 // removal of the oldest. Age is time that primaries have seen pass, so a failover
 // or a stepped wall clock can make the ledger remember longer but never less.
 //
+// That age is also the clock by which a queued write says when it was accepted: see [Ledger.Covers].
+//
 // When the budget runs out, answers are dropped early and keys never are. Writes
 // are refused only when the keys alone fill it. No one client can take it all:
 // see [Ledger.Admits] for keys. For answers, those of a client that already has a
@@ -48,6 +50,8 @@ const answerSlackBytes = 16 << 20
 type Options struct {
 	// KeepKeys is how long a client's key is remembered.
 	KeepKeys time.Duration
+	// QueueLifetime is how much longer it is kept, for the sake of writes that wait in a queue.
+	QueueLifetime time.Duration
 	// KeepAnswers is how long an answer can be replayed. A gateway's own keys
 	// last as long, but at least [exchange.KeepOwnKeys].
 	KeepAnswers time.Duration
@@ -103,7 +107,7 @@ type Ledger struct {
 
 	mu      sync.RWMutex
 	header  header
-	opened  time.Duration // the ledger's age when it was opened
+	opened  time.Duration // the ledger's age when it was opened, less any time that it has not counted
 	savedAt time.Duration // the age last written to the header
 	version id.Version    // of the cut that the next Put will be part of
 }
@@ -197,12 +201,16 @@ func (l *Ledger) Put(key Key, record Record) error {
 func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.options.QueueLifetime > 0 {
+		// An idle ledger's age stands still, and writes are accepted with it. A leap to catch up would expire them.
+		l.opened = min(l.opened, l.header.age+AgeStep(l.options.QueueLifetime)-elapsed)
+	}
 	l.header.age, l.version = l.opened+elapsed, next
 	for _, kind := range []struct {
 		files *series
 		keep  time.Duration
 	}{
-		{&l.header.keys, l.options.KeepKeys},
+		{&l.header.keys, l.options.KeepKeys + l.options.QueueLifetime},
 		{&l.header.ownKeys, max(l.options.KeepAnswers, exchange.KeepOwnKeys)},
 		{&l.header.overflow, l.options.KeepAnswers},
 		{&l.header.answers, l.options.KeepAnswers},
@@ -237,7 +245,11 @@ func (l *Ledger) expire(files *series, keep time.Duration) error {
 		if files == &l.header.ownKeys {
 			l.header.ownHorizon = oldest.closedIn
 		}
-		*files, changed = (*files)[1:], true
+		if *files, changed = (*files)[1:], true; files == &l.header.keys {
+			if err := l.raiseKeyHorizon(oldest); err != nil {
+				return err
+			}
+		}
 	}
 	if !changed {
 		return nil

@@ -141,7 +141,7 @@ type Primary struct {
 // terms (I6), and must report each of this Primary's own to [Primary.Committed].
 func Start(cfg Config) (*Primary, error) {
 	keys, err := ledger.Open(cfg.Head, ledger.Options{
-		KeepKeys:    cfg.Spec.Idempotency.Keys,
+		KeepKeys: cfg.Spec.Idempotency.Keys, QueueLifetime: cfg.Spec.QueueLifetime(),
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
 		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
 		Random: rand.Reader,

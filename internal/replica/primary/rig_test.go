@@ -47,6 +47,7 @@ type rig struct {
 	// callers has each release's idempotency.caller, oldest first.
 	callers [][]string
 	hosts   []string
+	queues  map[string]spec.Queue
 	readers spec.Readers
 	unquiet bool
 
@@ -91,7 +92,7 @@ func (r *rig) failOver() {
 	}
 	s := spec.Default()
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
-	s.Idempotency.Caller = r.callers[len(r.callers)-1]
+	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),

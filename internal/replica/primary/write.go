@@ -48,6 +48,11 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	if p.ctx.Err() != nil { // The volume may have been rolled back under the ledger.
 		return nil, p.refuse(exchange.NotPrimary, ErrStopped)
 	}
+	if record.State == ledger.Absent && req.Queued {
+		if covers, age := p.ledger.Covers(req.AcceptedAt); !covers {
+			return nil, p.refuseLate(ctx, a, age)
+		}
+	}
 	if record.State == ledger.Absent {
 		if err := p.mayRun(ctx, req); err != nil {
 			a.cancel()
@@ -62,6 +67,16 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		return p.replay(a, req, record)
 	}
 	return p.runWrite(a, req)
+}
+
+// refuseLate waits until it is committed that the ledger has reached an age, and may have forgotten a queued write's key (I13).
+func (p *Primary) refuseLate(ctx context.Context, a *attempt, age time.Duration) error {
+	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, ledger.Stale) })
+	_, err := a.waitTurn(ctx)
+	if refused, ok := errors.AsType[*exchange.Refused](err); ok && refused.Code == exchange.StaleKey {
+		refused.Code, refused.LedgerAge = exchange.TooLate, age
+	}
+	return err
 }
 
 // mayRun returns once the app is ready for a new write, or why the write is refused.

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
 // Every node is told of each hint. So a sleeping service's hint may wait this long for
@@ -23,6 +24,7 @@ func (r *Reconciler) keepPublishing() {
 	if !r.cfg.Catalog.Connected() {
 		r.askMembersForRecord()
 	}
+	var ageDue <-chan time.Time
 	for r.ctx.Err() == nil {
 		changed := r.cfg.Changed.Wait()
 		err := errors.Join(r.publishHints(), r.cfg.PublishRelease(r.ctx))
@@ -30,8 +32,33 @@ func (r *Reconciler) keepPublishing() {
 			notify.Sleep(r.ctx, retryDelay)
 			continue
 		}
-		notify.Await(r.ctx, changed)
+		if lifetime := r.cfg.Spec().QueueLifetime(); lifetime > 0 && ageDue == nil {
+			ageDue = time.After(r.publishLedgerAge(ledger.AgeStep(lifetime)))
+		}
+		select {
+		case <-changed:
+		case <-ageDue:
+			ageDue = nil
+		case <-r.ctx.Done():
+		}
 	}
+}
+
+// publishLedgerAge tells all nodes the ledger's age, by which they date queued writes (I13), if that has advanced
+// by a step. One that is out of date only makes writes expire sooner. It returns when to look again.
+func (r *Reconciler) publishLedgerAge(step time.Duration) (again time.Duration) {
+	view := r.cfg.Store.Volume.View()
+	age, err := ledger.Age(view)
+	view.Close()
+	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); err == nil && age-record.LedgerAge >= step {
+		ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+		defer cancel()
+		err = r.cfg.Catalog.PublishLedgerAge(ctx, r.cfg.Service, age)
+	}
+	if err != nil {
+		return min(step/4, time.Minute)
+	}
+	return step / 4
 }
 
 // hints returns the members and the voters, and whether the catalog has them or the primary wrong, or has lost them.

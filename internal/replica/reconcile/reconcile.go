@@ -56,6 +56,7 @@ type Catalog interface {
 	Connected() bool
 	Unstored(name string) bool
 	PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error
+	PublishLedgerAge(ctx context.Context, service id.Service, age time.Duration) error
 	Grant(ctx context.Context, permit placement.Permit) error
 	Release(ctx context.Context, permit placement.Permit) error
 }

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Age returns the age of the ledger in a view. If the view is committed, no later primary of that incarnation has a lower one.
+func Age(view *volume.View) (time.Duration, error) {
+	var h header
+	if _, err := h.load(directory{view}); err != nil {
+		return 0, fmt.Errorf("read the ledger's age: %w", err)
+	}
+	return h.age, nil
+}
+
+// AgeStep is how far the age of a ledger with queued writes advances at once, and how far before all nodes are told of it.
+func AgeStep(queueLifetime time.Duration) time.Duration { return max(queueLifetime/8, 10*time.Second) }
+
+// Covers reports whether the ledger still has every client's key that it had to remember at an earlier age, and all since.
+// If so, a write that was accepted at that age or later, and that an earlier Lookup did not find, has not run (I13).
+// It also returns the age that the next cut will commit, or less.
+func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duration) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return acceptedAt >= l.header.keyHorizon(), l.savedAt
+}
+
+// keyHorizon is the last age at which a client's key that is now forgotten had to be remembered.
+// The header cannot grow while older nodes read it, so this is kept in a field that tables do not otherwise use.
+func (h *header) keyHorizon() time.Duration {
+	if len(h.keys) == 0 {
+		return 0
+	}
+	return time.Duration(h.keys[0].start)
+}
+
+// raiseKeyHorizon follows the removal of the oldest table of clients' keys.
+func (l *Ledger) raiseKeyHorizon(removed *file) error {
+	if len(l.header.keys) == 0 {
+		if _, err := l.extend(&l.header.keys, minTableBytes, 0); err != nil {
+			return err
+		}
+	}
+	l.header.keys[0].start = max(removed.start, int64(removed.closedAt+l.options.KeepKeys))
+	return nil
+}

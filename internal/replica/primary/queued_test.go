@@ -1,0 +1,51 @@
+package primary
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestAQueuedWriteIsRefusedOnceItsKeyMayBeForgotten(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.queues = map[string]spec.Queue{"POST /": spec.QueueAlways}
+		r.failOver()
+		deliver := func(key string, acceptedAt time.Duration) *call {
+			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Queued: true, AcceptedAt: acceptedAt})
+		}
+		writes := 1
+		passHours := func(hours int) {
+			for range hours {
+				time.Sleep(time.Hour)
+				writes++
+				r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
+			}
+		}
+		r.expect(deliver("one", 0), "1")
+		passHours(35)
+		r.expect(deliver("one", 23*time.Hour), "answer-gone") // a late retry, which has waited for 12 hours
+		passHours(11)
+		r.failOver()
+		r.holdCommits()
+		r.expect(r.post("uncommitted", "/"), "held")
+		late := deliver("one", 23*time.Hour)
+		r.expect(late, "held")
+		r.releaseCommits()
+		r.expect(late, "refused too-late")
+
+		view := r.volume.View()
+		defer view.Close()
+		refused, _ := errors.AsType[*exchange.Refused](late.err)
+		if age := testkit.Must(ledger.Age(view)); refused.LedgerAge > age || refused.LedgerAge < 46*time.Hour {
+			r.t.Errorf("the refusal names the age %v, and %v is committed", refused.LedgerAge, age)
+		}
+		r.expect(deliver("two", refused.LedgerAge-11*time.Hour), fmt.Sprint(writes+2))
+	})
+}
