@@ -39,7 +39,7 @@ The guess was that it would shrink, and that was wrong. A part that cannot reach
 `Config` is written twice: where it is declared and where it is filled in. A decision and the code that carries it out are two pieces where they were one.
 
 The aim was a product with fewer lines than before. **The redesign and the simplifications that followed it remove 72 lines, but the product as a whole has grown,**
-from 64,500 lines at ee1446f to about 75,100, with the features and fixes of the same period. The tables give the lines of Go under `internal/` and `cmd/`
+from 64,500 lines at ee1446f to about 75,100 with the features and fixes of the same period, and to 83,600 at 0.2.0. The tables give the lines of Go under `internal/` and `cmd/`
 that each commit added, less those that it removed, without tests. Features and fixes are left out.
 
 | The redesign | Lines |

@@ -213,7 +213,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 ## Code and tests
 
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
-- **The product has about 75,100 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
+- **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.
 - The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.
 - Three old names remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
