@@ -33,8 +33,10 @@ var capabilities = []string{
 // Config says what to run.
 type Config struct {
 	// Name is the container's host name. It need not be unique.
-	Name  string
-	Image *image.Image
+	Name string
+	// Tenant, if set, is who pays for it. All containers of a tenant are held to its [Shares].
+	Tenant string
+	Image  *image.Image
 	// Command, if set, replaces the image's entry point and command.
 	Command []string
 	// Env adds to the image's environment and overrides it.
@@ -141,7 +143,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.ownGroup),
 		RootfsPropagation: "rprivate",
 		Resources:         &specs.LinuxResources{},
-		Seccomp:           syscallFilter(config.RealSync),
+		Seccomp:           syscallFilter(config),
 		Sysctl:            map[string]string{"net.ipv4.ip_unprivileged_port_start": "0"},
 		Namespaces: []specs.LinuxNamespace{
 			{Type: specs.PIDNamespace}, {Type: specs.MountNamespace}, {Type: specs.NetworkNamespace},
@@ -156,6 +158,10 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 	if c.runtime.limits {
 		linux.Resources = config.Resources.cgroupLimits(filepath.Dir(c.runtime.cgroup.Dir("memory")))
 	}
+	score := oomScore
+	if config.Tenant != "" {
+		score, linux.Sysctl["net.ipv4.tcp_rmem"] = tenantOOMScore, tenantReceiveBuffers
+	}
 	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
 	granted := &specs.LinuxCapabilities{Bounding: capabilities}
 	if config.Image.User.UID == 0 {
@@ -167,7 +173,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		Spec: &specs.Spec{
 			Root:     &specs.Root{Path: c.bundle.root()},
 			Hostname: config.hostname(),
-			Process:  &specs.Process{NoNewPrivileges: true, OOMScoreAdj: new(oomScore), Capabilities: granted},
+			Process:  &specs.Process{NoNewPrivileges: true, OOMScoreAdj: &score, Capabilities: granted},
 			Mounts:   c.bundle.mounts(config, c.etcFiles()),
 			Linux:    linux,
 		},

@@ -37,6 +37,7 @@ type Container struct {
 	config  Config
 	bundle  bundle
 	users   users
+	tenant  *tenant // nil if it has none
 	// cgroup holds the app and its sidecars. ownGroup names this container's, within the runtime's.
 	cgroup   cgroup.Group
 	ownGroup string
@@ -72,9 +73,16 @@ type ExitError struct {
 	Signal         syscall.Signal // zero after an exit
 	OutOfMemory    bool           // the kernel killed some process for want of memory
 	OutOfProcesses bool           // it was refused a process or a thread
+	// TenantBytes, with OutOfMemory, is the limit on all containers of its tenant, which may be the one that was reached.
+	TenantBytes int64
+	// Overdraft says why the runtime itself stopped it: what its tenant had too much of.
+	Overdraft string
 }
 
 func (e *ExitError) Error() string {
+	if e.Overdraft != "" {
+		return "the app was stopped, because " + e.Overdraft
+	}
 	who := "the app"
 	if e.Sidecar != "" {
 		who = "the sidecar " + e.Sidecar
@@ -85,6 +93,9 @@ func (e *ExitError) Error() string {
 	}
 	if e.OutOfMemory {
 		text += " after running out of memory"
+	}
+	if e.TenantBytes > 0 {
+		text += fmt.Sprintf(" (its own, or the %s that its tenant's containers share at this node)", mebibytes(e.TenantBytes))
 	}
 	if e.OutOfProcesses {
 		text += " after reaching its limit on processes"
@@ -267,6 +278,7 @@ func (c *Container) wait() {
 		c.fate.blame(exit)
 	}
 	copying.Wait()
+	c.tellOfOverdraft()
 	if close(c.exited); c.fate.ended() {
 		_ = c.killProcesses() // Close tries again and reports
 	}
@@ -281,6 +293,9 @@ func (c *Container) waitForExit() error {
 	exit := &ExitError{Code: state.ExitCode(), OutOfMemory: reached.killed > 0, OutOfProcesses: reached.refused > 0}
 	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
 		exit.Signal = status.Signal()
+	}
+	if exit.OutOfMemory {
+		exit.TenantBytes = c.runtime.tenants.memoryBytes(c)
 	}
 	if c.app != nil {
 		exit.Sidecar = c.config.Name

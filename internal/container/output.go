@@ -68,3 +68,13 @@ func (c *Container) tellOfLimits(sink io.Writer, told limitsReached) limitsReach
 	}
 	return now
 }
+
+// tellOfOverdraft is for the log, since only a primary's end is an event.
+func (c *Container) tellOfOverdraft() {
+	c.fate.mu.Lock()
+	exit, ok := errors.AsType[*ExitError](c.fate.cause)
+	c.fate.mu.Unlock()
+	if ok && exit.Overdraft != "" && c.app == nil && c.config.Output != nil {
+		_, _ = fmt.Fprintf(c.config.Output, "driftwell: %v\n", exit)
+	}
+}

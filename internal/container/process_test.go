@@ -30,7 +30,7 @@ var roles = map[string]func() error{
 
 const stoppedStatus = 7
 
-// playNode starts a container, says so, and waits for SIGTERM.
+// playNode starts a container of the operator's and one of a tenant's, says so, and waits for SIGTERM.
 func playNode() error {
 	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, unix.SIGTERM)
@@ -38,13 +38,15 @@ func playNode() error {
 	if err != nil {
 		return err
 	}
-	c, err := rt.Start(probe("wait", ""))
-	if err != nil {
-		return err
-	}
-	if os.Args[3] == "frozen" {
-		if err := c.cgroup.Freeze(freezeTimeout); err != nil {
+	for _, tenant := range []string{"", "acme"} {
+		c, err := rt.Start(of(tenant, "wait", ""))
+		if err != nil {
 			return err
+		}
+		if os.Args[3] == "frozen" {
+			if err := c.cgroup.Freeze(freezeTimeout); err != nil {
+				return err
+			}
 		}
 	}
 	fmt.Println("started")
@@ -135,7 +137,7 @@ func TestEachHierarchyAlone(t *testing.T) {
 		check(t, os.Mkdir(outer[""], 0o755))
 		home, err := os.Open(outer[""])
 		check(t, err)
-		tests := exec.Command(os.Args[0], "on-hierarchy", version, "-test.run=Settings|Freeze|Isolated|Sweeps")
+		tests := exec.Command(os.Args[0], "on-hierarchy", version, "-test.run=Settings|Freeze|Isolated|Sweeps|Unaccepted")
 		tests.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS, UseCgroupFD: true, CgroupFD: int(home.Fd())}
 		if output, err := tests.CombinedOutput(); err != nil {
 			t.Errorf("on %s: %v\n%s", version, err, output)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,10 +19,11 @@ const (
 	defaultFiles      = 1 << 16
 	cpuPeriodMicros   = 20_000 // short, so that a throttled app pauses for little
 	maxPendingSignals = 4096
-	// preferredCPUShares is four times the kernel's default.
-	preferredCPUShares = 4096
-	// oomScore makes a machine that is out of memory kill an app, and not the node.
-	oomScore = 900
+	// A preferred container has preferredWeight times the kernel's usualCPUShares.
+	preferredWeight, usualCPUShares = 4, 1024
+	// A machine that is out of memory kills a tenant's app first, then another app, and the node last.
+	// Each step is worth half of the memory.
+	tenantOOMScore, oomScore = 1000, 500
 )
 
 // Resources limits a container. No zero lets it take a machine from the others.
@@ -60,11 +62,8 @@ func (r Resources) cgroupLimits(memoryDir string) *specs.LinuxResources {
 		Memory: &specs.LinuxMemory{Limit: new(r.memoryBytes())},
 		CPU:    &specs.LinuxCPU{},
 	}
-	// Without this the limit would only move a hog to the swap that all share.
-	for _, name := range []string{"memory.memsw.limit_in_bytes", "memory.swap.max"} {
-		if _, err := os.Stat(filepath.Join(memoryDir, name)); err == nil {
-			limits.Memory.Swap = limits.Memory.Limit
-		}
+	if canLimitSwap(memoryDir) {
+		limits.Memory.Swap = limits.Memory.Limit
 	}
 	if r.CPUs > 0 {
 		const leastQuotaMicros = 1000 // the kernel's
@@ -72,9 +71,17 @@ func (r Resources) cgroupLimits(memoryDir string) *specs.LinuxResources {
 		limits.CPU.Quota, limits.CPU.Period = &quota, new(uint64(cpuPeriodMicros))
 	}
 	if r.Preferred {
-		limits.CPU.Shares = new(uint64(preferredCPUShares))
+		limits.CPU.Shares = new(uint64(preferredWeight * usualCPUShares))
 	}
 	return limits
+}
+
+// canLimitSwap matters because a limit on memory alone would only move a hog to the swap that all share.
+func canLimitSwap(memoryDir string) bool {
+	return slices.ContainsFunc([]string{"memory.memsw.limit_in_bytes", "memory.swap.max"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(memoryDir, name))
+		return err == nil
+	})
 }
 
 // processLimits allows no core dumps, which the host's handler would store.

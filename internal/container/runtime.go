@@ -10,6 +10,8 @@
 // A container may have sidecars: further containers in its network, which start before
 // it. They are frozen, limited and killed with it, and the end of one is the end of all.
 //
+// A tenant's containers are also limited together, and so are all tenants': see [Shares].
+//
 // Containers die with their node if the node is pid 1 of a pid namespace, which
 // [Isolate] arranges. In any case [NewRuntime] removes those of an earlier run.
 //
@@ -18,7 +20,8 @@
 // makes a request of that mount; only the container does.
 //
 // Each container owns two goroutines, which end with it: one copies its output and
-// one waits for its exit. With sidecars, a third starts them in order.
+// one waits for its exit. With sidecars, a third starts them in order. While there are
+// tenants' containers, the runtime owns one that watches them.
 package container
 
 import (
@@ -49,7 +52,11 @@ var ErrClosed = errors.New("the container runtime is closed")
 type Runtime struct {
 	// Outbound says what containers may reach. It may be replaced before the first starts.
 	Outbound *outbound.Policy
+	// Shares may be replaced likewise.
+	Shares Shares
 
+	logger     *slog.Logger
+	tenants    *tenants
 	dir        string // for libcontainer's records and the scratch disks
 	scratch    scratchDisks
 	namespaced bool   // whether containers can have user namespaces
@@ -98,6 +105,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if rt.cgroup, err = cgroup.ForContainers(rt.cgroupPath); err != nil {
 		return nil, err
 	}
+	rt.Shares, rt.logger, rt.tenants = MachineShares(), logger, newTenants(rt)
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
 	}
@@ -176,7 +184,10 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 		return nil, err
 	}
 	defer rt.starting.Done()
-	if err := c.createAll(); err != nil {
+	if err = c.createAll(); err == nil {
+		err = rt.tenants.confine(c)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.Close()))
 	}
 	return c, nil
@@ -206,12 +217,16 @@ func (rt *Runtime) admit(config Config) (*Container, error) {
 		name:     name,
 		bundle:   rt.bundle(name),
 		users:    rt.freeUsers(),
-		cgroup:   rt.cgroup.Child(name),
 		config:   config,
 		ownGroup: name,
 		exited:   make(chan struct{}),
 		fate:     &fate{done: make(chan struct{})},
 	}
+	if err := rt.tenants.join(c); err != nil {
+		rt.starting.Done()
+		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
+	}
+	c.cgroup = rt.cgroup.Child(c.ownGroup)
 	c.addSidecars(config.Sidecars)
 	rt.containers[c] = struct{}{}
 	return c, nil
@@ -233,6 +248,7 @@ func (rt *Runtime) freeUsers() users {
 }
 
 func (rt *Runtime) forget(c *Container) {
+	rt.tenants.leave(c)
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	delete(rt.containers, c)
@@ -254,6 +270,7 @@ func (rt *Runtime) Close() error {
 		closing.Go(func() { errs[i] = c.Close() })
 	}
 	closing.Wait()
+	rt.tenants.close()
 	rt.releasing.Wait()
 	return errors.Join(append(errs, rt.cgroup.Destroy(killTimeout))...)
 }

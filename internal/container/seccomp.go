@@ -1,6 +1,7 @@
 package container
 
 import (
+	"math"
 	"runtime"
 
 	"github.com/opencontainers/runc/libcontainer/seccomp"
@@ -31,7 +32,7 @@ var absentCalls = []string{"clone3", "io_uring_setup", "io_uring_enter", "io_uri
 // kernel is in the next cut whether it syncs or not (I1).
 var syncCalls = []string{"fsync", "fdatasync", "sync", "syncfs", "sync_file_range", "sync_file_range2"}
 
-func syscallFilter(realSync bool) *specs.LinuxSeccomp {
+func syscallFilter(config Config) *specs.LinuxSeccomp {
 	if !seccomp.Enabled {
 		return nil
 	}
@@ -44,7 +45,11 @@ func syscallFilter(realSync bool) *specs.LinuxSeccomp {
 	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
 	rules = append(rules, returning(unix.EAFNOSUPPORT, []string{"socket", "socketpair"},
 		specs.LinuxSeccompArg{Index: 0, Op: specs.OpGreaterThan, Value: unix.AF_NETLINK}))
-	if !realSync {
+	if config.Tenant != "" { // see receiveBufferBytes
+		rules = append(rules, returning(0, []string{"setsockopt"},
+			argumentIs(1, math.MaxUint32, unix.SOL_SOCKET), argumentIs(2, math.MaxUint32, unix.SO_RCVBUF)))
+	}
+	if !config.RealSync {
 		rules = append(rules, returning(0, syncCalls),
 			returning(0, []string{"msync"}, argumentIs(2, unix.MS_SYNC, unix.MS_SYNC)))
 	}

@@ -22,7 +22,7 @@ import (
 // sidecarPoll is how often the port of a starting sidecar is tried. A failover waits for it.
 const sidecarPoll = 5 * time.Millisecond
 
-// Sidecar is a container that starts before the app's. It has the app's state source,
+// Sidecar is a container that starts before the app's. It has the app's tenant, state source,
 // resources and networks, whatever its own Config says.
 type Sidecar struct {
 	Config
@@ -56,16 +56,17 @@ func (c *Container) all() []*Container {
 
 // addSidecars gives a new container its sidecars, which are still to be created.
 func (c *Container) addSidecars(sidecars []Sidecar) {
+	whole := c.ownGroup
 	for i, config := range sidecars {
 		name := c.name + "-" + strconv.Itoa(i)
 		config.StateSource, config.Resources = c.config.StateSource, c.config.Resources
-		config.Outbound, config.RealSync = c.config.Outbound, c.config.RealSync
+		config.Tenant, config.Outbound, config.RealSync = c.config.Tenant, c.config.Outbound, c.config.RealSync
 		c.sidecars = append(c.sidecars, &Container{
 			runtime: c.runtime, name: name, config: config.Config, bundle: c.runtime.bundle(name), users: c.users,
-			cgroup: c.cgroup, ownGroup: filepath.Join(c.name, strconv.Itoa(i)), fate: c.fate, exited: make(chan struct{}),
-			app: c, port: config.Port,
+			cgroup: c.cgroup, ownGroup: filepath.Join(whole, strconv.Itoa(i)), fate: c.fate, exited: make(chan struct{}),
+			app: c, tenant: c.tenant, port: config.Port,
 		})
-		c.ownGroup = filepath.Join(c.name, "app")
+		c.ownGroup = filepath.Join(whole, "app")
 	}
 }
 

@@ -170,9 +170,20 @@ func (g Group) Limit(limits cgroups.Resources) error {
 // On v1 they are counted only in a group that has such a limit itself, so each one beneath g is given it too.
 func (g Group) LimitSockets(bytes int64) error {
 	for _, dir := range tree(g["memory"]) {
-		if err := write(dir, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(bytes, 10)); err != nil && !gone(err) {
+		if err := (Group{"memory": dir}).LimitOwnSockets(bytes); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// LimitOwnSockets bounds the sum of what [Group.LimitSockets] counts beneath g. It does nothing on v2.
+func (g Group) LimitOwnSockets(bytes int64) error {
+	if g["memory"] == "" {
+		return nil
+	}
+	if err := write(g["memory"], "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(bytes, 10)); !gone(err) {
+		return err
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type Launcher struct {
 	// Release is the one that the image, the spec and the secrets belong to.
 	Release id.Release
 	Spec    spec.Spec
+	// Tenant owns the service, and is empty for the operator's.
+	Tenant id.Tenant
 	// Secrets are added to every container's environment, and masked in the output.
 	Secrets map[string]string
 	// Spool buffers the app's answers.

@@ -41,7 +41,7 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	}
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, l.Primary && l.Spec.Outbound
-	app.RetryUntilReady = true
+	app.Tenant, app.RetryUntilReady = string(l.Tenant), true
 	app.Resources = container.Resources{
 		CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
 		Processes: int64(limits.Processes), Files: int64(limits.Files),

@@ -124,7 +124,7 @@ func New(node *Node, record catalog.Service) *Member {
 	}
 	m.overload.Usage, m.overload.Report, m.Gateways.Report = m.usage, m.Record, m.Record
 	m.Sandbox = &sandbox.Sandbox{
-		Service: m.ID, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
+		Service: m.ID, Tenant: record.Tenant, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
 		Creating: func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
 	}

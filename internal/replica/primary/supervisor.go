@@ -175,7 +175,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 // withEnd adds how the container ended if it had reached a limit or lost a sidecar, since a write
 // that was running sees only its connection break.
 func withEnd(err, end error) error {
-	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses || exit.Sidecar != "") && err != nil && !errors.Is(err, end) {
+	if exit, ok := errors.AsType[*container.ExitError](end); ok && (exit.OutOfMemory || exit.OutOfProcesses || exit.Overdraft != "" || exit.Sidecar != "") && err != nil && !errors.Is(err, end) {
 		return fmt.Errorf("%w: %w", end, err)
 	}
 	return err

@@ -92,6 +92,7 @@ type Images interface {
 // Sandbox serves one service on one node. It is safe for concurrent use.
 type Sandbox struct {
 	Service id.Service
+	Tenant  id.Tenant
 	// Dir is for the service's mounts.
 	Dir      string
 	Platform Platform
@@ -120,7 +121,7 @@ func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options)
 // BareLauncher returns a launcher that still lacks the release's image and secrets.
 func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	return app.Launcher{
-		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Spool: s.Spool,
+		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
 		Output: s.Output.From(kind), Primary: kind == Primary,
 	}
 }

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+	"unsafe"
 )
 
 // memory is what the probe holds on to.
@@ -22,6 +24,41 @@ func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+// kept are sockets that must not be collected.
+var kept []io.Closer
+
+// strand fills connections to a listener of its own. Those that are not accepted are then reset,
+// after which no table of the kernel's lists them, and no control group is charged for them.
+func strand(connections int, accept bool) (total int) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { // the kernel ignores the upper half of an argument, and a filter must too
+			size, junk := int32(4<<20), uintptr(1<<32)
+			_, _, _ = syscall.Syscall6(syscall.SYS_SETSOCKOPT, fd, junk|syscall.SOL_SOCKET, junk|syscall.SO_RCVBUF, uintptr(unsafe.Pointer(&size)), 4, 0)
+		})
+	}}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", ":0")
+	check(err)
+	kept = append(kept, listener)
+	for data := make([]byte, 4<<20); connections > 0; connections-- {
+		conn, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: listener.Addr().(*net.TCPAddr).Port})
+		check(err)
+		if accept {
+			accepted, err := listener.Accept()
+			check(err)
+			kept = append(kept, conn, accepted)
+		} else {
+			check(errors.Join(conn.SetLinger(0), conn.SetWriteBuffer(64<<10)))
+		}
+		check(conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
+		n, _ := conn.Write(data)
+		if total += n; !accept {
+			check(conn.Close())
+		}
+	}
+	return total
 }
 
 func main() {
@@ -95,6 +132,8 @@ func run(verb, arg string) {
 			fmt.Println(total)
 		}
 		check(listener.Close())
+	case "unread", "unaccepted": // so many connections, each with all that it will take, and say how many bytes that is
+		fmt.Println(strand(number, verb == "unread"))
 	case "spawn":
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())

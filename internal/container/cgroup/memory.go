@@ -1,0 +1,65 @@
+package cgroup
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/opencontainers/cgroups"
+	"github.com/opencontainers/cgroups/fs2"
+	"github.com/opencontainers/cgroups/fscommon"
+)
+
+// HeldBytes returns the memory that is charged to g and cannot be taken back by dropping
+// cached files. It is zero for a group that is gone, or that has no memory controller.
+func (g Group) HeldBytes() int64 {
+	usage, prefix := "memory.usage_in_bytes", "total_"
+	if cgroups.IsCgroup2UnifiedMode() {
+		usage, prefix = "memory.current", ""
+	}
+	stat := g.memoryStat()
+	return max(0, number(g.Dir("memory"), usage)-stat[prefix+"active_file"]-stat[prefix+"inactive_file"])
+}
+
+// SocketBytes returns what the buffers of g's sockets hold, with those that have outlived a group beneath it.
+// A connection is charged only once it has been accepted, and on v1 only after [Group.LimitSockets].
+func (g Group) SocketBytes() int64 {
+	if cgroups.IsCgroup2UnifiedMode() {
+		return g.memoryStat()["sock"]
+	}
+	return number(g["memory"], "memory.kmem.tcp.usage_in_bytes")
+}
+
+// MemoryLimit returns the lowest limit on the memory of g and the groups above it.
+func (g Group) MemoryLimit() int64 {
+	file, lowest := "memory.limit_in_bytes", int64(math.MaxInt64)
+	if cgroups.IsCgroup2UnifiedMode() {
+		file = "memory.max"
+	}
+	for dir := g.Dir("memory"); strings.HasPrefix(dir, fs2.UnifiedMountpoint); dir = filepath.Dir(dir) {
+		if limit := number(dir, file); limit > 0 {
+			lowest = min(lowest, limit)
+		}
+	}
+	return lowest
+}
+
+func (g Group) memoryStat() map[string]int64 {
+	stat := map[string]int64{}
+	text, _ := os.ReadFile(filepath.Join(g.Dir("memory"), "memory.stat")) // the group may be gone
+	for line := range strings.Lines(string(text)) {
+		if key, value, err := fscommon.ParseKeyValue(strings.TrimSpace(line)); err == nil {
+			stat[key] = int64(value)
+		}
+	}
+	return stat
+}
+
+// number is zero for a file that is missing, or that says "max".
+func number(dir, file string) int64 {
+	text, _ := os.ReadFile(filepath.Join(dir, file))
+	n, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return n
+}

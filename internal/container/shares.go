@@ -1,0 +1,64 @@
+package container
+
+import (
+	"cmp"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+)
+
+// Shares says how much of a machine tenants' containers may take. Those of no tenant are outside it.
+type Shares struct {
+	// Memory is in bytes. The kernel holds a tenant to Each. When all hold more than All, a
+	// container of the one with the most is stopped, and the kernel allows them a quarter more meanwhile.
+	Memory Share
+	// Sockets is in bytes of the kernel's pool for their buffers. A container is stopped past either bound.
+	Sockets Share
+	// Processes includes threads. The kernel refuses more.
+	Processes Share
+}
+
+// Share is a bound for each tenant, and one for all together. For memory and
+// processes, a tenant with a container that may take more than Each gets that much.
+type Share struct{ Each, All int64 }
+
+// shareOf gives a tenant a quarter of something, and all of them half.
+func shareOf(whole int64) Share { return Share{Each: whole / 4, All: whole / 2} }
+
+// MachineShares returns the shares of a node that is started from the caller's control group.
+func MachineShares() Shares {
+	memoryBytes := MachineBytes()
+	if own, err := cgroup.ForContainers("."); err == nil {
+		memoryBytes = min(memoryBytes, own.MemoryLimit())
+	}
+	// From the second number of tcp_mem on, the kernel shrinks every socket's buffers. A network
+	// namespace hides it, and by default it is a sixteenth of the memory.
+	poolBytes := cmp.Or(sysctl("net/ipv4/tcp_mem", 1)*int64(os.Getpagesize()), MachineBytes()/16)
+	const usualProcesses = 1 << 15
+	processes := min(cmp.Or(sysctl("kernel/pid_max", 0), usualProcesses), cmp.Or(sysctl("kernel/threads-max", 0), usualProcesses))
+	return Shares{Memory: shareOf(memoryBytes), Sockets: shareOf(poolBytes), Processes: shareOf(processes)}
+}
+
+// sysctl returns one of a setting's numbers, or zero if there is no such thing.
+func sysctl(name string, index int) (n int64) {
+	text, _ := os.ReadFile("/proc/sys/" + name)
+	if fields := strings.Fields(string(text)); index < len(fields) {
+		n, _ = strconv.ParseInt(fields[index], 10, 64)
+	}
+	return n
+}
+
+// spareBytes returns how much more memory the machine can give out before it is down to its last
+// sixteenth. It is negative after that.
+func spareBytes() int64 {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemAvailableBytes != nil {
+			return int64(*info.MemAvailableBytes) - MachineBytes()/16
+		}
+	}
+	return MachineBytes()
+}

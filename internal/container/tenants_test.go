@@ -1,0 +1,278 @@
+package container
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/opencontainers/cgroups/fscommon"
+	"github.com/opencontainers/runc/libcontainer/seccomp"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const mib = 1 << 20
+
+func of(tenant string, args ...string) Config {
+	config := probe(args...)
+	config.Tenant, config.Resources.MemoryBytes = tenant, 128*mib
+	config.Env = map[string]string{"GOMAXPROCS": "2"}
+	return config
+}
+
+// holder takes so much memory, and then answers.
+func holder(tenant string, mebibytes int) Config {
+	return of(tenant, "hog", strconv.Itoa(mebibytes*mib), "echo", ":80")
+}
+
+// street is a runtime with small shares, in place of a machine that tenants could fill.
+type street struct {
+	*Runtime
+	t *testing.T
+}
+
+func newStreet(t *testing.T, change func(*Runtime)) street {
+	rt := newRuntime(t, t.TempDir())
+	change(rt)
+	return street{rt, t}
+}
+
+// settle starts a container, and waits until it answers or has ended.
+func (s street) settle(config Config) *Container {
+	s.t.Helper()
+	c, err := s.Start(config)
+	check(s.t, err)
+	eventually(s.t, "the app answers or ends", func() bool { return c.Err() != nil || echoes(s.t.Context(), c) })
+	return c
+}
+
+func (s street) wentOn(neighbours ...*Container) {
+	s.t.Helper()
+	for _, c := range neighbours {
+		if !echoes(s.t.Context(), c) {
+			s.t.Errorf("the neighbour of tenant %q does not answer: %v", c.config.Tenant, c.Err())
+		}
+	}
+}
+
+// oneEnds waits until one of the containers has ended, and demands words of the reason.
+func (s street) oneEnds(words string, containers ...*Container) (ended *Container) {
+	s.t.Helper()
+	eventually(s.t, "one of the attacker's containers ends", func() bool {
+		for _, ended = range containers {
+			if notify.Closed(ended.Done()) {
+				return true
+			}
+		}
+		return false
+	})
+	if !strings.Contains(ended.Err().Error(), words) {
+		s.t.Errorf("%q is not in: %v", words, ended.Err())
+	}
+	return ended
+}
+
+func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 128 * mib, All: 512 * mib} })
+	neighbour := s.settle(holder("alice", 80)) // the largest process
+	var greedy []*Container
+	for i := range 5 {
+		config := holder("tasks", 30) // also the name of a control file
+		if i%2 == 0 {
+			config.Sidecars = []Sidecar{sidecar("idle", 0, "wait", "")}
+		}
+		if c, err := s.Start(config); err == nil { // its set-up may be what is killed
+			eventually(t, "the app answers or ends", func() bool { return c.Err() != nil || echoes(t.Context(), c) })
+			greedy = append(greedy, c)
+		}
+	}
+	s.oneEnds("out of memory (its own, or the 128 MiB that its tenant's containers share", greedy...)
+	s.wentOn(neighbour)
+}
+
+func TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays(t *testing.T) {
+	for name, change := range map[string]func(*Runtime){
+		"past their share": func(rt *Runtime) { rt.Shares.Memory = Share{Each: 256 * mib, All: 256 * mib} },
+		"on a machine that others have filled": func(rt *Runtime) {
+			rt.Shares.Memory, rt.tenants.spare = Share{Each: 256 * mib, All: leastRoomPart * 256 * mib}, func() int64 { return -1 << 40 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStreet(t, change)
+			neighbour, lesser := s.settle(holder("alice", 70)), s.settle(holder("trudy", 55))
+			var greedy []*Container
+			for range 4 {
+				greedy = append(greedy, s.settle(holder("mallory", 35)))
+			}
+			s.oneEnds("where 256 MiB is allowed, and its own had the most", greedy...)
+			s.wentOn(neighbour, lesser)
+		})
+	}
+}
+
+func TestSharesSqueezeNeitherTheOperatorNorAContainerThatTheTermsAllow(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 32 * mib, All: 128 * mib} })
+	own, other, allowed := s.settle(holder("", 100)), s.settle(holder("", 100)), s.settle(holder("alice", 80))
+	s.tenants.checkMemory()
+	s.wentOn(own, other, allowed)
+	if got := s.tenants.cgroup.MemoryLimit(); got != 160*mib {
+		t.Errorf("the kernel allows all tenants %s", mebibytes(got))
+	}
+	for c, want := range map[*Container]int{own: oomScore, allowed: tenantOOMScore} {
+		pids, err := c.cgroup.Pids()
+		check(t, err)
+		if score, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pids[0])); string(score) != fmt.Sprintln(want) {
+			t.Errorf("the score of tenant %q is %s", c.config.Tenant, score)
+		}
+	}
+}
+
+func TestCachedFilesAreNotHeldAgainstATenant(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 64 * mib, All: 64 * mib} })
+	var readers []*Container
+	for _, tenant := range []string{"alice", "bob"} {
+		config := of(tenant, "fill", "/cache/file", "echo", ":80")
+		config.Scratch, config.Resources.ScratchBytes = []string{"/cache"}, 64*mib
+		readers = append(readers, s.settle(config))
+	}
+	s.tenants.checkMemory()
+	s.wentOn(readers...)
+}
+
+func TestATenantsProcessesAreCountedTogether(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Processes = Share{Each: 60, All: 1000} })
+	spawner := func(tenant string) *Container {
+		config := of(tenant, "spawn", "5", "echo", ":80")
+		config.Resources.Processes = 60
+		c, _ := s.Start(config) // it may be refused a thread
+		if c != nil {
+			eventually(t, "the app answers or ends", func() bool { return c.Err() != nil || echoes(t.Context(), c) })
+		}
+		return c
+	}
+	first := spawner("mallory")
+	for range 5 {
+		spawner("mallory")
+	}
+	if held, err := fscommon.GetCgroupParamUint(first.tenant.cgroup.Dir("pids"), "pids.current"); err != nil || held > 60 {
+		t.Errorf("the tenant has %d: %v", held, err)
+	}
+	s.wentOn(spawner("alice"))
+}
+
+func TestATenantWeighsAsMuchAsItsMostPreferredContainer(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	weightOf := func(g cgroup.Group) uint64 {
+		if weight, err := fscommon.GetCgroupParamUint(g.Dir("cpu"), "cpu.weight"); err == nil {
+			return weight / 100
+		}
+		weight, _ := fscommon.GetCgroupParamUint(g.Dir("cpu"), "cpu.shares")
+		return weight / usualCPUShares
+	}
+	config := holder("alice", 0)
+	config.Resources.Preferred = true
+	primary, reader := s.settle(config), s.settle(holder("alice", 0))
+	s.settle(holder("bob", 0))
+	other := s.settle(holder("bob", 0))
+	weights := func() [3]uint64 {
+		return [3]uint64{weightOf(reader.tenant.cgroup), weightOf(other.tenant.cgroup), weightOf(s.tenants.cgroup)}
+	}
+	with := weights()
+	check(t, primary.Close())
+	if without := weights(); with != [3]uint64{4, 1, 5} || without != [3]uint64{1, 1, 2} {
+		t.Errorf("alice, bob and both weigh %v with alice's primary, and %v without", with, without)
+	}
+	check(t, reader.Close())
+	eventually(t, "alice's group is removed", func() bool { _, err := os.Stat(reader.tenant.cgroup.Dir("cpu")); return err != nil })
+}
+
+func smallSocketShares(rt *Runtime) { rt.Shares.Sockets = Share{Each: 16 * mib, All: 32 * mib} }
+
+func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
+	s := newStreet(t, smallSocketShares)
+	neighbour := s.settle(holder("alice", 0))
+	var output bytes.Buffer
+	config := of("mallory", "unread", "40", "wait", "")
+	config.Output = &output
+	attacker, err := s.Start(config)
+	check(t, err)
+	const words = "of socket buffers at this node, where 16 MiB is allowed"
+	if s.oneEnds(words, attacker); !strings.Contains(output.String(), words) {
+		t.Errorf("its log has only %q", &output)
+	}
+	s.wentOn(neighbour)
+}
+
+// No control group is charged for these, on either version.
+func TestUnacceptedConnectionsCountAgainstATenant(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = Share{Each: 4 * mib, All: 8 * mib} })
+	neighbour, own := s.settle(holder("alice", 0)), s.settle(of("", "unaccepted", "20", "echo", ":80"))
+	attacker, err := s.Start(of("mallory", "unaccepted", "100", "wait", ""))
+	check(t, err)
+	s.oneEnds("of socket buffers", attacker)
+	s.wentOn(neighbour, own)
+}
+
+func TestAnUnacceptedConnectionHoldsNoMoreThanItCountsAs(t *testing.T) {
+	output, _ := run(t, of("mallory", "unaccepted", "10"))
+	const senderBytes = 128 << 10
+	if sent, err := strconv.Atoi(output); err != nil || seccomp.Enabled && sent > 10*(receiveBufferBytes+senderBytes) {
+		t.Errorf("ten connections took %s bytes", output)
+	}
+}
+
+func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	s.tenants.cancel() // the watcher is late
+	neighbour, sibling := s.settle(holder("alice", 0)), s.settle(holder("mallory", 0))
+	attacker := s.settle(of("mallory", "unaccepted", "40", "echo", ":80"))
+	s.tenants.watching.Wait()
+	s.Shares.Sockets = Share{Each: 4 * mib, All: 8 * mib}
+	s.tenants.checkSockets()
+	for _, c := range []*Container{attacker, sibling} {
+		check(t, s.oneEnds("of socket buffers", c).Close())
+	}
+	s.tenants.dropUnused()
+	if _, err := s.Start(holder("mallory", 0)); err == nil || !strings.Contains(err.Error(), "may start nothing at this node") {
+		t.Errorf("a further start gave %v", err)
+	}
+	s.wentOn(neighbour, s.settle(holder("alice", 0)))
+}
+
+func TestOnlyAsManyContainersAreStoppedAsMustBe(t *testing.T) {
+	for want, tenants := range map[string][][]int64{
+		"":     {{4, 4}, {7}, {}},
+		"5":    {{5, 3, 3}, {7}},
+		"4":    {{4, 3, 2}, {7}, {6}},
+		"9 11": {{9, 1, 1}, {11}},
+	} {
+		found, held := holdings{}, map[*Container]int64{}
+		for _, amounts := range tenants {
+			containers := map[*Container]int64{}
+			for _, amount := range amounts {
+				c := new(Container)
+				containers[c], held[c] = amount, amount
+			}
+			found[new(tenant)] = containers
+		}
+		var stopped []int64
+		for c := range found.overdrawn(Share{Each: 10, All: 20}, "memory") {
+			stopped = append(stopped, held[c])
+		}
+		if slices.Sort(stopped); fmt.Sprint(stopped) != "["+want+"]" {
+			t.Errorf("of %v, %v were stopped", tenants, stopped)
+		}
+	}
+}
+
+func BenchmarkMeasuringSockets(b *testing.B) {
+	c := start(b, holder("alice", 0))
+	for b.Loop() {
+		_ = c.unacceptedBytes(1<<30) + c.cgroup.SocketBytes()
+	}
+}
