@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -31,6 +32,7 @@ func socketPoolBytes() (bytes int64) {
 	if err != nil {
 		return MachineBytes()
 	}
+	bytes = int64(runtime.NumCPU()) << 20 // which each may not have added to the count yet
 	for _, protocol := range stat.Protocols {
 		for _, pages := range []*int{protocol.Mem, protocol.Alloc} {
 			if pages != nil {
