@@ -4,14 +4,11 @@ package container
 // it cannot limit their sockets at all. So the runtime watches both, and stops the containers that are at fault.
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -43,11 +40,12 @@ func (ts *tenants) checkMemory() {
 	room := min(all, max(held+ts.spare(), all/leastRoomPart))
 	if held > room {
 		found := ts.measure(func(c *Container) int64 { return c.cgroup.HeldBytes() })
-		ts.stop(found.overdrawn(Share{Each: room, All: room}, "memory"))
+		ts.stopOverdrawn(found, fair.Share{Each: room, All: room}, "memory")
 	}
 }
 
 func (ts *tenants) checkSockets() {
+	const resource = "socket buffers"
 	share := ts.runtime.Shares.Sockets
 	if socketPoolBytes() <= share.Each {
 		return
@@ -61,11 +59,14 @@ func (ts *tenants) checkSockets() {
 	for t, containers := range found {
 		// Its own group also counts what containers have left behind.
 		if held := unaccepted[t] + t.cgroup.SocketBytes(); held > burstFactor*share.Each {
-			ts.bar(t, slices.Collect(maps.Keys(containers)), excess("socket buffers", held, share.Each))
+			ts.bar(t)
+			for c := range containers {
+				ts.stop(c, fair.Overdraft{Share: share, TenantBytes: held}.Explain(resource))
+			}
 			delete(found, t)
 		}
 	}
-	ts.stop(found.overdrawn(share, "socket buffers"))
+	ts.stopOverdrawn(found, share, resource)
 }
 
 // measure leaves out the containers that are being stopped, so that no other pays for what they have yet to give back.
@@ -89,65 +90,27 @@ func (ts *tenants) measure(held func(*Container) int64) holdings {
 	return found
 }
 
-// overdrawn returns the containers that must go for the rest to be within share, each with the reason.
-// It takes the largest of the tenant that has the most, again and again.
-func (h holdings) overdrawn(share Share, resource string) map[*Container]string {
-	sums, total := map[*tenant]int64{}, int64(0)
-	for t, containers := range h {
-		for _, held := range containers {
-			sums[t] += held
-			total += held
-		}
-	}
-	reasons := map[*Container]string{}
-	for total > 0 {
-		t := largest(sums)
-		reason := excess(resource, sums[t], share.Each)
-		if total > share.All {
-			reason = fmt.Sprintf("tenants had %s of %s at this node, where %s is allowed, and its own had the most, %s",
-				mebibytes(total), resource, mebibytes(share.All), mebibytes(sums[t]))
-		} else if sums[t] <= share.Each {
-			break
-		}
-		c := largest(h[t])
-		reasons[c] = reason
-		sums[t] -= h[t][c]
-		total -= h[t][c]
-		delete(h[t], c)
-	}
-	return reasons
-}
-
-func excess(resource string, held, allowed int64) string {
-	return fmt.Sprintf("its tenant had %s of %s at this node, where %s is allowed", mebibytes(held), resource, mebibytes(allowed))
-}
-
-func largest[K comparable](amounts map[K]int64) K {
-	return slices.MaxFunc(slices.Collect(maps.Keys(amounts)), func(a, b K) int { return cmp.Compare(amounts[a], amounts[b]) })
-}
-
-func (ts *tenants) bar(t *tenant, containers []*Container, reason string) {
+func (ts *tenants) bar(t *tenant) {
 	ts.mu.Lock()
+	defer ts.mu.Unlock()
 	t.barredUntil = time.Now().Add(barredFor)
-	ts.mu.Unlock()
-	reasons := map[*Container]string{}
-	for _, c := range containers {
-		reasons[c] = reason
+}
+
+func (ts *tenants) stopOverdrawn(found holdings, share fair.Share, resource string) {
+	for c, overdraft := range fair.Overdrawn(found, share) {
+		ts.stop(c, overdraft.Explain(resource))
 	}
-	ts.stop(reasons)
 }
 
 // stop does not wait, since an app can put off its death for some seconds.
-func (ts *tenants) stop(reasons map[*Container]string) {
+func (ts *tenants) stop(c *Container, reason string) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	for c, reason := range reasons {
-		if !c.tenant.containers[c] {
-			continue // it has been closed meanwhile
-		}
-		c.tenant.containers[c] = false
-		c.fate.blame(&ExitError{Code: -1, Signal: unix.SIGKILL, Overdraft: reason})
-		ts.runtime.logger.Warn("stopping a tenant's container", "tenant", c.tenant.name, "service", c.config.Name, "reason", reason)
-		ts.watching.Go(func() { _ = c.killProcesses() }) // Close tries again and reports
+	if !c.tenant.containers[c] {
+		return // it has been closed meanwhile
 	}
+	c.tenant.containers[c] = false
+	c.fate.blame(&ExitError{Code: -1, Signal: unix.SIGKILL, Overdraft: reason})
+	ts.runtime.logger.Warn("stopping a tenant's container", "tenant", c.tenant.name, "service", c.config.Name, "reason", reason)
+	ts.watching.Go(func() { _ = c.killProcesses() }) // Close tries again and reports
 }

@@ -9,25 +9,23 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // Shares says how much of a machine tenants' containers may take. Those of no tenant are outside it.
+// For memory and processes, a tenant with a container that may take more than Each gets that much.
 type Shares struct {
-	// Memory is in bytes. The kernel holds a tenant to Each. When all hold more than All, a
-	// container of the one with the most is stopped, and the kernel allows them a quarter more meanwhile.
-	Memory Share
+	// Memory is in bytes. The kernel holds a tenant to Each. When all hold more than All, a container of the
+	// one with the most is stopped. The kernel allows them Each more, which no one tenant can use up meanwhile.
+	Memory fair.Share
 	// Sockets is in bytes of the kernel's pool for their buffers. A container is stopped past either bound.
-	Sockets Share
+	Sockets fair.Share
 	// Processes includes threads. The kernel refuses more.
-	Processes Share
+	Processes fair.Share
 }
 
-// Share is a bound for each tenant, and one for all together. For memory and
-// processes, a tenant with a container that may take more than Each gets that much.
-type Share struct{ Each, All int64 }
-
 // shareOf gives a tenant a quarter of something, and all of them half.
-func shareOf(whole int64) Share { return Share{Each: whole / 4, All: whole / 2} }
+func shareOf(whole int64) fair.Share { return fair.Share{Each: whole / 4, All: whole / 2} }
 
 // MachineShares returns the shares of a node that is started from the caller's control group.
 func MachineShares() Shares {

@@ -103,7 +103,7 @@ func (ts *tenants) confine(c *Container) error {
 	processes := max(t.processes, shares.Processes.Each, cmp.Or(c.config.Resources.Processes, defaultProcesses))
 	if memoryBytes > t.memoryBytes || processes > t.processes {
 		err := errors.Join(
-			limit(ts.cgroup, shares.Memory.All+shares.Memory.All/4, shares.Processes.All),
+			limit(ts.cgroup, shares.Memory.All+shares.Memory.Each, shares.Processes.All),
 			limit(t.cgroup, memoryBytes, processes), t.cgroup.LimitOwnSockets(burstFactor*shares.Sockets.Each))
 		if err != nil {
 			return fmt.Errorf("limit its tenant: %w", err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -78,7 +78,7 @@ func (s street) oneEnds(words string, containers ...*Container) (ended *Containe
 }
 
 func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 128 * mib, All: 512 * mib} })
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 128 * mib, All: 512 * mib} })
 	neighbour := s.settle(holder("alice", 80)) // the largest process
 	var greedy []*Container
 	for i := range 5 {
@@ -97,9 +97,9 @@ func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *test
 
 func TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays(t *testing.T) {
 	for name, change := range map[string]func(*Runtime){
-		"past their share": func(rt *Runtime) { rt.Shares.Memory = Share{Each: 256 * mib, All: 256 * mib} },
+		"past their share": func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 256 * mib, All: 256 * mib} },
 		"on a machine that others have filled": func(rt *Runtime) {
-			rt.Shares.Memory, rt.tenants.spare = Share{Each: 256 * mib, All: leastRoomPart * 256 * mib}, func() int64 { return -1 << 40 }
+			rt.Shares.Memory, rt.tenants.spare = fair.Share{Each: 256 * mib, All: leastRoomPart * 256 * mib}, func() int64 { return -1 << 40 }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,7 +116,7 @@ func TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays(t *testing.T) {
 }
 
 func TestSharesSqueezeNeitherTheOperatorNorAContainerThatTheTermsAllow(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 32 * mib, All: 128 * mib} })
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 32 * mib, All: 128 * mib} })
 	own, other, allowed := s.settle(holder("", 100)), s.settle(holder("", 100)), s.settle(holder("alice", 80))
 	s.tenants.checkMemory()
 	s.wentOn(own, other, allowed)
@@ -133,7 +133,7 @@ func TestSharesSqueezeNeitherTheOperatorNorAContainerThatTheTermsAllow(t *testin
 }
 
 func TestCachedFilesAreNotHeldAgainstATenant(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = Share{Each: 64 * mib, All: 64 * mib} })
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 64 * mib, All: 64 * mib} })
 	var readers []*Container
 	for _, tenant := range []string{"alice", "bob"} {
 		config := of(tenant, "fill", "/cache/file", "echo", ":80")
@@ -145,7 +145,7 @@ func TestCachedFilesAreNotHeldAgainstATenant(t *testing.T) {
 }
 
 func TestATenantsProcessesAreCountedTogether(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Processes = Share{Each: 60, All: 1000} })
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Processes = fair.Share{Each: 60, All: 1000} })
 	spawner := func(tenant string) *Container {
 		config := of(tenant, "spawn", "5", "echo", ":80")
 		config.Resources.Processes = 60
@@ -191,7 +191,7 @@ func TestATenantWeighsAsMuchAsItsMostPreferredContainer(t *testing.T) {
 	eventually(t, "alice's group is removed", func() bool { _, err := os.Stat(reader.tenant.cgroup.Dir("cpu")); return err != nil })
 }
 
-func smallSocketShares(rt *Runtime) { rt.Shares.Sockets = Share{Each: 16 * mib, All: 32 * mib} }
+func smallSocketShares(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 16 * mib, All: 32 * mib} }
 
 func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
 	s := newStreet(t, smallSocketShares)
@@ -210,7 +210,7 @@ func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
 
 // No control group is charged for these, on either version.
 func TestUnacceptedConnectionsCountAgainstATenant(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = Share{Each: 4 * mib, All: 8 * mib} })
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 4 * mib, All: 8 * mib} })
 	neighbour, own := s.settle(holder("alice", 0)), s.settle(of("", "unaccepted", "20", "echo", ":80"))
 	attacker, err := s.Start(of("mallory", "unaccepted", "100", "wait", ""))
 	check(t, err)
@@ -232,7 +232,7 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 	neighbour, sibling := s.settle(holder("alice", 0)), s.settle(holder("mallory", 0))
 	attacker := s.settle(of("mallory", "unaccepted", "40", "echo", ":80"))
 	s.tenants.watching.Wait()
-	s.Shares.Sockets = Share{Each: 4 * mib, All: 8 * mib}
+	s.Shares.Sockets = fair.Share{Each: 4 * mib, All: 8 * mib}
 	s.tenants.checkSockets()
 	for _, c := range []*Container{attacker, sibling} {
 		check(t, s.oneEnds("of socket buffers", c).Close())
@@ -242,32 +242,6 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 		t.Errorf("a further start gave %v", err)
 	}
 	s.wentOn(neighbour, s.settle(holder("alice", 0)))
-}
-
-func TestOnlyAsManyContainersAreStoppedAsMustBe(t *testing.T) {
-	for want, tenants := range map[string][][]int64{
-		"":     {{4, 4}, {7}, {}},
-		"5":    {{5, 3, 3}, {7}},
-		"4":    {{4, 3, 2}, {7}, {6}},
-		"9 11": {{9, 1, 1}, {11}},
-	} {
-		found, held := holdings{}, map[*Container]int64{}
-		for _, amounts := range tenants {
-			containers := map[*Container]int64{}
-			for _, amount := range amounts {
-				c := new(Container)
-				containers[c], held[c] = amount, amount
-			}
-			found[new(tenant)] = containers
-		}
-		var stopped []int64
-		for c := range found.overdrawn(Share{Each: 10, All: 20}, "memory") {
-			stopped = append(stopped, held[c])
-		}
-		if slices.Sort(stopped); fmt.Sprint(stopped) != "["+want+"]" {
-			t.Errorf("of %v, %v were stopped", tenants, stopped)
-		}
-	}
 }
 
 func BenchmarkMeasuringSockets(b *testing.B) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/disk/loop"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -94,6 +95,15 @@ func checkOpenFiles() Finding {
 	return okf("up to %d", limit.Max)
 }
 
+func checkShares() Finding {
+	if err := container.CheckListeners(); err != nil {
+		return warning(fmt.Sprint("connections that an app does not accept cannot be counted against its tenant: ", err), "run `modprobe tcp_diag`, or run only apps that you trust")
+	}
+	shares := container.MachineShares()
+	return okf("a tenant's containers may have %s of memory, %s of socket buffers and %d processes, and all tenants' twice that",
+		spec.FormatSize(shares.Memory.Each), spec.FormatSize(shares.Sockets.Each), shares.Processes.Each)
+}
+
 func checkTCPMemory() Finding {
 	setting, err := os.ReadFile("/proc/sys/net/ipv4/tcp_mem")
 	if err != nil {
@@ -109,8 +119,8 @@ func judgeTCPMemory(setting string, machinePages int64) Finding {
 	_, _ = fmt.Sscan(setting, &low, &pressure, &most) // what cannot be read counts as too little
 	percent := 100 * most / machinePages
 	if percent < leastTCPMemoryPercent {
-		return warning(fmt.Sprintf("all sockets share %d%% of the memory, and an app that takes that much slows every connection of this machine", percent),
-			fmt.Sprintf("put `net.ipv4.tcp_mem = %d %d %d` in /etc/sysctl.d/driftwell.conf and run `sysctl --system`, or run only apps that you trust",
+		return warning(fmt.Sprintf("all sockets share %d%% of the memory, so a tenant that takes that much at once slows every connection until it is stopped", percent),
+			fmt.Sprintf("put `net.ipv4.tcp_mem = %d %d %d` in /etc/sysctl.d/driftwell.conf and run `sysctl --system`",
 				machinePages*3/8, machinePages*7/16, machinePages/2))
 	}
 	return okf("all sockets share %d%% of the memory", percent)

@@ -8,6 +8,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -18,6 +19,11 @@ const (
 	// worthFreeingBytes of allocations must have gone by since memory was last given back.
 	worthFreeingBytes = 2 << 20
 )
+
+// heapShare gives tenants' copies half of what their containers have, since garbage can double it.
+func heapShare(containers fair.Share) fair.Share {
+	return fair.Share{Each: containers.Each / 2, All: containers.All / 2}
+}
 
 // giveBackMemory collects garbage whenever the node is quiet. Go would otherwise keep
 // what it needed when the node was busy, and room for as much again, for minutes.

@@ -221,6 +221,7 @@ func (n *node) openHost() error {
 	n.host, err = replica.NewHost(member.Config{
 		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
 		Spool: n.spool, Vault: vault, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
+		Heap: heapShare(runtime.Shares.Memory),
 	})
 	if err != nil {
 		return fmt.Errorf("open the node's services: %w", err)

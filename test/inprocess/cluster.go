@@ -26,6 +26,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -51,6 +52,8 @@ type cluster struct {
 	registry  *registry
 	authority *pki.Authority
 	machines  []*machine
+	// tenant owns the service that is created.
+	tenant id.Tenant
 	// processes ends once all that were ever started have.
 	processes sync.WaitGroup
 
@@ -67,6 +70,8 @@ type machine struct {
 	oldRecord atomic.Pointer[catalog.Service]
 	// oldNodes, if set, is the list of nodes in the mirror of its next process.
 	oldNodes []catalog.Node
+	// heap is the [member.Config.Heap] of its next process.
+	heap fair.Share
 
 	host     *replica.Host
 	operator *operator.Client
@@ -144,7 +149,7 @@ func (c *cluster) boot(m *machine) {
 	platform := &platform{}
 	host := testkit.Must(replica.NewHost(member.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),
-		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock,
+		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock, Heap: m.heap,
 	}))
 	exchange.Register(mesh, spool, host)
 	front := gateway.New(gateway.Config{
@@ -208,7 +213,7 @@ func (c *cluster) create(s spec.Spec) {
 	founder, code := c.machines[0], release.Code{Spec: s, ImageDigest: "sha256:0"}
 	c.registry.update(func(record *catalog.Service) bool {
 		*record = catalog.Service{
-			ID: id.Service{Name: serviceName, Incarnation: 1}, State: catalog.Creating, TokenKey: make([]byte, 32), Founder: founder.Name,
+			ID: id.Service{Name: serviceName, Incarnation: 1}, Tenant: c.tenant, State: catalog.Creating, TokenKey: make([]byte, 32), Founder: founder.Name,
 			Publication: catalog.Publication{Release: 1, Spec: s, ImageDigest: code.ImageDigest},
 		}
 		return true

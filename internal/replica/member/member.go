@@ -91,6 +91,9 @@ type Member struct {
 	// failure is why the last run ended or could not begin, until the next has begun.
 	failure      atomic.Pointer[error]
 	leaderMemory leader.Memory
+	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
+	noHeap    atomic.Pointer[error]
+	heapBytes int64
 }
 
 // view is a member's state at one moment. It never changes once it is published.

@@ -63,6 +63,8 @@ type Config struct {
 		Record(service, kind, message string)
 	}
 	Logger *slog.Logger
+	// Heap is how much of the node's own memory tenants' open copies may take. Zero means any amount.
+	Heap fair.Share
 
 	// These default to the machine's own. Clock must be as [bootclock.Now] is (I9).
 	Disk     disk.FS

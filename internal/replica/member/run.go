@@ -70,6 +70,9 @@ func (m *Member) newRun() (*run, error) {
 	if freeBytes < diskspace.FloorBytes {
 		return nil, diskspace.ErrDiskFull
 	}
+	if err := m.noHeap.Load(); err != nil {
+		return nil, *err
+	}
 	if err := m.files.Make(); err != nil {
 		return nil, err
 	}

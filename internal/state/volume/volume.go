@@ -244,6 +244,7 @@ type Stats struct {
 	TentativeBytes int64 // sealed or built, and not committed
 	UnsealedBytes  int64 // in the head or a builder
 
+	TreeBytes    int64 // about the memory of the newest version's files, names and block lists
 	MemoryBytes  int64 // blocks that are only in memory
 	SpilledBytes int64 // blocks on disk, over and above the checkpoint's number
 	DiskBytes    int64 // at most what the volume's files take
@@ -266,6 +267,7 @@ func (v *Volume) Stats() Stats {
 		SystemBytes:    committed.usedBytes(SystemInode),
 		DirtyBytes:     committed.writtenBytes - durable.writtenBytes,
 		TentativeBytes: newest.writtenBytes - committed.writtenBytes,
+		TreeBytes:      newest.metaBytes[0] + newest.metaBytes[1] + newest.trieBytes[0] + newest.trieBytes[1],
 		MemoryBytes:    slots.cached * BlockSize,
 		SpilledBytes:   max(0, slots.used-slots.cached-durable.totalBlocks()) * BlockSize,
 		DiskBytes:      (slots.used+slots.spare)*BlockSize + indexBytes,
