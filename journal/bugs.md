@@ -668,3 +668,11 @@ record with another token key. `TestATombstoneSparesAServiceThatTookItsNameAfter
 
 The app checks credentials only at delivery, so anybody's writes took room, and all other clients then got 503. Each client now has [a share](queued-writes.md#a-share-for-each-client). Found by reading.
 `TestAClientCannotFillTheQueue` holds it.
+
+## container: one tenant could have a neighbour's app killed, or slow every connection of a machine
+
+- **What.** The default terms allowed a tenant 200 GiB of containers and 14 GiB of the node's heap at one node, and any one container could empty the kernel's pool of memory for TCP.
+  Each node now holds tenants to [shares](tenants.md#a-tenants-share-of-a-node) of these.
+- **Found by** an independent review, with a small control group standing in for the machine.
+- **Tests:** `TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn`, `TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays`, `TestATenantWhoseSocketsHoldTooMuchIsStopped`,
+  `TestUnacceptedConnectionsCountAgainstATenant` and `TestACopyPastItsTenantsShareOfTheHeapStopsAndSaysWhy`.

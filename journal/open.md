@@ -68,12 +68,10 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - An idle stream that once had a burst keeps three or four buffers of 32 KiB at its primary, uncharged. By calculation that is up to 2.5 GiB at a node with 20,000.
 - What was buffered before an answer became a stream, up to `limits.body`, keeps its room in the primary's spool until the stream ends. Slow clients of a large download
   without a length can so use up that service's share. This was found by reading.
-- **With the default terms, one tenant can have another's apps killed.** Its containers may take 200 GiB at one node, and the kernel then kills the largest process, whoever owns it.
-  With a control group of 256 MiB standing in for the machine, six containers of 30 MB had one of 80 MB killed, and all six lived. Only [smaller terms](../docs/operating.md#before-you-admit-tenants) prevent it.
-  To try: a control group for each tenant above its containers, limited to a part of the machine's memory.
-- **One tenant can empty the kernel's pool of memory for TCP,** unless the operator has enlarged it as `doctor` advises and has chosen smaller terms. The pool is 9% of the machine's memory
-  by default, and one unread connection on loopback holds 3.7 MiB, so 400 fill it on a machine of 16 GiB, within a container's 2 GiB. With a control group's limit standing in for the pool,
-  a connection beside them fell from 1.3 GB/s to 2 MB/s. To try: `net.core.bypass_prot_mem` in containers, on kernels that have it.
+- **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
+  among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
+- **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
+  To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
 - The node's own sockets take from that pool too, by reading: an outbound connection's buffers are not limited, a stream's are charged only while a write blocks, and a client's
   connection counts as 32 KiB though it can leave 128 KiB or more unread. So some 10,000 stalled clients could fill the default pool of a machine of 16 GiB. To try: weigh each by `SO_MEMINFO`.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
@@ -87,9 +85,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - An HTTP/2 connection counts as 32 KiB, though its buffers and an unfinished head can take several times that. A gateway bounds the long heads that it forwards, but a primary
   does not weigh those that reach it from all gateways. A load balancer's connections are not closed for too many trailers or abandoned streams, so it must bound those itself.
 - Images that were sent before `--all-images` existed are not counted against it.
-- **The terms bound a tenant's part of a node's heap, but nothing compares them with the node's memory.** The default terms allow 14 GiB for files and block lists, by calculation,
-  and each service under a flood takes [its bounded part](bounds.md#not-solved) besides. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
-  To try: have a copy that is over its share of the memory leave its group, as on a full disk.
+- A tenant's share of a node's heap leaves out copies that are being fetched, old versions that readers hold, and what each service under a flood has [on its way](bounds.md#not-solved).
+  Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
 - The catalog's ports do not limit strangers' handshakes, and a name server's TCP slots are first come, first served.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in

@@ -53,6 +53,30 @@ The controllers of our machines are bound to v1, so `internal/container`'s tests
 group. On Debian's Linux 6.12 all pass, those of memory, processes and CPU included. On its 6.1 all pass but the one that demands a user
 namespace, which is the fallback working. The mount's `ENOSPC` works on both. No whole cluster has run on v2.
 
+## A tenant's share of a node
+
+Each container had limits, and nothing bounded their sum. [docs/security.md](../docs/security.md#a-tenants-share-of-a-node) has the rules. The figures here are from a shared machine with 32 cores and hybrid cgroups.
+The files of v2's controllers are read by the same code, but no machine with them was at hand.
+
+**Memory.** A control group for each tenant keeps the kernel's search for a victim within the tenant that ran out. Several tenants can still fill the group above them, and there the kernel takes the largest process.
+
+| For several tenants | |
+|---|---|
+| Limits that add up to the whole | Rejected on paper. A hundred tenants on 16 GiB would get 80 MiB each, however little the others used. |
+| Raise `oom_score_adj` for the tenant with the most | Rejected on paper. It takes a write for every process, a fork can outrun it, and the tenant is told nothing. |
+| **Stop the largest container of the tenant with the most, before the kernel must** | Chosen, as the kubelet evicts. The kernel's limit is one tenant's share above that mark, so no one tenant can reach it between two looks. |
+
+**Sockets.** Only v1 can limit a group's socket memory, so the same watcher does it on both versions. *A wrong guess:* that the group's counter would be enough. The kernel charges a connection only
+when it is accepted. Fifty that were filled, reset and never accepted held 123 MiB of the pool and nothing in their group, and being closed they are in no table of sockets either. Only their listener's
+queue shows them. So a tenant's receive buffers are bounded, and each place in that queue counts as a full one. Listing a container's listeners takes 0.2 ms
+(`go test -tags seccomp -run - -bench MeasuringSockets ./internal/container`), and is done only while the machine's pool holds more than one tenant's share. That count lags by up to 1 MiB for each core,
+which made a test with a share of 4 MiB fail until it was allowed for.
+
+A watcher is late by its nature, and a stopped app is started again. So a tenant that is found far past its share is barred for a minute. One that creeps past it has done no harm, and loses only one container.
+
+**The heap.** Telling the app `ENOSPC` would be gentler than stopping a copy, but only a primary can refuse a write, and a tenant's backups can gather at one node from primaries at many.
+A stopped copy goes on counting as what it held, or it would be opened and stopped again every few seconds.
+
 ## The way out
 
 | Option | |
