@@ -72,6 +72,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
+  By calculation, a thousand clients can get an app stopped on a node of 16 GiB, if it accepts their WebSockets and does not read them.
 - The node's own sockets take from that pool too, by reading: an outbound connection's buffers are not limited, a stream's are charged only while a write blocks, and a client's
   connection counts as 32 KiB though it can leave 128 KiB or more unread. So some 10,000 stalled clients could fill the default pool of a machine of 16 GiB. To try: weigh each by `SO_MEMINFO`.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
