@@ -676,3 +676,12 @@ The app checks credentials only at delivery, so anybody's writes took room, and 
 - **Found by** an independent review, with a small control group standing in for the machine.
 - **Tests:** `TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn`, `TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays`, `TestATenantWhoseSocketsHoldTooMuchIsStopped`,
   `TestUnacceptedConnectionsCountAgainstATenant` and `TestACopyPastItsTenantsShareOfTheHeapStopsAndSaysWhy`.
+
+## primary: a live reader showed a write that the app's recovery then rolled back
+
+- **What.** When the app died in mid-write, the cut that recorded the write as in doubt was quiet, and the app's locks had died with it. Live readers were already running, so they
+  recovered nothing, and showed the half write until the app's next start undid it. With live readers, no cut is now quiet from such a death until the app is healthy again.
+  The same holds after an orderly stop or a change of primary that follows an unquiet cut.
+- **Found by** [an independent attack](independent-check.md#an-attack-on-readers), with a store that keeps an undo journal. The test apps that allow live readers either need no recovery or, like SQLite, recover in any read.
+- **The price.** While an app keeps failing at its start, and changes files at each try, its live readers stay at the last version before the crash, and stop after 10 s.
+- **Test:** `TestLiveReadersAreShownNoHalfWriteUntilTheAppHasRecovered`.

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -97,10 +98,15 @@ func (p *Primary) waitOutStall() error {
 
 // seal makes the next version of the volume. due says whether there is anything to propose.
 func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
+	last := p.app.recovered.Load() // before the cut, which may hold less than a run has done by its end
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
+			}
+			// A snapshot recovers by itself, but a live reader would show what the app's next start rolls back.
+			if p.cfg.Spec.Readers == spec.ReadersLive && p.app.mayNeedRecovery(last, p.cfg.Unquiet) {
+				quiet = false
 			}
 			// A write that ended without a change would hide its version from readers until the next.
 			if due = s.cut != nil || p.cfg.Mount.LocksDue() || quiet && p.cfg.Unquiet; due {

@@ -160,8 +160,8 @@ func Start(cfg Config) (*Primary, error) {
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() {
-		if p.update(p.pipeline.AppStarted); cfg.Unquiet {
-			p.wantCut(0) // Readers are not shown the last primary's last version until a quiet cut follows it.
+		if p.update(p.pipeline.AppStarted); cfg.Unquiet || cfg.Spec.Readers == spec.ReadersLive {
+			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}
 	}}
 	p.tick = alarm{at: pipeline.Never, fire: p.tickTimerFired}

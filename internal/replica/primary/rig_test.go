@@ -50,6 +50,8 @@ type rig struct {
 	queues  map[string]spec.Queue
 	readers spec.Readers
 	unquiet bool
+	// startTime is how long the app takes to become healthy.
+	startTime time.Duration
 
 	full       atomic.Bool
 	deposed    atomic.Bool
@@ -90,7 +92,7 @@ func (r *rig) failOver() {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	s := spec.Default()
+	s, startTime := spec.Default(), r.startTime
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
@@ -100,7 +102,7 @@ func (r *rig) failOver() {
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
-				view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow,
+				view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}),
 			}, nil
 		},
@@ -178,6 +180,7 @@ type counter struct {
 	inApp      *atomic.Int32
 	finishSlow <-chan struct{}
 	appEnds    chan<- net.Conn
+	startTime  time.Duration
 	turn       chan struct{}
 	mu         sync.Mutex
 	stopping   chan struct{}
@@ -219,6 +222,10 @@ func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
 			header.Set("Content-Type", "text/event-stream")
 		}
 		return &exchange.Answer{Status: http.StatusOK, Header: header, Stream: appStream{near}}, nil
+	case "/breaking":
+		near, far := net.Pipe()
+		c.appEnds <- far
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Stream: breakingStream{appStream{near}}}, nil
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":
@@ -244,10 +251,16 @@ func (c *counter) count(req *exchange.Request) (string, error) {
 	return name, err
 }
 
-func (c *counter) WaitHealthy(context.Context) error { return nil }
-func (c *counter) Responsive() bool                  { return !notify.Closed(c.stopping) }
-func (c *counter) Done() <-chan struct{}             { return c.dead }
-func (c *counter) Err() error                        { return errors.New("dead") }
+func (c *counter) WaitHealthy(ctx context.Context) error {
+	if c.startTime > 0 {
+		notify.Sleep(ctx, c.startTime)
+	}
+	return nil
+}
+
+func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
+func (c *counter) Done() <-chan struct{} { return c.dead }
+func (c *counter) Err() error            { return errors.New("dead") }
 
 func (c *counter) Close() error {
 	c.closing.Do(func() { close(c.dead) })

@@ -90,6 +90,8 @@ type supervisor struct {
 	// that a cut never has to freeze a container that it does not know.
 	launching sync.Mutex
 	container App
+	// recovered is the last run that became healthy, if any has.
+	recovered atomic.Pointer[run]
 
 	mu                sync.Mutex
 	healthy           *run
@@ -156,6 +158,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	if err := started.WaitHealthy(ctx); err != nil {
 		return err
 	}
+	s.recovered.Store(current)
 	s.started()
 	s.setHealthy(current)
 	select {
@@ -224,6 +227,15 @@ func (s *supervisor) health() (healthy bool, failures int, lastErr error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.healthy != nil, s.failures, s.lastErr
+}
+
+// mayNeedRecovery reports whether the files may hold work that was cut short, and that the app has yet to undo
+// or finish. last is the last run that became healthy, and unquiet says that the last cut was not quiet.
+func (s *supervisor) mayNeedRecovery(last *run, unquiet bool) bool {
+	if last == nil {
+		return unquiet
+	}
+	return notify.Closed(last.Done()) && (unquiet || s.wasStopped(last) == nil)
 }
 
 // withContainer calls f with the only container that can write until f returns.

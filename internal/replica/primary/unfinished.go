@@ -51,7 +51,11 @@ func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer)
 	go func() {
 		defer overdue.Stop()
 		rest := &relayedBody{source: source, client: toClient}
-		finish(p.recordOf(head, rest)) // before the end is passed on, so that it waits for this record's cut
+		record := p.recordOf(head, rest)
+		if record.State == ledger.Running && finished.Err() == nil && current.mayBeWorkingAfter(rest.err) {
+			<-finished.Done() // The app is dying, and no cut may be quiet before that is known.
+		}
+		finish(record) // before the end is passed on, so that it waits for this record's cut
 		_ = toClient.CloseWithError(rest.err)
 	}()
 	return &followedConn{Conn: source, fromApp: fromApp, finished: finished}
