@@ -49,3 +49,47 @@ After the last two fixes (5a10eb2) the same ten clusters ran again, more briefly
 Each cluster ran on one machine, with tens of megabytes of state, for four to eight minutes. Not tried: f of 0; more than f lost, and `recover`; former
 members that return as a group; loss of the catalog; full, failing or rotten disks; clocks; the expiry of keys and a full ledger; backups; HTTPS and HTTP/2; tenants;
 and readers of apps that write in the background, which have [a known defect](open.md#promises-and-availability). The six levels that are served as `session` were not run by their own names.
+
+## An attack on readers
+
+A later attack, at 710029b, began from the code of `reader`, `tamper` and `capture`. Its app and clients are not in this repository either.
+
+The app keeps a list of numbers, and has a background job that appends random ones, either every 900 ms or whenever it finds work in the list. Every answer must be a prefix of the final
+list, a session must read its writes and never go back, and no write may be lost or run twice. Some writes pause half way, stream their answers, or crash the app half way.
+Each of twelve stores ran with both jobs and both kinds of reader, on three nodes, through a move, a power loss of the primary and an isolation.
+In all, 9,401 writes were saved and 190,567 reads answered, 98,531 of them away from the primary.
+
+| Store | Wrong answers |
+|---|---|
+| A mapped file, kept or mapped anew for each request | 0 |
+| SQLite with WAL, with WAL and `mmap_size`, with a rollback journal, and in a sidecar | 0 |
+| bbolt, and LMDB with a writable map and `disposable: [lock.mdb]` | 0 |
+| A log that is appended to, and one that is renamed into place | 0 |
+| A file for each number, a mapped count in a second directory, and a trace in `scratch` | 0 |
+| A log under `flock`, with an undo journal that the next start rolls back | **39, all from live readers** |
+
+No answer showed a reader's own change. The 39 showed [a write that a crash had cut short](bugs.md#primary-a-live-reader-showed-a-write-that-the-apps-recovery-then-rolled-back), although `driftwell check` recommends
+live readers for that store. With a start that takes a second, 162 of 763 answers did. After the fix there were none in either run.
+
+Below the cluster, a process walked a new following mount while it advanced, so that its first lookups raced the move. After each of 885 such advances the mount equalled the volume.
+
+### The two admitted cases
+
+[open.md](open.md#readers) had two cases from reasoning alone. Both were built, and both gave wrong answers on a cluster.
+
+- **A job that runs only at start-up,** and writes the same bytes each time, showed its entry from a snapshot reader. This is the tenant's word being wrong, since a second instance does not answer as the primary
+  does, and `driftwell check` said so. Forbidding all writes at start-up would close it, and would end readers for every app with a pid file.
+- **An excuse that goes stale** breaks the promise itself, since the tenant's word was true. Both apps format a mapped file at every start until they are set up. One then has a job that publishes a draft by
+  copying a word, and a live reader showed its own publication. The other then moves between two files at each start, and a snapshot showed its own random entry. In both the job was set off by a read, so that only the reader ran it.
+  Excusing none but declared files is the only simple rule that closes both, and would make every service on SQLite with WAL declare its `-shm`. For snapshots alone, a reader could repeat the experiment
+  whenever its start has made the file or changed any other. That would triple the starts of an app with a pid file. Neither was adopted, because no real app is known to behave so.
+
+### Read, and not reproduced
+
+Reading `primary/unfinished.go` and `container/retry.go` found no lost write and no second run. The clients above retried streamed writes, but no app of theirs was started again beside a sidecar.
+These suspicions remain, all about live readers and an app that recovers only at its start:
+
+- A background job that holds no lock on a regular file under `state` can be shown half done, and so can be rolled back afterwards. A lock on a directory or in `/tmp` is not seen.
+- If a job does hold such a lock, a cut can fall between the app's death, which frees it, and the news of that death. So can one at a new primary whose recovery takes no lock.
+
+Spare containers and standbys took part only as the moves and failovers happened to use them.

@@ -10,7 +10,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
   runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
   at every start, or have the same visible effect in a second instance (as purging expired rows has), or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
-- **A mapped file that is disposable only at first can still mislead a reader,** and the tenant's word does not cover that. No test app does what it takes. A live reader must store, once the file is kept,
+- **A mapped file that is disposable only at first can still mislead a reader,** and the tenant's word does not cover that. Apps that were made for the purpose [have done it](independent-check.md#the-two-admitted-cases) under both kinds of reader. A live reader must store, once the file is kept,
   nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
   A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
   ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
