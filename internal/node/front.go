@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/gateway/geodns"
 	"github.com/driftwell/driftwell/internal/node/port"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // HTTPS configures the gateway's second port.
@@ -90,6 +91,13 @@ func (n *node) claimFront() error {
 	}
 	n.closers = append(n.closers, f.dnsUDP.Close)
 	return nil
+}
+
+// boundSockets keeps clients, streams and outbound connections from emptying the kernel's memory for TCP, until ctx ends.
+func (n *node) boundSockets(ctx context.Context) {
+	socket.KeepWithinPool(ctx, container.MachineBytes(), func(ended int) {
+		n.Logger.Warn("connections were reset, because their unread bytes took too much of net.ipv4.tcp_mem", "count", ended)
+	})
 }
 
 // publicIPs returns the addresses that DNS gives out for this node, one of each kind at most.

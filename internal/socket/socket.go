@@ -8,6 +8,7 @@
 //
 // A Conn also offers what the net package lacks: it says whether a read or a write would wait and
 // whether packets are being lost, and can ask for another congestion control or a shorter queue.
+// [KeepWithinPool] bounds the kernel's memory for the connections that strangers and tenants can fill.
 //
 // The package starts no goroutines.
 package socket

@@ -18,9 +18,12 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/nftables"
+
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 const (
@@ -33,6 +36,8 @@ const (
 	acceptPause   = 50 * time.Millisecond
 	maxQueryBytes = 4096
 )
+
+var errUnread = errors.New("the app's connections hold too many unread bytes, and the node is short of memory for them")
 
 // Relay is one container's way out.
 type Relay struct {
@@ -80,7 +85,7 @@ func (r *Relay) Close() error {
 func (r *Relay) acceptStreams() {
 	places := make(chan struct{}, maxConnections)
 	for r.ctx.Err() == nil {
-		app, err := r.streams.AcceptTCP()
+		accepted, err := r.streams.AcceptTCP()
 		if err != nil {
 			r.pause(err)
 			continue
@@ -89,10 +94,10 @@ func (r *Relay) acceptStreams() {
 		case places <- struct{}{}:
 			r.running.Go(func() {
 				defer func() { <-places }()
-				r.carry(app)
+				r.carry(accepted)
 			})
 		default:
-			r.refuse(app, fmt.Errorf("%d are open already", maxConnections))
+			r.refuse(socket.New(accepted), fmt.Errorf("%d are open already", maxConnections))
 		}
 	}
 }
@@ -104,30 +109,34 @@ func (r *Relay) pause(err error) {
 	}
 }
 
-func (r *Relay) refuse(app *net.TCPConn, why error) {
+func (r *Relay) refuse(app *socket.Conn, why error) {
 	if r.ctx.Err() == nil {
 		_, _ = fmt.Fprintf(r.report, "driftwell: an outbound connection failed: %v\n", why)
 	}
-	reset(app)
+	app.Reset()
 }
 
-// reset closes a connection so that its other end cannot take that for a clean end.
-func reset(conn *net.TCPConn) {
-	_ = conn.SetLinger(0) // either fails only if it is closed already
-	_ = conn.Close()
-}
-
-func (r *Relay) carry(app *net.TCPConn) {
-	far, err := r.connect(app)
+func (r *Relay) carry(accepted *net.TCPConn) {
+	app := socket.New(accepted)
+	dialed, err := r.connect(accepted)
 	if err != nil {
 		r.refuse(app, err)
 		return
 	}
-	abort := func() { reset(app); reset(far) }
+	r.join(app, socket.New(dialed))
+}
+
+// join passes each end's bytes to the other, and closes both.
+func (r *Relay) join(app, far *socket.Conn) {
+	abort := func() { app.Reset(); far.Reset() }
 	defer context.AfterFunc(r.ctx, abort)()
-	pass := func(to, from *net.TCPConn) {
-		// Hiding the types keeps the copy from splice, which takes two more descriptors each way.
-		if _, err := io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}); err != nil {
+	var shed atomic.Bool
+	for _, conn := range []*socket.Conn{app, far} {
+		conn.Charge(r, func() { shed.Store(true); abort() })
+	}
+	pass := func(to, from *socket.Conn) {
+		// These types keep the copy from splice, which takes two more descriptors each way.
+		if _, err := io.Copy(to, from); err != nil {
 			abort()
 		}
 		_ = to.CloseWrite() // if it has gone, the other direction finds out
@@ -135,7 +144,9 @@ func (r *Relay) carry(app *net.TCPConn) {
 	var back sync.WaitGroup
 	back.Go(func() { pass(app, far) })
 	pass(far, app)
-	back.Wait()
+	if back.Wait(); shed.Load() {
+		r.refuse(app, errUnread)
+	}
 	_, _ = app.Close(), far.Close()
 }
 

@@ -122,6 +122,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		conn := &countedConn{Conn: socket.New(tcp), listener: l, isProxy: isProxy}
 		conn.LimitUnsent(maxUnsentBytes)
 		conn.place = l.connections.Join(client, func() { _ = conn.release() })
+		conn.Charge(client, func() { _ = conn.Close() })
 		return conn, nil
 	}
 }

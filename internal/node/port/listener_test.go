@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -320,5 +321,27 @@ func TestResetStreamsCannotQueueBehindBusyHandlers(t *testing.T) {
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the connection stayed open")
+	}
+}
+
+func TestUnreadBytesCostOnlyTheirClient(t *testing.T) {
+	const attackers = 40
+	c := newLimited(t, false, Limits{Connections: 1000, MemoryBytes: 1 << 30})
+	customer := c.send(1, false, "GET /endless HTTP/1.1\r\nHost: a\r\n\r\n")
+	var stalled []net.Conn
+	for range attackers { // Being served does not excuse what it sends meanwhile.
+		stalled = append(stalled, c.send(2, false, "GET /wait HTTP/1.1\r\nHost: a\r\n\r\n"+strings.Repeat("x", 64<<10)))
+		<-c.arrived
+	}
+	socket.ShedOver(1 << 20)
+	close(c.finish)
+	reset := 0
+	for _, conn := range stalled {
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			reset++
+		}
+	}
+	if _, err := io.CopyN(io.Discard, customer, 8<<20); err != nil || reset < attackers/2 {
+		t.Errorf("the stranger lost %d connections, and the customer's download gave %v", reset, err)
 	}
 }

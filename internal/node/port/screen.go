@@ -40,6 +40,7 @@ func (c *explainingConn) Read(p []byte) (int, error) {
 		if r == nil {
 			break
 		}
+		r.RemoteAddr = c.RemoteAddr().String()
 		if text = c.screen.Refuse(text[:0], r); text == nil {
 			break
 		}

@@ -1,0 +1,44 @@
+package outbound
+
+import (
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// relayed returns the two outer ends of a connection through r.
+func relayed(t *testing.T, r *Relay) (app, far net.Conn) {
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer func() { _ = listener.Close() }()
+	connect := func() (net.Conn, *socket.Conn) {
+		outer := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { _ = outer.Close() })
+		return outer, socket.New(testkit.Must(listener.AcceptTCP()))
+	}
+	app, toApp := connect()
+	far, toFar := connect()
+	r.running.Go(func() { r.join(toApp, toFar) })
+	return app, far
+}
+
+func TestAnAppThatLeavesMuchUnreadLosesItsOwnConnections(t *testing.T) {
+	var log strings.Builder
+	greedy, modest := &Relay{ctx: t.Context(), report: &log}, &Relay{ctx: t.Context(), report: io.Discard}
+	app, far := relayed(t, modest)
+	_, flooding := relayed(t, greedy)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = flooding.Write(make([]byte, 1<<20))
+		}
+	}()
+	testkit.Await(t, "the connection to be ended", func() bool { return socket.ShedOver(64<<10) > 0 })
+	if greedy.running.Wait(); !strings.Contains(log.String(), "unread") {
+		t.Errorf("the app's log says %q", log.String())
+	}
+	testkit.Must(io.WriteString(far, "ok"))
+	testkit.Must(io.ReadFull(app, make([]byte, 2)))
+}
