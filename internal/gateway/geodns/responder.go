@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -37,8 +36,7 @@ const (
 	// maxAddresses keeps an answer small, and so of little use in a flood.
 	maxAddresses = 8
 	// udpBytes crosses any path without fragments.
-	udpBytes      = 1232
-	maxTCPClients = 256
+	udpBytes = 1232
 )
 
 // ErrUnknownService is [Config.Lookup]'s word that no service has the host.
@@ -92,7 +90,7 @@ func (r *Responder) Serve(ctx context.Context, udp net.PacketConn, tcp net.Liste
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { r.health.watch(ctx, r.config); return nil })
 	parts.Go(func() error { <-ctx.Done(); _, _ = udp.Close(), tcp.Close(); return nil })
-	for _, server := range []*dns.Server{{PacketConn: udp, UDPSize: udpBytes}, {Listener: netutil.LimitListener(tcp, maxTCPClients)}} {
+	for _, server := range []*dns.Server{{PacketConn: udp, UDPSize: udpBytes}, {Listener: &sheddingListener{Listener: tcp}}} {
 		server.Handler = r
 		parts.Go(func() error {
 			if err := server.ActivateAndServe(); ctx.Err() == nil {
