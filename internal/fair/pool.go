@@ -46,13 +46,22 @@ func (p *Pool) Take(holder Holder, n int64) bool { return p.TakeFrom(holder, n, 
 // TakeFrom is Take for a pool that shares its source with others, so that no
 // more than available is free, whatever its limit.
 func (p *Pool) TakeFrom(holder Holder, n, available int64) bool {
+	return p.take(holder, n, available, 0)
+}
+
+// TakeLeaving is Take, but fails unless the holder could take spare more.
+func (p *Pool) TakeLeaving(holder Holder, n, spare int64) bool {
+	return p.take(holder, n, p.limit, spare)
+}
+
+func (p *Pool) take(holder Holder, n, available, spare int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	free, tenant, service := min(p.limit-p.used, available)-n, p.tenants[holder.Tenant]+n, p.services[holder]+n
+	free, tenant, service := min(p.limit-p.used, available)-n-spare, p.tenants[holder.Tenant]+n+spare, p.services[holder]+n+spare
 	if freeToTenant := (poolFactor*free - tenant) / (poolFactor + 1); free < 0 || service > poolFactor*freeToTenant {
 		return false
 	}
-	p.used, p.tenants[holder.Tenant], p.services[holder] = p.used+n, tenant, service
+	p.used, p.tenants[holder.Tenant], p.services[holder] = p.used+n, tenant-spare, service-spare
 	return true
 }
 

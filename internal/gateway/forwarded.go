@@ -23,6 +23,12 @@ func (p Proxies) isSecure(r *http.Request) bool {
 	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" && p.include(exchange.ParseAddress(r.RemoteAddr))
 }
 
+// clientOf returns what [exchange.Request.Client] will say of r.
+func (p Proxies) clientOf(r *http.Request) string {
+	first, _, _ := strings.Cut(p.chain(r.Header["X-Forwarded-For"], exchange.ParseAddress(r.RemoteAddr)), ",")
+	return exchange.ClientAt(first)
+}
+
 // setForwarded makes h, a copy of r's header, say where r came from, and removes
 // all that a client could have put there to pose as Driftwell or as a proxy.
 func (p Proxies) setForwarded(h http.Header, r *http.Request) {

@@ -294,9 +294,10 @@ func (g *Gateway) stateOf(svc id.Service) *serviceState {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s = g.services[svc.Name]; s == nil || s.incarnation != svc.Incarnation {
-		s = &serviceState{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room}}
+		s = &serviceState{incarnation: svc.Incarnation, route: newRoute(g.cfg.Peers, g.cfg.newBatcher(svc)), load: load{node: g.room, byClient: map[string]amount{}}}
 		tell := g.cfg.saturationTeller(svc, s.route)
-		s.reads, s.writes = throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell}, throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell}
+		s.reads = throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell, proxies: g.cfg.Proxies}
+		s.writes = throttle{cpu: &g.cpu, route: s.route, tellSaturated: tell, proxies: g.cfg.Proxies}
 		g.services[svc.Name] = s
 	}
 	return s

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"net/http"
-	"sync/atomic"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
@@ -15,38 +15,57 @@ const waitingPerFree = 3
 // load is what one service's requests hold at this gateway while they are delivered.
 // Bounding it keeps a service that is down or flooded from taking the room of the others.
 // A request that waits for its client is no part of it, so slow clients cannot get others refused.
+// One that is delivered may be a long poll, so each client must leave free a part of what it already has.
 type load struct {
-	node            room
-	requests, bytes atomic.Int64
+	node room
+
+	mu       sync.Mutex
+	all      amount
+	byClient map[string]amount
 }
 
 // room is what the loads of all services share.
 type room struct{ requests, headBytes *fair.Pool }
 
+// amount is what some requests hold. headBytes is the memory that their heads take beyond what every request is allowed, and is mostly zero.
+type amount struct{ requests, headBytes, bodyBytes int64 }
+
+func (a amount) plus(times int64, b amount) amount {
+	return amount{a.requests + times*b.requests, a.headBytes + times*b.headBytes, a.bodyBytes + times*b.bodyBytes}
+}
+
 // charge is what one request adds to a load.
 type charge struct {
 	holder fair.Holder
-	// headBytes is the memory that its head takes beyond what every request is allowed, and is mostly zero.
-	headBytes, bodyBytes int64
+	client string
+	amount
 }
 
 // admit counts a request, if there is room for it.
 func (l *load) admit(c charge, maxRequests, maxBytes int64) bool {
-	requests, bytes := l.requests.Add(1), l.bytes.Add(c.bodyBytes)
-	if requests > maxRequests || bytes > maxBytes || !l.node.take(c) {
-		l.requests.Add(-1)
-		l.bytes.Add(-c.bodyBytes)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	own, all := l.byClient[c.client], l.all.plus(1, c.amount)
+	spare := amount{own.requests / greedyShare, own.headBytes / greedyShare, own.bodyBytes / greedyShare}
+	if all.requests+spare.requests > maxRequests || c.bodyBytes > 0 && all.bodyBytes+spare.bodyBytes > maxBytes || !l.node.take(c, spare) {
 		return false
 	}
+	l.all, l.byClient[c.client] = all, own.plus(1, c.amount)
 	return true
 }
 
 func (l *load) release(c charge) {
-	l.bytes.Add(-c.bodyBytes)
-	l.requests.Add(-1)
 	l.node.requests.Give(c.holder, 1)
 	if c.headBytes > 0 {
 		l.node.headBytes.Give(c.holder, c.headBytes)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = l.all.plus(-1, c.amount)
+	if own := l.byClient[c.client].plus(-1, c.amount); own.requests > 0 {
+		l.byClient[c.client] = own
+	} else {
+		delete(l.byClient, c.client)
 	}
 }
 
@@ -59,7 +78,7 @@ type admission struct {
 
 func (v *clientRequest) admit(req *exchange.Request) (admission, *problem) {
 	place := fair.PlaceOf(v.r.Context())
-	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}
+	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, req.Client(), amount{1, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}}
 	if !v.state.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
 		return admission{}, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
 	}
@@ -72,11 +91,11 @@ func (a admission) leave() {
 	a.load.release(a.held)
 }
 
-func (r room) take(c charge) bool {
-	if !r.requests.Take(c.holder, 1) {
+func (r room) take(c charge, spare amount) bool {
+	if !r.requests.TakeLeaving(c.holder, 1, spare.requests) {
 		return false
 	}
-	if c.headBytes > 0 && !r.headBytes.Take(c.holder, c.headBytes) {
+	if c.headBytes > 0 && !r.headBytes.TakeLeaving(c.holder, c.headBytes, spare.headBytes) {
 		r.requests.Give(c.holder, 1)
 		return false
 	}

@@ -110,12 +110,12 @@ func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (
 	arrived := v.cfg.Clock() // before any attempt can have run
 	if when == spec.QueueFallback {
 		throttle, start := &v.state.writes, time.Now()
-		if p := throttle.refuse(v.r.Context()); p != nil {
+		if p := throttle.refuse(v.r); p != nil {
 			return nil, t, p
 		}
-		throttle.enter()
+		throttle.enter(req.Client())
 		answer, live = v.tryPrimary(req)
-		if throttle.leave(time.Since(start), answer, live); !live.missedPrimary() || req.Body.Len() > queue.MaxBodyBytes {
+		if throttle.leave(req.Client(), time.Since(start), answer, live); !live.missedPrimary() || req.Body.Len() > queue.MaxBodyBytes {
 			return answer, t, live
 		}
 	}

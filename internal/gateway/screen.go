@@ -33,10 +33,10 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
 	throttle := state.throttle(route.Write)
-	if throttle.hasRoom() { // Unlike refuses, this does not count the request, which ServeHTTP will do.
+	if throttle.hasRoom(r) { // Unlike refuses, this does not count the request, which ServeHTTP will do.
 		return nil
 	}
-	retrySeconds, refused := throttle.refuses()
+	retrySeconds, refused := throttle.refuses(r)
 	if !refused {
 		return nil
 	}

@@ -40,7 +40,7 @@ func (v *clientRequest) serve() *problem {
 		return v.serveQueued(route)
 	}
 	throttle := v.state.throttle(route.Write)
-	if p := throttle.refuse(v.r.Context()); p != nil {
+	if p := throttle.refuse(v.r); p != nil {
 		v.seen.Unanswered = true
 		return p
 	}
@@ -84,10 +84,10 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 		return nil, p
 	}
 	defer admitted.leave()
-	start := time.Now()
-	throttle.enter()
+	start, client := time.Now(), req.Client()
+	throttle.enter(client)
 	answer, p := v.deliver(req)
-	throttle.leave(time.Since(start), answer, p)
+	throttle.leave(client, time.Since(start), answer, p)
 	return answer, p
 }
 

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -20,6 +20,9 @@ const (
 	minWindow                            = 4
 	// manyRequests is how many a service may have in progress even if the node has no CPU to spare.
 	manyRequests = 64
+	// A client that has that many, and one part in greedyShare of all, is hogging the window. Those with
+	// less than that part of what it has may pass. A [load] keeps the same part free for them.
+	greedyShare = 8
 	// calmAfter is how long after its last refusal a service is taken to have room again.
 	calmAfter = 500 * time.Millisecond
 	// The gateway sends its own refusals together, at this interval, which slows a client that
@@ -38,14 +41,20 @@ const (
 // Once a member has refused a request as overloaded, or this node's CPU is saturated, only a window of
 // requests may be in progress. It shrinks with each refusal and each long wait, and grows with each prompt answer,
 // so it settles at what the service takes from this gateway. It is lifted when nothing has been refused for a while.
+//
+// One client's long polls, or its flood, could fill any window. So a window does not keep out those who have far less than such a client.
 type throttle struct {
 	cpu           *saturation
 	route         *route
 	tellSaturated func()
+	proxies       Proxies
 
 	mu         sync.Mutex
 	inProgress int
-	window     float64 // zero if there is none
+	// byClient splits inProgress, and greediest has the most of it, or had when it last sent a request.
+	byClient  map[string]int
+	greediest string
+	window    float64 // zero if there is none
 	// refusing is a moving average of the share of requests for which the window had no room.
 	refusing float64
 	// refusedAt is when a member last refused a request or the CPU was saturated, and fullAt when the window last refused one.
@@ -53,12 +62,12 @@ type throttle struct {
 }
 
 // refuse returns a refusal, after a delay, if the window has no room for a new request.
-func (t *throttle) refuse(ctx context.Context) *problem {
-	retrySeconds, refused := t.refuses()
+func (t *throttle) refuse(r *http.Request) *problem {
+	retrySeconds, refused := t.refuses(r)
 	if !refused {
 		return nil
 	}
-	notify.Sleep(ctx, time.Until(time.Now().Truncate(refusalInterval).Add(refusalInterval)))
+	notify.Sleep(r.Context(), time.Until(time.Now().Truncate(refusalInterval).Add(refusalInterval)))
 	return excess(retrySeconds)
 }
 
@@ -69,7 +78,7 @@ func excess(retrySeconds int) *problem {
 }
 
 // refuses counts a new request, and reports whether the window has no room for it.
-func (t *throttle) refuses() (retrySeconds int, refused bool) {
+func (t *throttle) refuses(r *http.Request) (retrySeconds int, refused bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.window > 0 && min(time.Since(t.refusedAt), time.Since(t.fullAt)) > 2*calmAfter {
@@ -81,7 +90,7 @@ func (t *throttle) refuses() (retrySeconds int, refused bool) {
 		t.tellSaturated()
 	}
 	const weight = 0.01
-	if t.refusing *= 1 - weight; t.fits() {
+	if t.refusing *= 1 - weight; t.fits(r) {
 		return 0, false
 	}
 	t.window, t.refusing, t.fullAt = t.window+perOwnRefusal, t.refusing+weight, time.Now()
@@ -95,26 +104,41 @@ func (t *throttle) active() bool {
 	return t.window > 0 && time.Since(t.refusedAt) < calmAfter
 }
 
-func (t *throttle) hasRoom() bool {
+func (t *throttle) hasRoom(r *http.Request) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.fits()
+	return t.fits(r)
 }
 
 // fits reports whether the window can take another request. The caller holds t.mu.
-func (t *throttle) fits() bool { return t.window == 0 || float64(t.inProgress) < t.window }
+func (t *throttle) fits(r *http.Request) bool {
+	if t.window == 0 || float64(t.inProgress) < t.window {
+		return true
+	}
+	most := t.byClient[t.greediest]
+	isHogged := most >= manyRequests && most*greedyShare >= t.inProgress
+	return isHogged && t.byClient[t.proxies.clientOf(r)]*greedyShare < most
+}
 
-func (t *throttle) enter() {
+func (t *throttle) enter(client string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.inProgress++
+	if t.inProgress++; t.byClient == nil {
+		t.byClient = map[string]int{}
+	}
+	if t.byClient[client]++; client != t.greediest && t.byClient[client] > t.byClient[t.greediest] {
+		t.greediest = client
+	}
 }
 
 // leave ends a request after it took that long, with an answer or a problem.
-func (t *throttle) leave(took time.Duration, answer *exchange.Answer, p *problem) {
+func (t *throttle) leave(client string, took time.Duration, answer *exchange.Answer, p *problem) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.inProgress--
+	if t.byClient[client]--; t.byClient[client] == 0 {
+		delete(t.byClient, client)
+	}
 	if p != nil && p.Code == exchange.Overloaded {
 		if t.refusedAt = time.Now(); t.window == 0 {
 			t.window = float64(t.inProgress + 1)

@@ -179,3 +179,72 @@ func TestAnOverloadedCopysReadsDoNotGoToThePrimary(t *testing.T) {
 		}
 	})
 }
+
+func TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t, func(*Config) {})
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			switch req.URI {
+			case "/":
+				return primaryAt("a", 1)(ctx, req)
+			case "/poll":
+				<-time.After(10 * time.Second)
+			}
+			return nil, &exchange.Refused{Code: exchange.Overloaded}
+		})
+		var polls sync.WaitGroup
+		defer polls.Wait()
+		for range 2 * manyRequests {
+			polls.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) })
+		}
+		<-time.After(time.Second)
+		for range 4 {
+			w.do(postFrom("192.0.2.66", "/refused"))
+		}
+		for range 20 {
+			polls.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) }) // It takes any room that the window gains.
+			<-time.After(ms)
+			expect(t, w.do(postFrom("192.0.2.66", "/")), http.StatusServiceUnavailable, exchange.Overloaded)
+			if w.Refuse(nil, postFrom("192.0.2.1", "/")) != nil {
+				t.Fatal("another client was refused below the server")
+			}
+			expect(t, w.do(postFrom("192.0.2.1", "/")), http.StatusOK, "")
+		}
+	})
+}
+
+func TestOneClientsPollsLeaveRoomForOthersRequests(t *testing.T) {
+	const polls = 100
+	for name, limit := range map[string]func(*Config){
+		"the service's requests": func(cfg *Config) { cfg.MaxRequests = polls },
+		"the node's requests":    func(cfg *Config) { cfg.MaxNodeRequests = polls },
+		"the service's bodies":   func(cfg *Config) { cfg.MaxBufferedBytes = polls },
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				w := newWorld(t, limit)
+				w.svc.Spec.Limits.BodyBytes = 1
+				w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+					if req.URI == "/poll" {
+						<-time.After(10 * time.Second)
+					}
+					return primaryAt("a", 1)(ctx, req)
+				})
+				var waiting sync.WaitGroup
+				defer waiting.Wait()
+				for range polls {
+					waiting.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) })
+				}
+				<-time.After(time.Second)
+				expect(t, w.do(postFrom("192.0.2.66", "/")), http.StatusServiceUnavailable, exchange.Overloaded)
+				expect(t, w.do(postFrom("192.0.2.1", "/")), http.StatusOK, "")
+			})
+		})
+	}
+}
+
+func postFrom(address, path string) *http.Request {
+	r := request(http.MethodPost, path, "x")
+	r.RemoteAddr = address + ":1234"
+	return r
+}

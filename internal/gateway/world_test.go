@@ -84,9 +84,11 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	w.Gateway = New(cfg)
 	t.Cleanup(func() {
 		for _, state := range w.services {
-			if requests, bytes := state.load.requests.Load(), state.load.bytes.Load(); requests != 0 || bytes != 0 {
-				t.Errorf("%d requests and %d bytes were never released", requests, bytes)
+			load := &state.load
+			if load.mu.Lock(); load.all != (amount{}) || len(load.byClient) > 0 {
+				t.Errorf("%+v was never released, of %d clients", load.all, len(load.byClient))
 			}
+			load.mu.Unlock()
 		}
 		if stats := w.spool.Stats(); stats != (exchange.SpoolStats{}) {
 			t.Errorf("the spool still holds %+v", stats)
