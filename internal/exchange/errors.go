@@ -45,7 +45,7 @@ const (
 const (
 	// Overloaded means that requests come faster than they can be served, or that a buffer is full.
 	Overloaded Code = "overloaded"
-	// Full means that the ledger, the log or the disk has no room for a write.
+	// Full means that the ledger, the log or the disk has no room for a write, or that the client has had its share of the service.
 	Full Code = "full"
 	// AppFailed means that the app gave a read no usable answer.
 	AppFailed Code = "app-failed"

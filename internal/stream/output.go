@@ -146,7 +146,9 @@ func (o *Output) Read(p []byte) (int, error) {
 		o.current = o.next()
 	}
 	n := copy(p, o.current.data)
-	o.current.data = o.current.data[n:]
+	if o.current.data = o.current.data[n:]; len(o.current.data) == 0 {
+		o.current.data = nil // or an idle stream would keep its last chunk
+	}
 	return n, nil
 }
 

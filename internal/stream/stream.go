@@ -13,6 +13,7 @@ package stream
 import (
 	"errors"
 	"io"
+	"sync"
 )
 
 // Conn is one end of a stream. One goroutine may read while another writes, and any may close it.
@@ -28,22 +29,31 @@ const SocketBytes = 256 << 10
 
 const minBufferBytes, maxBufferBytes = 2 << 10, maxDataBytes
 
-// buffer is large only while bytes come quickly, so that an idle stream takes little memory.
+var largeBuffers = sync.Pool{New: func() any { return new([maxBufferBytes]byte) }}
+
+// buffer is large only after a read that filled it, when more is likely to be waiting. So an idle stream takes little memory.
 type buffer struct {
-	bytes  []byte
-	filled int
+	small  [minBufferBytes]byte
+	large  *[maxBufferBytes]byte
+	filled bool
 }
 
 // read returns the next bytes of r, which are valid until the next call.
-func (b *buffer) read(r io.Reader) (_ []byte, err error) {
-	switch size := len(b.bytes); {
-	case b.filled == size && size < maxBufferBytes:
-		b.bytes = make([]byte, min(max(4*size, minBufferBytes), maxBufferBytes))
-	case b.filled < minBufferBytes && size > minBufferBytes:
-		b.bytes = make([]byte, minBufferBytes)
+func (b *buffer) read(r io.Reader) ([]byte, error) {
+	room := b.small[:]
+	switch {
+	case b.filled:
+		if b.large == nil {
+			b.large = largeBuffers.Get().(*[maxBufferBytes]byte)
+		}
+		room = b.large[:]
+	case b.large != nil:
+		largeBuffers.Put(b.large)
+		b.large = nil
 	}
-	b.filled, err = r.Read(b.bytes)
-	return b.bytes[:b.filled], err
+	n, err := r.Read(room)
+	b.filled = n == len(room)
+	return room[:n], err
 }
 
 // Copy is [io.Copy] for a source that is idle for most of the time.

@@ -224,3 +224,22 @@ type recorded struct {
 }
 
 func (recorded) Close() error { return nil }
+
+func TestAnIdleStreamKeepsLittleAfterABurst(t *testing.T) {
+	const streams, burstBytes = 200, 64 << 10
+	testkit.Bubble(t, func(t *testing.T) {
+		burst, before := make([]byte, burstBytes), testkit.LiveBytes()
+		for range streams {
+			source, app := io.Pipe()
+			o := NewOutput(slowGate(0), source, Options{})
+			defer func() { _ = o.Close() }()
+			go func() { _ = Copy(io.Discard, o) }()
+			testkit.Must(app.Write(burst))
+		}
+		synctest.Wait()
+		testkit.LiveBytes() // The first collection only ages what is pooled.
+		if each := (testkit.LiveBytes() - before) / streams; each > maxBufferBytes/2 {
+			t.Errorf("each stream keeps %d bytes", each)
+		}
+	})
+}

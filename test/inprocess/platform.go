@@ -201,7 +201,7 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 }
 
 // Open takes a while before and after its effect, now and then for long enough to be running during a cut.
-func (p *process) Open(req *exchange.Request) (*exchange.Answer, error) {
+func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
 	}

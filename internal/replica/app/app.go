@@ -109,8 +109,9 @@ func (a *App) DoAtCopy(req *exchange.Request) (*exchange.Answer, error) {
 
 // Open is Do, but if req has [exchange.TakesStream], it returns an answer that is a stream
 // once that is known. Those bytes come straight from the app, and must not leave before a cut (I2).
-func (a *App) Open(req *exchange.Request) (*exchange.Answer, error) {
-	return a.client.open(req, time.Now().Add(a.spec.Limits.RequestTimeout), exchange.TakesStream.In(req.Header))
+// If ctx ends before Open returns, the app is hung up on.
+func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	return a.client.open(ctx, req, time.Now().Add(a.spec.Limits.RequestTimeout), exchange.TakesStream.In(req.Header))
 }
 
 // WaitHealthy returns nil once the app is ready for requests, and an error if it

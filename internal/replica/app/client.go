@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
@@ -57,6 +58,9 @@ type client struct {
 	sweeping bool
 	closed   bool
 
+	// unsent has the streams whose beginnings are still in the spool, weighed in bytes.
+	unsent fair.Crowd
+
 	// misreadsBodies is set once the app seems to have taken a body that it left
 	// unread for the start of the next request.
 	misreadsBodies atomic.Bool
@@ -74,11 +78,11 @@ type conn struct {
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
-	return c.open(req, deadline, false)
+	return c.open(context.Background(), req, deadline, false)
 }
 
 // open hangs up on an answer that is a stream, unless takesStream is set.
-func (c *client) open(req *exchange.Request, deadline time.Time, takesStream bool) (*exchange.Answer, error) {
+func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.Time, takesStream bool) (*exchange.Answer, error) {
 	cn, err := c.get(deadline)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
@@ -97,7 +101,7 @@ func (c *client) open(req *exchange.Request, deadline time.Time, takesStream boo
 			sent <- err
 		}()
 	}
-	answer, reusable, err := c.receive(cn, req)
+	answer, reusable, err := c.receiveUnlessEnded(ctx, cn, req)
 	if err == nil && answer.Stream != nil {
 		if takesStream {
 			return answer, nil
@@ -147,6 +151,18 @@ func (cn *conn) send(req *exchange.Request, last bool) error {
 // framingHeaders are the client's to set, for a body that is already whole.
 var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
 
+func (c *client) receiveUnlessEnded(ctx context.Context, cn *conn, req *exchange.Request) (answer *exchange.Answer, reusable bool, err error) {
+	if ctx.Done() == nil {
+		return c.receive(cn, req)
+	}
+	keepOpen := context.AfterFunc(ctx, func() { _ = cn.Close() })
+	if answer, reusable, err = c.receive(cn, req); !keepOpen() {
+		answer.Close()
+		return nil, false, context.Cause(ctx)
+	}
+	return answer, reusable, err
+}
+
 func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answer, reusable bool, err error) {
 	resp, err := cn.receiveHead(req)
 	if err != nil {
@@ -158,7 +174,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	delete(resp.Header, "Connection")
 	answer = &exchange.Answer{Status: resp.StatusCode, Header: resp.Header}
 	if resp.StatusCode == http.StatusSwitchingProtocols {
-		answer.Stream = newStream(cn, nil, cn.r, nil)
+		answer.Stream = c.newStream(cn, req, nil, cn.r, nil)
 		return answer, false, nil
 	}
 
@@ -179,7 +195,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	case err != nil:
 		return nil, false, err
 	case prompt != nil && prompt.unfinished:
-		answer.Stream = newStream(cn, body, prompt.body, crashed)
+		answer.Stream = c.newStream(cn, req, body, prompt.body, crashed)
 		return answer, false, nil
 	case crashed != nil && crashed():
 		body.Close()

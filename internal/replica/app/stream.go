@@ -4,11 +4,14 @@ import (
 	"errors"
 	"io"
 	"mime"
+	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -94,22 +97,69 @@ func (p *promptPart) Read(b []byte) (int, error) {
 // appStream is the app's end of a stream.
 type appStream struct {
 	cn *conn
-	// buffered is what came before the answer was known to be a stream.
-	buffered *exchange.Body
-	io.Reader
+	// beginning is what came before the answer was known to be a stream, until it has been read.
+	beginning atomic.Pointer[beginning]
+	rest      io.Reader
+	closed    atomic.Bool
 	// crashed, if set, tells whether the end of the connection was the app's and not the answer's.
 	crashed func() bool
 }
 
-func newStream(cn *conn, buffered *exchange.Body, rest io.Reader, crashed func() bool) *appStream {
+type beginning struct {
+	body   *exchange.Body
+	unread io.Reader
+	place  *fair.Place
+}
+
+// newStream takes over buffered. A stream may be ended for the room that it takes there or in
+// the kernel, unless it answers a write that the app may still be working on.
+func (c *client) newStream(cn *conn, req *exchange.Request, buffered *exchange.Body, rest io.Reader, crashed func() bool) *appStream {
 	cn.limit.source = cn.socket
 	socket.LimitBuffers(cn.socket, stream.SocketBytes)
 	_ = cn.socket.SetDeadline(time.Time{}) // a broken connection fails the next read
-	return &appStream{cn: cn, buffered: buffered, Reader: io.MultiReader(buffered.NewReader(), rest), crashed: crashed}
+	s, mayEnd := &appStream{cn: cn, rest: rest, crashed: crashed}, !req.Write || req.Upgrades()
+	if tcp, ok := cn.socket.(*socket.Conn); ok && mayEnd {
+		tcp.Charge(req.Client(), func() { _ = s.Close() })
+	}
+	if buffered.Len() == 0 {
+		return s
+	}
+	b := &beginning{body: buffered, unread: buffered.NewReader()}
+	if mayEnd {
+		b.place = c.unsent.Join(req.Client(), func() { buffered.Close(); _ = cn.Close() })
+		b.place.Weigh(buffered.Len())
+		c.unsent.ShedOver(max(c.spool.FreeBytes(), c.maxBodyBytes))
+	}
+	s.beginning.Store(b)
+	return s
+}
+
+// dropBeginning gives its room in the spool back.
+func (s *appStream) dropBeginning() {
+	if b := s.beginning.Swap(nil); b != nil {
+		if b.body.Close(); b.place != nil {
+			b.place.Leave()
+		}
+	}
 }
 
 func (s *appStream) Read(p []byte) (int, error) {
-	n, err := s.Reader.Read(p)
+	if b := s.beginning.Load(); b != nil {
+		n, err := b.unread.Read(p)
+		if b.place != nil {
+			b.place.Moved(n)
+		}
+		if !errors.Is(err, io.EOF) {
+			return n, err
+		}
+		if s.dropBeginning(); n > 0 {
+			return n, nil
+		}
+	}
+	if s.closed.Load() { // What the connection has buffered must not follow a beginning that was dropped.
+		return 0, net.ErrClosed
+	}
+	n, err := s.rest.Read(p)
 	if errors.Is(err, io.EOF) && s.crashed != nil && s.crashed() {
 		err = errDied
 	}
@@ -126,6 +176,7 @@ func (s *appStream) CloseWrite() error {
 }
 
 func (s *appStream) Close() error {
-	s.buffered.Close()
+	s.closed.Store(true)
+	s.dropBeginning()
 	return s.cn.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -63,7 +64,7 @@ func TestWhichAnswersAreStreams(t *testing.T) {
 			defer app.close()
 			req := &exchange.Request{Method: http.MethodGet, URI: "/", Write: c.write, Header: http.Header{}}
 			exchange.TakesStream.Set(req.Header)
-			answer := testkit.Must(app.open(req, time.Now().Add(time.Minute), true))
+			answer := testkit.Must(app.open(t.Context(), req, time.Now().Add(time.Minute), true))
 			defer answer.Close()
 			body := answer.Body.NewReader()
 			if answer.Stream != nil {
@@ -110,4 +111,55 @@ func FuzzChunks(f *testing.F) {
 			t.Errorf("got %q (%v), want %q", got.Bytes(), err, want)
 		}
 	})
+}
+
+func TestStalledDownloadsLeaveRoomInTheSpool(t *testing.T) {
+	const limit, spoolBytes = 1 << 20, 8 << 20
+	want := string(testkit.Noise(2 * limit))
+	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.1 200 OK\r\n\r\n" + want, true })
+	c.spool, c.maxBodyBytes = testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir(), DiskBytes: spoolBytes})), limit
+	download := func(client string) *exchange.Answer {
+		req := &exchange.Request{Method: http.MethodGet, URI: "/", Header: http.Header{"X-Forwarded-For": {client}}}
+		exchange.TakesStream.Set(req.Header)
+		answer, err := c.open(t.Context(), req, time.Now().Add(time.Minute), true)
+		if err != nil {
+			t.Fatalf("%s got %v", client, err)
+		}
+		t.Cleanup(answer.Close)
+		return answer
+	}
+	var stalled []*exchange.Answer
+	for range 2 * spoolBytes / limit {
+		stalled = append(stalled, download("stranger"))
+	}
+	customer, whole := download("customer"), 0
+	for _, answer := range stalled {
+		if got, err := io.ReadAll(answer.Stream); err == nil && string(got) == want {
+			whole++
+		} else if err == nil || !strings.HasPrefix(want, string(got)) {
+			t.Errorf("a download that was cut off gave %d bytes, and %v", len(got), err)
+		}
+	}
+	if got := testkit.Must(io.ReadAll(io.LimitReader(customer.Stream, limit+1))); string(got) != want[:limit+1] || whole > spoolBytes/limit/2 {
+		t.Errorf("the customer got %d bytes, and the stranger kept %d downloads", len(got), whole)
+	}
+	if stats := c.spool.Stats(); stats != (exchange.SpoolStats{}) {
+		t.Errorf("the spool holds %+v for streams whose beginnings have been sent", stats)
+	}
+}
+
+func TestTheAppIsHungUpOnWhenAnAnswerIsNoLongerWanted(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	c := serve(t, func(r *http.Request) (string, bool) {
+		if _, _ = io.Copy(io.Discard, r.Body); r.Method == http.MethodGet {
+			hangUp()
+			<-t.Context().Done()
+		}
+		return ok, false
+	})
+	testkit.Must(post(c, []byte("body")))
+	_, err := c.open(ctx, &exchange.Request{Method: http.MethodGet, URI: "/"}, time.Now().Add(time.Minute), true)
+	if !errors.Is(err, context.Canceled) || c.misreadsBodies.Load() {
+		t.Errorf("got %v, and the app is blamed: %v", err, c.misreadsBodies.Load())
+	}
 }

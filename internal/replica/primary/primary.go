@@ -63,7 +63,7 @@ type App interface {
 	capture.Freezer
 	WaitHealthy(ctx context.Context) error
 	Responsive() bool
-	Open(req *exchange.Request) (*exchange.Answer, error)
+	Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error)
 	Exec(command container.Command) (*container.Process, error)
 	// Done is closed when every process of the container is dead.
 	Done() <-chan struct{}

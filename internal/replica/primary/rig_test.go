@@ -188,16 +188,25 @@ type counter struct {
 	closing    sync.Once
 }
 
-func (c *counter) Open(req *exchange.Request) (*exchange.Answer, error) {
+func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	c.inApp.Add(1)
 	defer c.inApp.Add(-1)
 	count, err := c.count(req)
 	if err != nil {
 		return nil, err
 	}
-	switch req.URI {
+	switch kind, _, _ := strings.Cut(req.URI, ";"); kind {
+	case "/hang":
+		select {
+		case <-time.After(spec.Default().Limits.RequestTimeout):
+			return nil, app.ErrTimeout
+		case <-c.dead:
+			return nil, io.ErrUnexpectedEOF
+		}
 	case "/slow":
 		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		case <-c.finishSlow:
 		case <-c.stopping:
 			return nil, io.ErrUnexpectedEOF

@@ -3,6 +3,8 @@ package primary
 import (
 	"context"
 	"errors"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -98,6 +100,15 @@ func (p *Primary) newAttempt() *attempt {
 	return a
 }
 
+func (p *Primary) attemptAt(req *exchange.Request) *attempt {
+	a := p.newAttempt()
+	a.Write, a.Key.Client = req.Write, req.Client()
+	a.Path, _, _ = strings.Cut(req.URI, "?")
+	// A handover does not wait for a write that is taken for a long poll, and leaves it in doubt.
+	a.MayPoll = !req.Write || req.Method == http.MethodGet
+	return a
+}
+
 // next returns the attempt's next step, or why there will be none before ctx ends.
 func (a *attempt) next(ctx context.Context) (pipeline.Step, error) {
 	var err error
@@ -135,6 +146,8 @@ func (a *attempt) waitTurn(ctx context.Context) (pipeline.Step, error) {
 		return step, nil
 	case errors.Is(a.Refusal, pipeline.ErrStaleKey):
 		return 0, a.p.refuse(exchange.StaleKey, a.Refusal)
+	case errors.Is(a.Refusal, pipeline.ErrManyPolls), errors.Is(a.Refusal, pipeline.ErrBarred):
+		return 0, a.p.refuse(exchange.Full, a.Refusal)
 	}
 	return 0, a.p.refuse(exchange.Overloaded, a.Refusal)
 }

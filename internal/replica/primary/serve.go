@@ -33,9 +33,13 @@ func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.A
 }
 
 func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	a, readers := p.newAttempt(), p.cfg.Spec.Readers
+	a, readers := p.attemptAt(req), p.cfg.Spec.Readers
 	a.AnyCopy = readers == spec.ReadersLive || readers == spec.ReadersSnapshot && !req.Need.Linearizable
-	a.AnyCopy, a.PollPath = a.AnyCopy && !req.Subscribes(), pollPath(req)
+	a.AnyCopy = a.AnyCopy && !req.Subscribes()
+	// The app is hung up on only for a long poll. Any other read must keep its place for as long as the app works on it.
+	wanted, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	a.TellAside = func() { context.AfterFunc(ctx, hangUp) }
 	if err := p.waitForApp(ctx, req); err != nil {
 		return nil, err
 	}
@@ -48,9 +52,11 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
 	a.began = p.now()
-	answer, err := current.Open(req)
+	answer, err := current.Open(wanted, req)
 	if err != nil {
-		a.turnBack()
+		if a.turnBack(); wanted.Err() != nil {
+			return nil, p.refuse(exchange.Overloaded, context.Cause(ctx))
+		}
 		return nil, p.readFailed(current, err)
 	}
 

@@ -3,8 +3,6 @@ package primary
 import (
 	"context"
 	"math"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -74,16 +72,6 @@ func maxStreams(s spec.Spec) int64 {
 
 // Streams returns the number of open streams.
 func (p *Primary) Streams() int { return p.streams.Len() }
-
-// pollPath returns an attempt's [pipeline.Attempt.PollPath]. A write may be taken for a long poll only if its
-// method is GET, since a handover does not wait for one that is, and leaves it in doubt.
-func pollPath(req *exchange.Request) string {
-	if req.Write && req.Method != http.MethodGet {
-		return ""
-	}
-	path, _, _ := strings.Cut(req.URI, "?")
-	return path
-}
 
 // gateStream makes the rest of an answer that is a stream pass through the gate.
 func (p *Primary) gateStream(current *run, req *exchange.Request, answer *exchange.Answer) {

@@ -44,6 +44,8 @@ type run struct {
 	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
 	writing atomic.Int32
 	wrote   notify.Signal
+	// overdue is set once a write has missed its deadline.
+	overdue atomic.Bool
 }
 
 // beginWrite counts a write until endWrite is called.
@@ -76,6 +78,18 @@ func (r *run) mayBeWorkingAfter(err error) bool {
 		return true
 	case <-time.After(exitNotice):
 		return !r.Responsive()
+	}
+}
+
+// answersPromptly is Responsive for an app that is about to be killed, which must not wait for it.
+func (r *run) answersPromptly() bool {
+	responsive := make(chan bool, 1)
+	go func() { responsive <- r.Responsive() }()
+	select {
+	case ok := <-responsive:
+		return ok
+	case <-time.After(exitNotice):
+		return false
 	}
 }
 

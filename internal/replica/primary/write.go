@@ -25,9 +25,8 @@ var (
 )
 
 func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange.Answer, err error) {
-	a := p.newAttempt()
-	a.Write, a.Key = true, p.ledgerKey(req.Key)
-	a.Key.Client, a.PollPath = req.Client(), pollPath(req)
+	a := p.attemptAt(req)
+	a.Key = p.ledgerKey(req.Key, a.Key.Client)
 	if a.Fingerprint, err = p.fingerprint(req); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
@@ -90,10 +89,10 @@ func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
 	return p.waitForApp(ctx, req)
 }
 
-func (p *Primary) ledgerKey(text string) ledger.Key {
+func (p *Primary) ledgerKey(text, client string) ledger.Key {
 	incarnation, born, own := exchange.ParseOwnKey(text)
 	// Versions of another incarnation mean nothing here, so its keys are kept like a client's.
-	return ledger.Key{Text: text, Own: own && incarnation == p.cfg.Service.Incarnation, Born: born}
+	return ledger.Key{Text: text, Client: client, Own: own && incarnation == p.cfg.Service.Incarnation, Born: born}
 }
 
 // lookUp also finds a gateway's key from before a recovery, which was recorded as its own.
@@ -163,7 +162,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	}
 	a.began = p.now()
 	current.beginWrite()
-	answer, err := current.Open(req)
+	answer, err := current.Open(context.Background(), req)
 	current.endWrite()
 	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
@@ -184,7 +183,9 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 		record.State, fate = ledger.Running, exchange.InDoubt
 	case !errors.Is(err, app.ErrAnswerDropped):
 		if errors.Is(err, app.ErrTimeout) {
-			p.update(p.pipeline.MissedDeadline)
+			// A later one, or any in an app that answers nothing, may only have waited behind somebody else's request.
+			toBlame := !current.overdue.Swap(true) && current.answersPromptly()
+			p.update(func(now time.Duration) { p.pipeline.MissedDeadline(now, &a.Attempt, toBlame) })
 		}
 		if current.mayBeWorkingAfter(err) {
 			current.kill(fmt.Errorf("the app did not finish a write: %w", err))

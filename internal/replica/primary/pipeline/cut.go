@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -159,7 +160,7 @@ func (p *Pipeline) gateOpen(now time.Duration) bool {
 
 // cutAt returns when the gate is to shut for the next cut.
 func (p *Pipeline) cutAt() time.Duration {
-	switch running := len(p.writes.Running()); {
+	switch running := len(p.writing); {
 	case p.halted:
 		return Never
 	case running == 0 && p.drains > 0:
@@ -178,16 +179,16 @@ func (p *Pipeline) slack() time.Duration {
 
 // settledAt returns when a cut has waited long enough for the running writes.
 func (p *Pipeline) settledAt() time.Duration {
-	running := p.writes.Running()
-	if len(running) == 0 || running[len(running)-1].Request.recordedIn != nil {
+	running := p.writing
+	if len(running) == 0 || running[len(running)-1].recordedIn != nil {
 		return 0 // A write that an earlier cut has listed holds up no other.
 	}
 	patience := patience + 2*p.slack()
 	if p.firstAnswer >= p.quickAnswer() {
-		return running[len(running)-1].AdmittedAt + patience
+		return running[len(running)-1].ticket.AdmittedAt + patience
 	}
 	patience += 2 * p.firstAnswer
-	slow := running[len(running)-1].AdmittedAt + patience
+	slow := running[len(running)-1].ticket.AdmittedAt + patience
 	// A stall of the whole app is likelier than that several writes are slow.
 	stall := p.finishedAt + patience*time.Duration(min(len(running), 2))
 	return max(slow, min(stall, p.shutAt+maxSettle+patience))
@@ -202,11 +203,19 @@ func (p *Pipeline) quickAnswer() time.Duration {
 	return patience + 2*p.slack()
 }
 
-func (p *Pipeline) beganWrite(now time.Duration) {
-	if len(p.writes.Running()) == 1 {
+func (p *Pipeline) beganWrite(now time.Duration, a *Attempt) {
+	if p.writing = append(p.writing, a); len(p.writing) == 1 {
 		p.idleUntil, p.sampled = now, false
 	}
 	p.flushDue = !p.flushed && p.dueAt > now
+}
+
+// stopAwaiting takes an attempt from the writes that cuts wait for, if it is among them.
+func (p *Pipeline) stopAwaiting(a *Attempt) {
+	if a.Write && !a.aside {
+		i := slices.Index(p.writing, a)
+		p.writing = slices.Delete(p.writing, i, i+1)
+	}
 }
 
 // wrote takes the result of a write.
@@ -231,7 +240,7 @@ func (p *Pipeline) slowestWrite(now time.Duration) time.Duration {
 }
 
 func (p *Pipeline) takeResults(kind TaskKind) Task {
-	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writes.Running()) == 0 && p.asideWrites == 0}
+	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writing) == 0 && p.asideWrites == 0}
 	p.results = nil
 	return task
 }
@@ -240,13 +249,13 @@ func (p *Pipeline) takeResults(kind TaskKind) Task {
 func (p *Pipeline) beginSeal(now time.Duration) Task {
 	task := p.takeResults(Seal)
 	p.phase, p.sealAt, p.sealing, p.next, p.dueAt = sealing, now, p.next, &cut{}, Never
-	for _, t := range p.writes.Running() {
-		if a := t.Request; a.recordedIn == nil {
+	for _, a := range p.writing {
+		if a.recordedIn == nil {
 			a.recordedIn = p.sealing
 			task.Records = append(task.Records, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		}
 	}
-	settled := len(p.writes.Running()) == 0 // Neither a drain nor a pause waits for the writes that are set aside.
+	settled := len(p.writing) == 0 // Neither a drain nor a pause waits for the writes that are set aside.
 	p.halted = settled && p.drains > 0
 	p.planPause(now, settled)
 	return task
@@ -263,7 +272,7 @@ func (p *Pipeline) planPause(now time.Duration, quiet bool) {
 	case p.overlapSince == 0:
 		p.overlapSince = now
 	case now < p.nextPause:
-	case p.writes.Running()[0].AdmittedAt > max(p.overlapSince, now-maxPause): // An older write would probably outlast the pause.
+	case p.writing[0].ticket.AdmittedAt > max(p.overlapSince, now-maxPause): // An older write would probably outlast the pause.
 		p.pausedUntil, p.nextPause = now+maxPause, now+pauseShare*maxPause
 	}
 }

@@ -28,7 +28,8 @@
 //     the ledger is safe to show, and a key runs at most once.
 //   - An attempt that is refused was in no cut, and never reached the app.
 //
-// This file has the stages of an attempt, cut.go those of a cut, and poll.go the rules for long polls.
+// This file has the stages of an attempt, cut.go those of a cut, poll.go the rules for long polls,
+// and client.go those that keep one client from costing the others their service.
 package pipeline
 
 import (
@@ -66,19 +67,26 @@ const (
 var (
 	ErrOverloaded = errors.New("the service has more requests than it can serve")
 	ErrStaleKey   = errors.New("the request's ID is older than the ledger remembers")
+	// These two are the client's own doing, and say nothing of the service's load.
+	ErrManyPolls = errors.New("this client has too many long polls waiting")
+	ErrBarred    = errors.New("this client's writes have hung and had the app restarted, so they are refused for some minutes")
 )
 
 // Attempt is one arrival of a request.
 type Attempt struct {
-	Write       bool
+	Write bool
+	// Of a read's Key, only the Client is set.
 	Key         ledger.Key
 	Fingerprint ledger.Fingerprint
 	// AnyCopy marks a read that a reader could answer. It gives way to writes in an overload.
 	AnyCopy bool
-	// PollPath is the path of a request that may be taken for a long poll, and otherwise empty.
-	PollPath string
-	// Tell is given each next step. It must not block or call the Pipeline.
-	Tell func(Step)
+	Path    string
+	// MayPoll marks a request that may be taken for a long poll.
+	MayPoll bool
+	// Tell is given each next step, and TellAside, if set, is called when the attempt is set aside.
+	// Neither may block or call the Pipeline.
+	Tell      func(Step)
+	TellAside func()
 
 	// Version and Refusal are set before the last step is told.
 	Version id.Version
@@ -91,6 +99,8 @@ type Attempt struct {
 	// heldFor is the cut whose commit releases it.
 	heldFor *cut
 	aside   bool
+	// apart is set if it is in one of the lanes for clients with many polls.
+	apart bool
 }
 
 type stage int
@@ -115,7 +125,10 @@ type Config struct {
 
 // Pipeline is the state of one primary. Times are on a monotonic clock that starts with it.
 type Pipeline struct {
-	writes, reads *admission.Controller[*Attempt]
+	// The requests of clients with many polls have lanes of their own.
+	writes, reads, writesApart, readsApart *lane
+	// writing has the writes that are running and not set aside, oldest first.
+	writing []*Attempt
 	// claims has the attempts at each key, of which the first holds the claim.
 	claims map[string][]*Attempt
 	// places has the time of arrival of each key whose clients all left while it was
@@ -125,23 +138,29 @@ type Pipeline struct {
 
 	cutter
 	polls
+	clients
 	window
 }
 
+type lane = admission.Controller[*Attempt]
+
 // New returns an idle pipeline.
 func New(cfg Config) *Pipeline {
+	newLane := func() *lane { return admission.New[*Attempt](cfg.RequestTimeout) }
 	return &Pipeline{
-		writes: admission.New[*Attempt](cfg.RequestTimeout), reads: admission.New[*Attempt](cfg.RequestTimeout),
+		writes: newLane(), reads: newLane(), writesApart: newLane(), readsApart: newLane(),
 		claims: map[string][]*Attempt{}, places: map[string]time.Duration{},
-		cutter: cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
-		polls:  polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
-		window: window{committed: cfg.Committed},
+		cutter:  cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
+		polls:   polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
+		clients: clients{pollers: map[string]*poller{}, hangs: map[string]hang{}},
+		window:  window{committed: cfg.Committed},
 	}
 }
 
 // Arrive takes a new attempt.
 func (p *Pipeline) Arrive(now time.Duration, a *Attempt) {
 	a.ticket = admission.Ticket[*Attempt]{Request: a, Arrived: now}
+	p.noteClient(a)
 	switch {
 	case a.Write:
 		if p.claims[a.Key.Text] = append(p.claims[a.Key.Text], a); len(p.claims[a.Key.Text]) == 1 {
@@ -175,10 +194,17 @@ func (p *Pipeline) LookedUp(now time.Duration, a *Attempt, state ledger.State) {
 }
 
 func (p *Pipeline) enqueue(now time.Duration, a *Attempt) {
-	if a.stage = queued; !p.lane(a).Enqueue(now, &a.ticket) {
-		p.refuse(a, ErrOverloaded)
-	}
+	p.joinLane(now, a)
 	p.Tick(now)
+}
+
+func (p *Pipeline) joinLane(now time.Duration, a *Attempt) {
+	a.stage, a.apart = queued, p.belongsApart(a)
+	if err := p.objection(now, a); err != nil {
+		p.refuse(a, err)
+	} else if !p.lane(a).Enqueue(now, &a.ticket) {
+		p.refuse(a, a.noRoom())
+	}
 }
 
 // Cancel ends an attempt that has not been admitted, and reports whether it did.
@@ -258,47 +284,68 @@ func (p *Pipeline) Tick(now time.Duration) {
 	p.findPolls(now)
 	p.admit(now, p.writes, p.gateOpen(now))
 	p.admit(now, p.reads, true)
+	p.admit(now, p.writesApart, p.gateOpen(now))
+	p.admit(now, p.readsApart, true)
 }
 
 // TickAt returns when Tick must be called, if nothing else happens first.
 func (p *Pipeline) TickAt(now time.Duration) time.Duration {
-	at := min(p.writes.NextAt(p.gateOpen(now)), p.reads.NextAt(true), p.pollCheckAt)
+	open := p.gateOpen(now)
+	at := min(p.writes.NextAt(open), p.reads.NextAt(true), p.writesApart.NextAt(open), p.readsApart.NextAt(true), p.pollCheckAt)
 	if now < p.pausedUntil {
 		return min(at, p.pausedUntil)
 	}
 	return at
 }
 
-func (p *Pipeline) admit(now time.Duration, lane *admission.Controller[*Attempt], open bool) {
+func (p *Pipeline) admit(now time.Duration, lane *lane, open bool) {
 	for t, admitted := lane.Next(now, open); t != nil; t, admitted = lane.Next(now, open) {
-		if !admitted {
-			p.refuse(t.Request, ErrOverloaded)
-			continue
+		switch a := t.Request; {
+		case !admitted:
+			p.refuse(a, a.noRoom())
+		case !a.apart && p.belongsApart(a), p.barred(now, a): // Its client has become known while it waited.
+			lane.Withdraw(t)
+			p.joinLane(now, a)
+		default:
+			if a.Write {
+				p.beganWrite(now, a)
+			}
+			p.watchForPoll(now, a)
+			a.tell(running, Run)
 		}
-		if t.Request.Write {
-			p.beganWrite(now)
-		}
-		p.watchForPoll(now, t.Request)
-		t.Request.tell(running, Run)
 	}
 }
 
 // AppStarted notes that a new run of the app is ready for requests.
 func (p *Pipeline) AppStarted(now time.Duration) {
-	p.writes.ExpectBacklog(now)
-	p.reads.ExpectBacklog(now)
+	for _, lane := range p.lanes() {
+		lane.ExpectBacklog(now)
+	}
 }
 
-// MissedDeadline notes that the app is being restarted because a write took too long.
-func (p *Pipeline) MissedDeadline(time.Duration) { p.writes.MissedDeadline() }
+// MissedDeadline notes that the app is being restarted because a write took too long. toBlame says that it was the write's own doing.
+func (p *Pipeline) MissedDeadline(now time.Duration, a *Attempt, toBlame bool) {
+	if p.lane(a).MissedDeadline(); toBlame && p.several && !a.aside {
+		p.blame(now, a)
+	}
+}
 
 // Sealed reports whether any sealed cut holds a write's ID. If none does when the
 // primary ends, none holds its effects either (I3).
 func (a *Attempt) Sealed() bool { return a.recordedIn != nil && a.recordedIn.sealed }
 
-func (p *Pipeline) lane(a *Attempt) *admission.Controller[*Attempt] {
-	if a.Write {
+func (p *Pipeline) lanes() [4]*lane {
+	return [...]*lane{p.writes, p.reads, p.writesApart, p.readsApart}
+}
+
+func (p *Pipeline) lane(a *Attempt) *lane {
+	switch {
+	case a.Write && a.apart:
+		return p.writesApart
+	case a.Write:
 		return p.writes
+	case a.apart:
+		return p.readsApart
 	}
 	return p.reads
 }

@@ -17,8 +17,8 @@ const (
 	pollAfter = time.Second
 	// pollCheckInterval is how often the running requests are looked at.
 	pollCheckInterval = pollAfter / 4
-	// maxPolls bounds those that are set aside. More keep their places.
-	maxPolls = 12_000
+	// maxPolls bounds those that are set aside. More keep their places. One client's share of it is 10,000.
+	maxPolls = 12_500
 )
 
 // polls is the part of a [Pipeline] that follows long polls.
@@ -44,10 +44,10 @@ func (a *Attempt) IsAside() bool { return a.aside }
 
 // watchForPoll takes an attempt that has just been admitted.
 func (p *Pipeline) watchForPoll(now time.Duration, a *Attempt) {
-	if a.PollPath == "" {
+	if !a.MayPoll {
 		return
 	}
-	if path := p.pollPaths[a.PollPath]; path != nil && path.expected > 0 && now < path.expectedUntil {
+	if path := p.pollPaths[a.Path]; path != nil && path.expected > 0 && now < path.expectedUntil {
 		path.expected--
 		p.setAside(now, a)
 	}
@@ -60,9 +60,9 @@ func (p *Pipeline) findPolls(now time.Duration) {
 		return
 	}
 	p.pollCheckAt = Never
-	for _, t := range slices.Concat(p.writes.Running(), p.reads.Running()) {
+	for _, t := range slices.Concat(p.writes.Running(), p.reads.Running(), p.writesApart.Running(), p.readsApart.Running()) {
 		a, lane := t.Request, p.lane(t.Request)
-		if a.PollPath == "" {
+		if !a.MayPoll {
 			continue
 		}
 		p.pollCheckAt = now + pollCheckInterval
@@ -81,6 +81,7 @@ func (p *Pipeline) findPolls(now time.Duration) {
 			delete(p.pollPaths, text)
 		}
 	}
+	p.forgetPollers(now)
 }
 
 // SetAside treats a running write whose answer has become a stream as it does a long poll.
@@ -98,27 +99,32 @@ func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
 		return nil
 	}
 	p.lane(a).Withdraw(&a.ticket)
-	if a.Write {
+	if p.stopAwaiting(a); a.Write {
 		p.asideWrites++
 	}
 	if a.Write && a.recordedIn == nil {
 		p.results = append(p.results, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		a.recordedIn = p.next
 	}
-	path := p.pollPaths[a.PollPath]
+	path := p.pollPaths[a.Path]
 	if path == nil {
 		path = &pollPath{since: now}
-		p.pollPaths[a.PollPath] = path
+		p.pollPaths[a.Path] = path
 	}
 	a.aside, p.aside, path.aside = true, p.aside+1, path.aside+1
+	if p.beganPoll(a); a.TellAside != nil {
+		a.TellAside()
+	}
 	return path
 }
 
 // leaveApp ends an admitted attempt's time in the app. Only one that was answered says something of the app's speed.
 func (p *Pipeline) leaveApp(now time.Duration, a *Attempt, answered bool) {
+	p.stopAwaiting(a)
 	switch lane := p.lane(a); {
 	case a.aside:
-		path := p.pollPaths[a.PollPath]
+		p.endedPoll(a, answered)
+		path := p.pollPaths[a.Path]
 		p.aside, path.aside = p.aside-1, path.aside-1
 		if a.Write {
 			p.asideWrites--

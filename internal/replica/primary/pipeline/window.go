@@ -103,7 +103,10 @@ type Status struct {
 func (p *Pipeline) Status(now time.Duration) Status {
 	s := Status{
 		Committed: p.committed, Committing: len(p.pending) > 0, CommitTime: p.commitTime, SlowestWrite: p.slowestWrite(now),
-		Stalled: p.phase == stalled, StalledFor: p.stalledFor, Waiting: p.writes.Waiting() + p.reads.Waiting(),
+		Stalled: p.phase == stalled, StalledFor: p.stalledFor,
+	}
+	for _, lane := range p.lanes() {
+		s.Waiting += lane.Waiting()
 	}
 	if s.Stalled {
 		s.StalledFor += now - p.stalledAt

@@ -1,0 +1,159 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const stranger, customer = "192.0.2.66", "192.0.2.1"
+
+// sendFrom sends a request from an address. It is a write if it has a key.
+func (r *rig) sendFrom(ctx context.Context, client, method, uri, key string) *call {
+	return r.send(ctx, &exchange.Request{Method: method, URI: uri, Write: key != "", Key: key, Header: http.Header{"X-Forwarded-For": {client}}})
+}
+
+// expectService fails unless the customer's reads and writes are answered promptly for that long.
+func (r *rig) expectService(length time.Duration) {
+	r.t.Helper()
+	for began := time.Now(); time.Since(began) < length; <-time.After(time.Second / 4) {
+		for _, key := range []string{"", fmt.Sprint(time.Now().UnixNano())} {
+			c := r.sendFrom(r.t.Context(), customer, http.MethodGet, "/", key)
+			if got := c.outcome(); got == "held" || c.err != nil {
+				r.t.Fatalf("after %v the customer's request with key %q is %s", time.Since(began), key, got)
+			}
+		}
+	}
+}
+
+func TestAStrangersLongPollsCostOnlyThatClient(t *testing.T) {
+	for name, c := range map[string]struct {
+		keyed    bool
+		patience time.Duration
+	}{"reads": {false, time.Hour}, "writes": {true, time.Hour}, "reads that it hangs up on": {false, time.Second / 2}} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				r.expectService(5 * time.Second) // The app is no longer new.
+				attack, stop := context.WithCancel(r.t.Context())
+				defer func() { stop(); <-time.After(time.Second) }()
+				var refused atomic.Int32
+				go func() {
+					for i := 0; attack.Err() == nil; i++ {
+						ctx, hangUp := context.WithTimeout(attack, c.patience)
+						poll := r.sendFrom(ctx, stranger, http.MethodGet, fmt.Sprint("/slow;", i), map[bool]string{true: fmt.Sprint(i)}[c.keyed])
+						go func() {
+							defer hangUp()
+							if <-poll.done; poll.outcome() == "refused full" {
+								refused.Add(1)
+							}
+						}()
+						<-time.After(4 * time.Millisecond)
+					}
+				}()
+				<-time.After(2 * time.Second) // Its first polls look like anybody's requests.
+				if r.expectService(12 * time.Second); refused.Load() == 0 && c.patience > time.Minute {
+					t.Error("none of the stranger's polls was refused")
+				}
+			})
+		})
+	}
+}
+
+func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {
+	const share, more = 10_000, 3000
+	withRig(t, func(r *rig) {
+		defer func() { r.primary.Stop(); <-time.After(2 * time.Second) }()
+		<-time.After(time.Minute) // The app is no longer new.
+		// Refusals as overloaded are tried again.
+		for range share + more {
+			go func() {
+				for {
+					c := r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", "")
+					if <-c.done; !exchange.IsOverloaded(c.err) {
+						return
+					}
+					<-time.After(time.Second)
+				}
+			}()
+			<-time.After(3 * time.Millisecond)
+		}
+		<-time.After(15 * time.Second)
+		if polls := r.inApp.Load(); polls < share || polls > share+more/2 {
+			t.Fatalf("the stranger has %d polls", polls)
+		}
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", ""), "refused full")
+		poll := r.sendFrom(r.t.Context(), customer, http.MethodGet, "/slow", "")
+		r.expectService(2 * time.Second)
+		close(r.finishSlow)
+		if <-poll.done; poll.err != nil {
+			t.Errorf("the customer's poll got %v", poll.err)
+		}
+	})
+}
+
+func TestALongPollEndsWithItsClientUnlessItIsAWrite(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ctx, hangUp := context.WithCancel(r.t.Context())
+		r.sendFrom(ctx, customer, http.MethodGet, "/slow", "")
+		write := r.sendFrom(ctx, customer, http.MethodGet, "/slow", "a")
+		<-time.After(time.Second / 4)
+		hangUp()
+		if <-time.After(time.Second / 4); r.inApp.Load() != 2 {
+			t.Error("a read that may only be slow has given up its place")
+		}
+		testkit.Polling{Every: time.Second / 4, For: 2 * time.Second}.Await(t, "the read to leave the app", func() bool { return r.inApp.Load() == 1 })
+		close(r.finishSlow)
+		r.expect(write, "1")
+	})
+}
+
+func TestAClientWhoseWritesKeepHangingIsBarred(t *testing.T) {
+	withRig(t, func(r *rig) {
+		keys := 0
+		post := func(client, uri string) *call {
+			keys++
+			return r.sendFrom(r.t.Context(), client, http.MethodPost, uri, fmt.Sprint(keys))
+		}
+		hang := func(uri string) {
+			t.Helper()
+			culprit := post(stranger, uri)
+			<-time.After(time.Second / 2)
+			bystander := post(customer, uri) // It misses its deadline too, as if it waited for the other's lock.
+			<-culprit.done
+			r.expect(culprit, "in-doubt")
+			r.expect(bystander, "in-doubt")
+		}
+		hang("/hang;a")
+		hang("/hang;a")
+		r.expect(post(stranger, "/hang;a?again"), "refused full")
+		r.expect(post(stranger, "/"), "5")
+		hang("/hang;b")
+		r.expect(post(stranger, "/hang;c"), "refused full")
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/", ""), "7")
+		if r.expectService(time.Second); r.launches.Load() != 4 {
+			t.Errorf("the app was started %d times", r.launches.Load())
+		}
+		<-time.After(5 * time.Minute)
+		hang("/hang;d")
+		r.expect(post(stranger, "/"), "refused full")
+	})
+}
+
+func TestNobodyIsBarredForAnAppThatHangsAltogether(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expectService(time.Second)
+		for i := range 4 {
+			c := r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", fmt.Sprint(i))
+			<-time.After(time.Second)
+			close(r.primary.app.current().App.(*counter).stopping) // It is no longer responsive.
+			<-c.done
+			r.expect(c, "in-doubt")
+		}
+	})
+}
