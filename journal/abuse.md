@@ -71,3 +71,25 @@ The default terms allowed 100 services of 10 GiB, which is 50 GiB of heap. Three
 The line is at 2 GiB because files and names may take 32 MiB however small the disk is, so a lower one would save little.
 Counting the specs in the catalog is not enough, since a release appears there only when it has finished, and a tenant could enlarge all its services at once.
 So a deploy first makes a reservation in the tenant's record, as it does for an image.
+
+## One client against the others
+
+**Long polls.** A share of the polls for each client is not enough, since each new one also counts as a running request for a second, and a queue of them is an overload.
+
+| Weighed | Outcome |
+|---|---|
+| Take all requests of a client with many polls for polls | That switches admission off for it, and for everybody behind an unnamed load balancer. |
+| Let such a client have 16 new requests in the app | An honest crowd of 2,000 behind one address would take two minutes to get in, by calculation. |
+| **Give such clients admission controllers of their own** | They are treated as before, among themselves. Their refusals are `full`, since `overloaded` makes a gateway throttle everybody. |
+
+That passed its tests at the primary, and failed on a real cluster. One address sent 1,000 polls a second through a gateway that had room for 5,925 of the service's requests, and from the sixth
+second every read of another address was refused there. Now a client must leave an eighth of what it has free at a gateway, and a throttle that one client fills lets the others through.
+In the same attack, all 339 of the other address's reads were then answered. One waited 1.2 s, at the start, and none of the rest over 0.24 s. That was one run, by hand, on a busy machine.
+Being able to hang up on a poll costs each read at the primary's container a context, which took 0.8 µs in a benchmark of its own.
+
+**Writes that hang.** To answer 504 and let the write run would keep I3, since its ID is committed as running. But no cut is quiet and no drain ends while it runs, so readers and moves would stop for good.
+To give up on it, as on a long poll, would let a `POST` take effect after its `in-doubt`. Either way hung writes pile up in the app until a restart, and a client can send a thousand. So the restart stays, and its
+cause is barred: first from that path, since an honest client has one slow call, and then from all. Only the first write to miss its deadline is blamed, and only if the app still answers, or a stranger could get a bystander barred.
+
+**The kernel's memory for TCP.** Fixed buffers would slow long links: 128 KiB at a round trip of 200 ms is 0.6 MB/s. To count each connection as the most that it can hold would be megabytes.
+So sockets are weighed by `SO_MEMINFO`, in one pass, and only while a quarter of the pool is in use. Otherwise the cost is two small files read each second, and an entry in a map for each connection.

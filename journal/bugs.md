@@ -685,3 +685,18 @@ The app checks credentials only at delivery, so anybody's writes took room, and 
 - **Found by** [an independent attack](independent-check.md#an-attack-on-readers), with a store that keeps an undo journal. The test apps that allow live readers either need no recovery or, like SQLite, recover in any read.
 - **The price.** While an app keeps failing at its start, and changes files at each try, its live readers stay at the last version before the crash, and stop after 10 s.
 - **Test:** `TestLiveReadersAreShownNoHalfWriteUntilTheAppHasRecovered`.
+
+## primary, gateway: one client's long polls or hanging writes cost the others their service
+
+Its polls filled the app's limit, all room for polls, and a gateway's room for the service. Each of its hanging writes had the app restarted. Found by reading, and the gateway's part on a cluster.
+[The design](abuse.md#one-client-against-the-others) has the options. **Tests:** `TestAStrangersLongPollsCostOnlyThatClient`, `TestOneClientGetsOnlyItsShareOfLongPolls`, `TestALongPollEndsWithItsClientUnlessItIsAWrite`,
+`TestOneClientsPollsLeaveRoomForOthersRequests`, `TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut` and `TestAClientWhoseWritesKeepHangingIsBarred`.
+
+## socket, stream, geodns: stalled clients kept room that nobody was charged for
+
+All were found by reading.
+
+- Unread bytes could empty the kernel's pool for TCP: `TestUnreadBytesCostOnlyTheirClient` and `TestAnAppThatLeavesMuchUnreadLosesItsOwnConnections`.
+- The beginning of a stream stayed in the spool until its end: `TestStalledDownloadsLeaveRoomInTheSpool`.
+- An idle stream kept the buffers of its last burst: `TestAnIdleStreamKeepsLittleAfterABurst`.
+- One address could take all of a name server's TCP connections: `TestAStrangersConnectionsKeepNoResolverOut`.

@@ -54,8 +54,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A node can hang when it is killed in the same instant as its flusher,** if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
   just changed. The common form of this is [fixed](bugs.md), and this one has not been seen since.
   It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
-- **A request that hangs in the app costs one restart for each `request_timeout`.** Only the container's death proves that such a write
-  has ended. Other clients wait for a second and the app's start. To try: answer 504 and let it run, for as long as other writes finish.
+- **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
+  and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change
   something under `state`. `driftwell check` finds both. The alarm is the running primary's, so after a failover it returns with the next write.
 
@@ -63,18 +63,17 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
-- **One client can take all of a service's 12,000 long polls,** and its other clients are then refused. A share for each client would not end that, since polls at ever new
-  paths each hold a place in the app for a second. To try: share admission by client, and end a poll when its client leaves.
-- An idle stream that once had a burst keeps three or four buffers of 32 KiB at its primary, uncharged. By calculation that is up to 2.5 GiB at a node with 20,000.
-- What was buffered before an answer became a stream, up to `limits.body`, keeps its room in the primary's spool until the stream ends. Slow clients of a large download
-  without a length can so use up that service's share. This was found by reading.
+- **With readers, one client's long polls at ever new paths can fill a reader's limit,** for 5 s each, and get other reads there refused. This was found by reading. To try: let a reader's clients queue apart, as the primary's do.
+- Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Polls are not bounded by `resources.files`, so one client's polls and streams can use up the app's descriptors.
+- An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
+- A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
   By calculation, a thousand clients can get an app stopped on a node of 16 GiB, if it accepts their WebSockets and does not read them.
-- The node's own sockets take from that pool too, by reading: an outbound connection's buffers are not limited, a stream's are charged only while a write blocks, and a client's
-  connection counts as 32 KiB though it can leave 128 KiB or more unread. So some 10,000 stalled clients could fill the default pool of a machine of 16 GiB. To try: weigh each by `SO_MEMINFO`.
+- The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the app for writes' streams, and closed ones whose last 64 KiB are unsent.
+  It has been tested with a small limit, and never against a pool that was really full.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
@@ -88,7 +87,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - Images that were sent before `--all-images` existed are not counted against it.
 - A tenant's share of a node's heap leaves out copies that are being fetched, old versions that readers hold, and what each service under a flood has [on its way](bounds.md#not-solved).
   Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
-- The catalog's ports do not limit strangers' handshakes, and a name server's TCP slots are first come, first served.
+- The catalog's ports do not limit strangers' handshakes.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
 - An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in
   doubt, once for each connection that is open when its container first does so. It goes on if the app answers the garbled method with 404 or 405.
@@ -179,7 +178,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 ## Streams
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
-  its first seconds, and one client's 12,000 polls get others refused. A poll whose client has left stays in the app until its deadline.
+  its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
 - **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second or its answer has become a stream. A retry gets `in-doubt`.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
