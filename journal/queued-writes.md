@@ -78,6 +78,22 @@ So the threshold now rises, as far as 100 ms, for as long as each second's deliv
 In the same runs a request cost about 0.5 ms of CPU at its gateway and 0.25 ms at the other holder, and 300 to 400 bytes of memory at each while it waited.
 [checker.md](checker.md) describes the benchmark of the wait for a 202, and the trials under faults.
 
+## The trials at 901dfba
+
+That commit has the ledger's check and the shares. Each trial was run once, on a machine of 32 cores that other work kept busy.
+
+| Trial | Result |
+|---|---|
+| `make soak-queue CLUSTERS=3`: 16 rounds, with 260 faults | No violation. Of 26,272 accepted writes, 71 were listed as in doubt, and none expired. |
+| `make soak-continent`: each of its three cases, for ten minutes | No violation. Asia took about 4,900 writes in the first half, and then 4,700 with a spare node and none without. None ended in doubt or expired. |
+| `make bench-queue`: 2,000 a second | The median wait for a 202 was 1.2 ms beyond the round trip, against a target of 5. |
+| `make upgrade`, from ee1446f | No request failed. Its service has no queued route. |
+
+No key is forgotten in the soaks, so they never reach the ledger's refusal. `TestAnExpiredWriteIsKeptUntilItsServiceIsDeleted` does, on real processes. Holders whose machines all restart with new
+clocks are tested only on a fake clock, by `TestAWriteOutlivesThePowerOfAllItsHolders`.
+
+A service with no queued route keeps its keys no longer than before, and publishes no age. Its one cost is an empty table of 16 KiB, which holds the horizon once all its keys have been forgotten.
+
 ## What went wrong
 
 The first version lost writes at sites that had a reader ([bugs.md](bugs.md)). Its own tests passed, since none had readers, and the checker found it at once.
