@@ -29,7 +29,8 @@ const EnvTickAtStart = "TICK_AT_START"
 
 // EnvTickWhenSetUp, if set, holds all ticks back until POST /setup has been saved. The app then also writes a
 // pid file at each start, unless its ticks are mapped. In that case it writes a header through the mapping,
-// and until it is set up, each process that finds no other running formats the file.
+// and until it is set up, each process that finds no other running formats the file. An app whose
+// ticks are alternating does the same with the first of its files, and alternates only once it is set up.
 const EnvTickWhenSetUp = "TICK_WHEN_SET_UP"
 
 // EnvExitsOnceIf names a file. If that exists, the app exits after it has opened its ticks for the first
@@ -122,27 +123,42 @@ func openTicker(dir, means string) (*ticker, error) {
 
 func openTickerToSetUp(dir, means string) (*ticker, error) {
 	setUpFile := filepath.Join(dir, "set-up")
+	var t *ticker
 	var err error
-	if means == "mapped" {
-		err = joinOrFormat(dir, !exists(setUpFile))
-	} else {
-		err = os.WriteFile(filepath.Join(dir, "pid"), fmt.Appendln(nil, os.Getpid()), 0o644)
+	switch setUp := exists(setUpFile); {
+	case means == "mapped":
+		t, err = formattedTicker(dir, "ticks", !setUp)
+	case means == "alternating" && !setUp:
+		t, err = formattedTicker(dir, "ticks-a", true)
+	case means == "alternating":
+		t, err = openTicker(dir, means)
+	default:
+		t, err = openTicker(dir, means)
+		err = cmp.Or(err, os.WriteFile(filepath.Join(dir, "pid"), fmt.Appendln(nil, os.Getpid()), 0o644))
 	}
-	t, errOpen := openTicker(dir, means)
-	if err = cmp.Or(err, errOpen); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if t.setUpFile = setUpFile; means == "mapped" {
-		err = t.set(headerWord, 1)
+	t.setUpFile = setUpFile
+	return t, nil
+}
+
+func formattedTicker(dir, name string, mayFormat bool) (*ticker, error) {
+	if err := joinOrFormat(dir, name, mayFormat); err != nil {
+		return nil, err
 	}
-	return t, err
+	t, err := mappedTicker(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	return t, t.set(headerWord, 1)
 }
 
 // joinOrFormat takes a shared lock for the life of the process. The first to come may empty the file of ticks.
-func joinOrFormat(dir string, mayFormat bool) error {
+func joinOrFormat(dir, name string, mayFormat bool) error {
 	lock, err := unix.Open(filepath.Join(dir, "lock"), unix.O_RDWR|unix.O_CREAT, 0o644)
 	if err == nil && mayFormat && unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) == nil {
-		err = os.WriteFile(filepath.Join(dir, "ticks"), nil, 0o644)
+		err = os.WriteFile(filepath.Join(dir, name), nil, 0o644)
 	}
 	return cmp.Or(err, unix.Flock(lock, unix.LOCK_SH))
 }

@@ -54,6 +54,20 @@ func TestAJobThatBeginsAfterSetUpNeverShows(t *testing.T) {
 	}
 }
 
+// The snapshot truncates the same file unread before and after the set-up, but only before does the next start do so too.
+func TestASnapshotIsNotExcusedByAnExperimentAtAnotherVersion(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersSnapshot, apps.EnvTicker+"=alternating 1h", apps.EnvTickWhenSetUp+"=1")
+	g.wantRead("/copy-header?to=100", 0, "1\n")
+	g.write("/setup", "")
+	check(t, g.primary.Kill())
+	g.startPrimary()
+	setUp := g.commit(true)
+	g.wantRead("/tick", setUp, "\"0 0\"\n")
+	g.wantRefusal("/copy-header?to=200", setUp, patience)
+	g.wantEvent(EventRestarted, `stored through mmap into "ticks-a"`)
+}
+
 func TestAStoreIntoANewPlaceWaitsForANewExperiment(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersLive, apps.EnvTicker+"=mapped 1h", apps.EnvTickWhenSetUp+"=1")

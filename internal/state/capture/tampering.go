@@ -234,7 +234,7 @@ func (fs *fileSystem) describe(inode volume.Inode) string {
 }
 
 // Tamperings lists the files that the app on a following mount has changed, by any means,
-// before the call. It leaves out what [Mount.Settle], [Mount.Excuse] and [Mount.ExcuseCopies] have accepted.
+// before the call. It leaves out what [Mount.Settle] and the methods below it have accepted.
 //
 // A store through mmap only dirties a page, so this flushes each file that is open for
 // writing, which a file with a writable mapping is even after close. A page stays dirty
@@ -311,6 +311,14 @@ func (m *Mount) Settle() ([]Tampering, error) {
 	l.started, l.read = true, nil
 	l.accept(func(_ volume.Inode, t *Tampering) { t.Verb = "" })
 	return changes, nil
+}
+
+// AcceptStores accepts the stores through mmap that have been reported for a file, and no later ones.
+func (m *Mount) AcceptStores(path string) {
+	l := m.fs.tampering
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accept(func(_ volume.Inode, t *Tampering) { t.Mapped = t.Mapped && t.Path != path })
 }
 
 // Excuse accepts all stores through mmap, past and future, into a file that has been

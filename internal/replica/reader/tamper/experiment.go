@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -46,6 +47,7 @@ func (w *Watch) experimentOn(file string, changes []capture.Tampering, lastRead 
 		w.cfg.Findings.noteExperiment(disposable, changes)
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		maps.Copy(w.found, disposable)
 		if w.experiment = nil; !disposable[file] && w.ctx.Err() == nil {
 			w.refuted[file] = true
 			w.cfg.Findings.forgetDisposable(file)
@@ -58,7 +60,7 @@ func (w *Watch) experimentOn(file string, changes []capture.Tampering, lastRead 
 // It must be the same file both times, since two files can take turns under one name. Making
 // a file does not count, since it may be a spare for the next start, so it can take three starts.
 func (w *Watch) findDisposable(file string, view *volume.View, read *exchange.Request) map[string]bool {
-	if w.cfg.Findings.experiments.Wait(w.ctx) != nil {
+	if w.cfg.Live && w.cfg.Findings.experiments.Wait(w.ctx) != nil { // snapshots are paced by their starts
 		return nil
 	}
 	disposable := map[string]bool{}

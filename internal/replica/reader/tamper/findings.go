@@ -15,7 +15,7 @@ import (
 // maxPlaces bounds each memory of places. Past it, all count as recurring, and no more as observed.
 const maxPlaces = 4096
 
-// The readers of a release may cause experimentBurst experiments in a row, and then one for each experimentGap.
+// The live readers of a release may cause experimentBurst experiments in a row, and then one for each experimentGap.
 const experimentBurst, experimentGap = 8, 10 * time.Second
 
 // Findings is what the readers of one release have shown about its app. It is safe for concurrent use.

@@ -20,8 +20,9 @@
 // that are used in turn. Files are known by their paths, so none is excused if the app has
 // renamed or linked it, or has renamed a directory.
 //
-// An experiment speaks only for the version at which it ran. So a snapshot reader must also have
-// discarded the file itself. A live reader cannot, since it is never the file's first user. It may
+// An experiment speaks only for the version at which it ran. So a snapshot reader must have discarded
+// the file itself, and once it is healthy, may store only after an experiment at its own version.
+// A live reader is never the file's first user, and changes version too often for that. It may
 // only copy words within a page, as a process does to mark how far it is reading, so it adds no value
 // of its own. And it may do so only in lines of 64 bytes where a reader had done so before an
 // experiment began. A store anywhere else holds answers back until a new experiment has ended.
@@ -41,10 +42,10 @@
 // # The limits
 //
 // What a snapshot wrote before it was healthy falls under the tenant's word if it passes those tests.
-// So does what an app keeps only in a disposable file, like what it keeps only in memory. The
-// experiment is misled by an app that discards a file at two starts in a row and relies on it at a later
-// one, or that keeps state in the three bytes that a truncation may leave. In a page that is excused,
-// a word that is changed and changed back between two checks goes unseen.
+// So does what an app keeps only in a disposable file, like what it keeps only in memory. A live
+// reader's excuse is misled by an app that discards a file at two starts in a row and relies on it at a later
+// version. The experiment is misled by one that keeps state in the three bytes that a truncation may leave.
+// In a page that is excused, a word that is changed and changed back between two checks goes unseen.
 //
 // A [Watch] has a goroutine while an experiment runs, and one for a twin.
 package tamper
@@ -106,13 +107,13 @@ type Watch struct {
 	mu sync.Mutex
 	// experiment is closed when the one that is running has ended. It is nil if none is.
 	experiment <-chan struct{}
-	// refuted has the paths that an experiment did not find disposable.
-	refuted map[string]bool
+	// found has the paths that this Watch's own experiments found disposable, and refuted those that they did not.
+	found, refuted map[string]bool
 }
 
 // NewWatch returns a Watch that must be closed.
 func NewWatch(cfg Config) *Watch {
-	w := &Watch{cfg: cfg, refuted: map[string]bool{}}
+	w := &Watch{cfg: cfg, found: map[string]bool{}, refuted: map[string]bool{}}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w
 }
@@ -142,6 +143,8 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 			return Error{c}
 		} else if !c.Mapped { // the others must prove disposable
 			recovery = append(recovery, c)
+		} else if _, disposable := w.cfg.Findings.isDisposable(c.Path); disposable && !w.cfg.Live && discarded(c) {
+			w.cfg.Mount.AcceptStores(c.Path)
 		}
 	}
 	check := func() error { return w.Check(ctx, nil, w.cfg.Launcher.Spec.Limits.StartTimeout) }
@@ -203,21 +206,30 @@ func (w *Watch) inexcusable(c capture.Tampering) bool {
 		tried, _ := w.cfg.Findings.isDisposable(c.Path)
 		return tried.With(c.Stores).Invented
 	}
-	return !c.Created && !c.Discarded
+	return !discarded(c)
 }
+
+// discarded reports whether a file holds nothing from before the app's start.
+func discarded(c capture.Tampering) bool { return (c.Created || c.Discarded) && !c.Renamed }
 
 // excuse has the mount accept the stores into a file, if enough is known of it, and reports whether it was.
 func (w *Watch) excuse(c capture.Tampering) bool {
 	tried, disposable := w.cfg.Findings.isDisposable(c.Path)
 	switch {
-	case w.declared(c.Path), disposable && !w.cfg.Live:
+	case w.declared(c.Path), !w.cfg.Live && w.hasFound(c.Path):
 		w.cfg.Mount.Excuse(c.Path)
-	case disposable && tried.Covers(c.Stores):
+	case w.cfg.Live && disposable && tried.Covers(c.Stores):
 		w.cfg.Mount.ExcuseCopies(c.Path, tried)
 	default:
 		return false
 	}
 	return true
+}
+
+func (w *Watch) hasFound(file string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.found[file]
 }
 
 func (w *Watch) isRefuted(file string) bool {
