@@ -700,3 +700,8 @@ All were found by reading.
 - The beginning of a stream stayed in the spool until its end: `TestStalledDownloadsLeaveRoomInTheSpool`.
 - An idle stream kept the buffers of its last burst: `TestAnIdleStreamKeepsLittleAfterABurst`.
 - One address could take all of a name server's TCP connections: `TestAStrangersConnectionsKeepNoResolverOut`.
+
+## tamper: an experiment at one version excused snapshots at all later ones
+
+An app that discarded a mapped file until it was set up, and then used it in turn with another, showed a snapshot's own store. An independent attack built it.
+Such a store now needs [an experiment at the snapshot's own version](tampering.md#snapshots). **Test:** `TestASnapshotIsNotExcusedByAnExperimentAtAnotherVersion`.

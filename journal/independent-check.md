@@ -82,7 +82,7 @@ Below the cluster, a process walked a new following mount while it advanced, so 
 - **An excuse that goes stale** breaks the promise itself, since the tenant's word was true. Both apps format a mapped file at every start until they are set up. One then has a job that publishes a draft by
   copying a word, and a live reader showed its own publication. The other then moves between two files at each start, and a snapshot showed its own random entry. In both the job was set off by a read, so that only the reader ran it.
   Excusing none but declared files is the only simple rule that closes both, and would make every service on SQLite with WAL declare its `-shm`. For snapshots alone, a reader could repeat the experiment
-  whenever its start has made the file or changed any other. That would triple the starts of an app with a pid file. Neither was adopted, because no real app is known to behave so.
+  whenever its start has made the file or changed any other. That would triple the starts of an app with a pid file. A snapshot now [repeats it](tampering.md#snapshots) if it stores after its start-up. The live case is open.
 
 ### Read, and not reproduced
 

@@ -10,10 +10,11 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
   runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
   at every start, or have the same visible effect in a second instance (as purging expired rows has), or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
-- **A mapped file that is disposable only at first can still mislead a reader,** and the tenant's word does not cover that. Apps that were made for the purpose [have done it](independent-check.md#the-two-admitted-cases) under both kinds of reader. A live reader must store, once the file is kept,
+- **A mapped file that is disposable only at first can still mislead a live reader,** and the tenant's word does not cover that. An app that was made for the purpose [has done it](independent-check.md#the-two-admitted-cases). Once the file is kept, the reader must store
   nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
-  A snapshot reader must truncate the file unread at its own start and yet keep it at the next, having discarded it at every start before
-  ([tampering.md](tampering.md#an-excuse-that-goes-stale)). Only an experiment at every version, or excusing none but declared files, would close these.
+  That is just what SQLite does in order to read. The only sound rule that we know excuses none but declared files, and would take live readers from every SQLite app in WAL mode until its spec named its `-shm`
+  ([tampering.md](tampering.md#why-a-live-readers-excuse-cannot-be-made-sound)).
+- A live reader could show half of what a background job does, if the job holds no lock on a file under `state`. This was found by reading ([the attack](independent-check.md#read-and-not-reproduced)).
 - **Readers can show half of a write that was answered with a stream of events,** with no fault at all. If a move stops that write halfway, a retry gets `answer-gone` and not `in-doubt`.
 
 ### Former members

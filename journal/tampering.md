@@ -68,6 +68,24 @@ The share of reads served is the same, and the CPU of the whole benchmark about 
 In one run each of `BenchmarkReads/live-session` in `bench` (`-state-mib 64 -reads-rate 1200 -length 25s`, on the same cores), all reads were answered on the client's continent before and after,
 and the four nodes with readers took 2.16 cores before and 2.22 after.
 
+### Snapshots
+
+A fifth attack built an app that formats one file at every start until it is set up, and from then on moves between that file and another. Its snapshots still truncated the file unread, so the old
+experiment excused them, and one showed its own store. A snapshot has only one version, so here the sound rule is affordable: what it stores after it is healthy needs an experiment at that version.
+What it stored before is part of its start-up. SQLite sets its read mark while it recovers, so it needs no further experiment unless the app's last act before it is healthy is a write. Such an app's snapshots
+take three starts each. `BenchmarkReads/snapshot` served 100%, 90% and 0.1% of reads in one run, as before.
+
+### Why a live reader's excuse cannot be made sound
+
+The same attack misled a live reader, with a job that publishes a draft by copying one word. From outside, that is a read mark. Only the app's next start tells the two apart. Two more designs were worked out, and not built.
+
+| Option | |
+|---|---|
+| Keep an excuse for as long as nothing changes that the app read before it truncated the file | Sound for an app that starts deterministically. But SQLite has by then read its header and the size of its log, which change many times a second. |
+| Refuse the reader all write locks on the file, so that SQLite uses one of the primary's marks, and condemn every store | No excuse is needed. But an app that begins its reads with `BEGIN IMMEDIATE` would then answer with an error where it now answers rightly, and we cannot tell that refusal from those that SQLite expects. That trades a contrived wrong answer for a likely one. |
+
+What remains is to excuse only declared files. That would change the spec of every such app, so it is a decision about the product.
+
 ## Start-up
 
 A snapshot reader must be allowed to recover. A job that runs every 2 ms has written by the time that the app is healthy, and
