@@ -19,7 +19,7 @@ type Tenant string
 type Site string
 
 // Incarnation tells apart the histories that have shared a service's name. It
-// grows when the name is reused or a loss is accepted, and is never zero.
+// grows when the name is reused or a loss is accepted, by any amount, and is never zero.
 type Incarnation uint64
 
 // Service names one history of one service.

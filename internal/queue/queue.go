@@ -78,6 +78,8 @@ type Service struct {
 	ID      id.Service
 	Tenant  id.Tenant
 	Deleted bool
+	// Ends reports whether an incarnation of the name is known to be over. It is needed only with Deleted.
+	Ends func(id.Service) bool
 	Spec    *spec.Spec
 	// LedgerAge is one that the service's ledger has committed.
 	LedgerAge time.Duration
@@ -174,7 +176,7 @@ func (q *Queue) Run(ctx context.Context) {
 // tend erases the backlog of a service that was deleted, and otherwise does what is due in it.
 func (q *Queue) tend(b *backlog) {
 	svc := q.cfg.Service(b.service.Name)
-	if !svc.Deleted || svc.ID.Incarnation < b.service.Incarnation {
+	if !svc.Deleted || !svc.Ends(b.service) {
 		b.tend(svc)
 		return
 	}

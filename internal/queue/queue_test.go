@@ -473,7 +473,11 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 		c.heal()
 		c.expectRuns("one", 0)
 		c.expectEnded("a", Expired, body)
-		c.change(func() { c.service.Deleted = true })
+		unrelated := func(id.Service) bool { return false }
+		c.change(func() { c.service.Deleted, c.service.Ends = true, unrelated })
+		c.settle()
+		c.expectEnded("a", Expired, body)
+		c.change(func() { c.service.Ends = func(id.Service) bool { return true } })
 		c.settle()
 		c.expectHolders("")
 		disk := c.machines["b"].disk

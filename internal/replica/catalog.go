@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
 // sweepRetryDelay is the pause after the files of an ended service could not be erased.
@@ -28,7 +27,7 @@ func (h *Host) followServices(ctx context.Context) {
 		for _, name := range append(names, h.takeFounded()...) {
 			if record, ok := h.Catalog.Service(name); ok {
 				records = append(records, record)
-				sweep = sweep || record.State == catalog.Deleted || record.ID.Incarnation > 1
+				sweep = sweep || record.State == catalog.Deleted || h.mayHoldOther(record.ID)
 			}
 		}
 		var retry <-chan time.Time
@@ -92,18 +91,40 @@ func (h *Host) followNodes(ctx context.Context) {
 	}
 }
 
-// sweepEnded stops the members whose incarnation is over, and erases what they leave.
+// noteHeld must be called for each incarnation of which the node has files. The caller holds mu.
+func (h *Host) noteHeld(service id.Service) {
+	if other, ok := h.held[service.Name]; ok && other != service.Incarnation {
+		service.Incarnation = 0
+	}
+	h.held[service.Name] = service.Incarnation
+}
+
+func (h *Host) mayHoldOther(service id.Service) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	held, ok := h.held[service.Name]
+	return ok && held != service.Incarnation
+}
+
+// sweepEnded stops the members whose incarnation no longer has its name. It erases what
+// they leave if that was deleted or recovered, and otherwise sets it aside.
 func (h *Host) sweepEnded() error {
 	for _, m := range h.allMembers() {
-		if record, ok := h.Catalog.Service(m.ID.Name); ok && member.IsOver(m.ID, record) {
+		if record, ok := h.Catalog.Service(m.ID.Name); ok && (record.ID != m.ID || record.State == catalog.Deleted) {
 			m.Stop(false)
 			<-m.Done()
 		}
 	}
 	var errs []error
 	for _, service := range h.onDisk() {
-		if record, ok := h.Catalog.Service(service.Name); ok && h.mayErase(service, record) {
+		h.mu.Lock()
+		h.noteHeld(service)
+		h.mu.Unlock()
+		switch record, _ := h.Catalog.Service(service.Name); {
+		case h.mayErase(service, record):
 			errs = append(errs, h.erase(service))
+		case service.Incarnation < record.ID.Incarnation && !record.Ends(service):
+			h.SetAside.NoteDisplaced(service, h.Files(service).Dir)
 		}
 	}
 	return errors.Join(errs...)
@@ -113,7 +134,7 @@ func (h *Host) sweepEnded() error {
 func (h *Host) mayErase(service id.Service, record catalog.Service) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return member.IsOver(service, record) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
+	return record.Ends(service) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
 }
 
 // recovering reports whether record comes from a recovery whose group has yet to
@@ -128,6 +149,7 @@ func (h *Host) onDisk() []id.Service {
 	if err != nil {
 		h.Logger.Warn("listing the node's services", "error", err)
 	}
+	names = append(names, h.SetAside.List()...)
 	if logs, err := h.Logs.Get(); err == nil {
 		names = append(names, logs.Names()...)
 	}
@@ -145,6 +167,7 @@ func (h *Host) erase(service id.Service) error {
 	err := errors.Join(
 		h.Disk.RemoveAll(h.Files(service).Dir),
 		h.Disk.RemoveAll(h.MountsDir(service)),
+		h.SetAside.Erase(service),
 		h.Logs.Remove(service.String()),
 	)
 	if err != nil {

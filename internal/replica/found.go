@@ -114,7 +114,7 @@ func (h *Host) surveyRemains(_ context.Context, service id.Service) (remains ope
 	// An earlier recovery may have been interrupted, and have left only what it came from.
 	if record, ok := h.Catalog.Service(service.Name); ok && record.ID == service && recovering(record) {
 		for _, old := range slices.Backward(h.onDisk()) {
-			if old.Name != service.Name || old.Incarnation >= service.Incarnation {
+			if old.Name != service.Name || !record.Ends(old) {
 				continue
 			}
 			if v, err := volume.Open(h.Disk, h.Files(old).VolumeDir(), volume.Options{}); err == nil {

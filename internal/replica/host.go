@@ -42,6 +42,8 @@ type Host struct {
 
 	mu      sync.RWMutex
 	members map[id.Service]*member.Member
+	// held has the incarnation of each name that the node has had files of, or zero if there were several.
+	held map[string]id.Incarnation
 	// founding holds the names whose files belong to a Create or a Recover.
 	founding map[string]bool
 	// justFounded holds those that have ceased to, until their records are looked at.
@@ -57,9 +59,10 @@ func NewHost(cfg member.Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}}
+	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
+		h.SetAside.PeerChanged(node)
 		for _, m := range h.allMembers() {
 			m.LivenessChanged(node)
 		}
@@ -93,6 +96,7 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	background.Wait()
 	h.Inquiries.Stop()
+	h.SetAside.Stop()
 	return h.Logs.Close()
 }
 
@@ -203,6 +207,7 @@ func (h *Host) declines(service id.Service) bool {
 // start runs m. The caller holds mu.
 func (h *Host) start(m *member.Member, found bool) {
 	h.members[m.ID] = m
+	h.noteHeld(m.ID)
 	m.Start(found, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()

@@ -96,6 +96,7 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	if record, _ := h.Catalog.Service(service.Name); record.ID == service {
 		r.Recorded = record.Voting
 	}
+	r.SetAside, r.SetAsideAt = h.SetAside.Notices(service.Name), h.SetAside.Elsewhere(service.Name)
 	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
 	r.FreeBytes, r.RoomBytes, r.RTTs = h.FreeBytes(), h.RoomFor(service), map[id.Node]time.Duration{}
 	for _, n := range h.Catalog.Nodes() {

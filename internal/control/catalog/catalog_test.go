@@ -106,7 +106,7 @@ func TestLifeOfAName(t *testing.T) {
 	if s, _ := b.Service("shop"); s.State != catalog.Deleted {
 		t.Errorf("a late record took the mirror back to %+v", s)
 	}
-	if third := deploy(t, b, declare("shop")); third.ID.Incarnation != 4 || !bytes.Equal(third.TokenKey, first.TokenKey) {
+	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.Ends(first.ID) || !third.Ends(second.ID) || !bytes.Equal(third.TokenKey, first.TokenKey) {
 		t.Errorf("the name was reused as %+v", third)
 	}
 }

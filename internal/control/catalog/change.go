@@ -98,7 +98,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
 		}
-		*s = Service{ID: s.ID, Revision: s.Revision, State: Deleted, Tenant: s.Tenant, TokenKey: s.TokenKey}
+		*s = Service{ID: s.ID, Ancestors: s.Ancestors, Revision: s.Revision, State: Deleted, Tenant: s.Tenant, TokenKey: s.TokenKey}
 		return nil
 	})
 }
@@ -163,7 +163,11 @@ func (s Service) CheckOwner(owner id.Tenant) error {
 }
 
 func (s *Service) refound(founder id.Node) {
-	s.ID.Incarnation++
+	if s.ID.Incarnation != 0 {
+		kept := s.Ancestors[max(len(s.Ancestors)+1-maxAncestors, 0):]
+		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
+	}
+	s.ID.Incarnation = nextIncarnation(s.ID.Incarnation)
 	s.Revision, s.LedgerAge = 0, 0
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
@@ -230,7 +234,7 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 		modified = stored.ModRevision
 	}
 	// An etcd that was rebuilt or restored may know less than the mirror. Going
-	// on from the later record keeps incarnations from being used twice.
+	// on from the later record keeps it from going back.
 	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
 		if c.storedOnly {
 			return conflictf("the catalog has an older record of %s than this node has", c.name)

@@ -8,6 +8,8 @@
 //   - A service's record is never removed. Deletion leaves a tombstone, and the
 //     next use of the name gets a higher incarnation, so incarnations only grow
 //     and the absence of a record never means that data may be erased.
+//   - No incarnation is used twice, even by a catalog that has lost its records, and
+//     a record ends only those that it is known to have come from: see [Service.Ends].
 //   - Records carry their own order, so a mirror never goes back, by whatever
 //     way and however late a record arrives.
 //   - At most one service holds a host name.
@@ -39,8 +41,7 @@ type State string
 const (
 	Creating State = "creating"
 	Ready    State = "ready"
-	// Deleted marks a tombstone: all data of this incarnation and of earlier
-	// ones may be erased.
+	// Deleted marks a tombstone: all data of this incarnation may be erased.
 	Deleted State = "deleted"
 )
 
@@ -48,6 +49,8 @@ const (
 // all who read the mirror, and must not be changed.
 type Service struct {
 	ID id.Service `json:"id"`
+	// Ancestors are the last incarnations that were deleted or recovered to make way for this one, oldest first.
+	Ancestors []id.Incarnation `json:"ancestors,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
@@ -100,13 +103,17 @@ func (p Publication) Shows(other Publication) bool {
 
 // newerThan reports whether s supersedes other, a record of the same name.
 func (s Service) newerThan(other Service) bool {
-	// A name gets another key, and counts from the start, only if it is used again after the catalog has lost its
-	// record. Then the numbers say nothing, and the tombstone of one service must not erase the other.
+	// A name gets another key only if it is used again after the catalog has lost its record.
+	// The tombstone of one of those services must not take the name from the other.
 	if (s.State == Deleted) != (other.State == Deleted) && s.TokenKey != nil && other.TokenKey != nil && !bytes.Equal(s.TokenKey, other.TokenKey) {
 		return other.State == Deleted
 	}
 	if s.ID.Incarnation != other.ID.Incarnation {
 		return s.ID.Incarnation > other.ID.Incarnation
+	}
+	// A leader that missed the deletion may have gone on counting in a catalog that had lost the tombstone.
+	if (s.State == Deleted) != (other.State == Deleted) {
+		return s.State == Deleted
 	}
 	return s.Revision > other.Revision
 }

@@ -46,7 +46,7 @@ func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
 	if !isService || known == nil || json.Unmarshal(stored.Value, &shown) != nil {
 		return
 	}
-	held := Service{ID: known.ID, Revision: known.revision}
+	held := Service{ID: known.ID, Revision: known.revision, State: known.State}
 	if (known.State == Deleted) != (shown.State == Deleted) { // only then does the key matter, which takes unpacking
 		held = known.service()
 	}

@@ -95,3 +95,26 @@ func TestATombstoneSparesAServiceThatTookItsNameAfterALoss(t *testing.T) {
 	check(t, b.PublishMembers(t.Context(), live, "b", []id.Node{"b"}, catalog.Voting{}))
 	await(t, "the tombstone gives way", func() bool { record, _ := a.Service("shop"); return record.State == catalog.Ready })
 }
+
+func TestALeaderThatMissedADeletionDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	knowing, cutOff := cluster.Config(node("a")), cluster.Config(node("b"))
+	leader, stop := follow(t, cutOff)
+	service := deploy(t, leader, declare("shop")).ID
+	stop()
+	a, stop := follow(t, knowing)
+	_, err := a.Delete(t.Context(), service)
+	check(t, err)
+	stop()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+
+	leader, _ = follow(t, cutOff)
+	for range 3 {
+		check(t, leader.PublishMembers(t.Context(), service, "b", []id.Node{"b"}, catalog.Voting{}))
+	}
+	follow(t, knowing)
+	await(t, "the leader hears of the deletion", lookupFails(leader, "shop", catalog.ErrUnknownService))
+}

@@ -48,7 +48,7 @@ func Collect(ctx context.Context, peers *peer.Mesh, services Catalog, self id.No
 		for _, r := range replies {
 			if r.Err == nil {
 				c.add(r.Node, r.Value)
-				next = slices.Concat(next, r.Value.Group.Nodes(), r.Value.LastVoters)
+				next = slices.Concat(next, r.Value.Group.Nodes(), r.Value.LastVoters, r.Value.SetAsideAt)
 			}
 		}
 		next = slices.DeleteFunc(next, func(n id.Node) bool { return slices.Contains(c.Asked, n) })

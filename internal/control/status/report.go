@@ -73,6 +73,9 @@ type Report struct {
 	CopiedBytes, TotalBytes     int64
 	// LastVoters are whom to ask instead, if the node has left the group.
 	LastVoters []id.Node
+	// SetAside describes the data of other histories of the name that the node keeps, and SetAsideAt lists other nodes that may keep some.
+	SetAside   []string
+	SetAsideAt []id.Node
 	// Recorded is what the node's mirror of the catalog says of the voters.
 	Recorded catalog.Voting
 	// Indexing is set while a copy is on its way, or its delta index is being built.

@@ -126,6 +126,9 @@ func (c *Reports) Status() Service {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)
 		status.Release = max(status.Release, r.Release)
 	}
+	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
+		status.Warnings = append(status.Warnings, c.Reports[node].SetAside...)
+	}
 	voters, copies := 0, 0
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)

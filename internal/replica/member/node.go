@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/setaside"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/stream"
@@ -78,6 +79,7 @@ type Node struct {
 	Logs          Logs
 	Limits        telemetry.Limits
 	Inquiries     *inquiry.Service
+	SetAside      *setaside.Register
 	retained      diskspace.RetainedCopies
 	topology      *telemetry.TopologyCache
 	activity      fair.Activity
@@ -103,6 +105,7 @@ func NewNode(cfg Config) (*Node, error) {
 	n.standbyMemory.MachineBytes, n.streams = container.MachineBytes(), stream.NewRoom()
 	n.topology = telemetry.NewTopologyCache(telemetry.TopologyCacheConfig{Site: n.Site, Peers: n.Peers, Nodes: n.Catalog.Nodes, FreeDiskBytes: n.FreeBytes, Limits: &n.Limits})
 	n.Inquiries = inquiry.New(n.Peers, n.Catalog, n.Logs.Get)
+	n.SetAside = setaside.New(setaside.Config{Disk: n.Disk, Dir: filepath.Join(n.Dir, "set-aside"), Peers: n.Peers, Record: n.Events.Record})
 	return n, n.Disk.MkdirAll(n.ServicesDir())
 }
 
@@ -134,15 +137,10 @@ func (n *Node) RoomFor(service id.Service) int64 {
 func (n *Node) SweepRetained(wantedBytes int64) {
 	err := n.retained.Sweep(func(service id.Service) bool {
 		record, known := n.Catalog.Service(service.Name)
-		return known && (IsOver(service, record) || !record.Spec.AllowsSite(n.Site)) || n.FreeBytes() < wantedBytes ||
+		return known && (record.Ends(service) || !record.Spec.AllowsSite(n.Site)) || n.FreeBytes() < wantedBytes ||
 			slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
 	})
 	if err != nil {
 		n.Logger.Warn("erasing copies that were dropped", "error", err)
 	}
-}
-
-// IsOver reports whether the record of a name says that an incarnation of it has ended.
-func IsOver(service id.Service, record catalog.Service) bool {
-	return service.Incarnation < record.ID.Incarnation || service == record.ID && record.State == catalog.Deleted
 }
