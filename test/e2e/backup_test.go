@@ -26,7 +26,7 @@ func TestABackupUnderLoadIsRestoredAsANewIncarnation(t *testing.T) {
 	first := rig.Hostile("journal").With(rig.Spec{"hosts": []string{"shop.example"}}).WithEnv(apps.EnvSchema, "1")
 	s := c.Deploy(first, "--import", faults.ColdState(t, 40<<20))
 	withStdin(c, "PASSWORD="+password, deployArgs(c, c.Rebuilt(first, "second").WithEnv(apps.EnvSchema, "2"), "--secrets", "-")...)
-	running := runningRelease(s, "rome-1")
+	running, original := runningRelease(s, "rome-1"), s.AwaitRedundant().Incarnation
 	booked := s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "k")
 
 	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
@@ -63,7 +63,7 @@ func TestABackupUnderLoadIsRestoredAsANewIncarnation(t *testing.T) {
 
 	var restored admin.Deployed
 	c.Must(c.TryJSON(&restored, "restore", saved.Location, "--secrets", secrets))
-	if after := countBookings(s, "paris-1", 1); after < before || restored.Incarnation < 2 || runningRelease(s, "paris-1") != running {
+	if after := countBookings(s, "paris-1", 1); after < before || restored.Incarnation <= original || runningRelease(s, "paris-1") != running {
 		t.Errorf("%d of %d bookings were restored, as %+v", after, before, restored)
 	}
 	// The session is from after the backup, so it must count as absent and not as ahead.

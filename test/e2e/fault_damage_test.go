@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -149,9 +150,10 @@ func TestADivergedCopyIsFoundAndRebuilt(t *testing.T) {
 	status, err := c.Status(t.Context())
 	c.Must(err)
 	volumeOf := func(name string) string {
-		return filepath.Join(status.Node("paris-1").Dir, "services", name+"@1", "volume")
+		return testkit.Must(filepath.Glob(filepath.Join(status.Node("paris-1").Dir, "services", name+"@*", "volume")))[0]
 	}
-	c.Must(errors.Join(os.RemoveAll(volumeOf(s.Name)), os.Rename(volumeOf(stranger.Name), volumeOf(s.Name))))
+	own := volumeOf(s.Name)
+	c.Must(errors.Join(os.RemoveAll(own), os.Rename(volumeOf(stranger.Name), own)))
 	c.Must(c.Start(t.Context(), "paris-1"))
 
 	c.Eventually("the divergence to be found", func() error {

@@ -71,6 +71,7 @@ func TestADeletedNameCanBeUsedAgainAfterTheCatalogIsRestored(t *testing.T) {
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b"))
 	spec := rig.Quaystall().With(rig.Spec{"f": 0})
 	s := c.Deploy(spec, "--primary", "a")
+	deleted := s.AwaitRedundant().Incarnation
 	saveCatalog(c)
 	c.Run("delete", s.Name, "--yes")
 	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
@@ -80,7 +81,7 @@ func TestADeletedNameCanBeUsedAgainAfterTheCatalogIsRestored(t *testing.T) {
 		_, err := c.Try("deploy", c.WriteSpec(spec), "--primary", "a")
 		return err
 	})
-	if reported := s.AwaitRedundant(); reported.Incarnation < 2 {
+	if reported := s.AwaitRedundant(); reported.Incarnation <= deleted {
 		t.Errorf("the new service is incarnation %d, which the tombstone has ended", reported.Incarnation)
 	}
 }
