@@ -62,6 +62,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
+		h.Inquiries.PeerChanged(node)
 		h.SetAside.PeerChanged(node)
 		for _, m := range h.allMembers() {
 			m.LivenessChanged(node)

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
@@ -227,6 +230,45 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 			how.play(s, clients, []string{"a-1"}, []string{"b-1"})
 		})
 	}
+}
+
+// The former member is restored together with the catalog while the present one is down, so nothing can tell it of the move.
+func TestASecondGroupGivesWayToThePresentOne(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b")), t.Context()
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
+	faults.Together(c, c.SaveDisk, "a-1")
+	saveCatalog(c)
+	c.Run("move", s.Name, "--primary", "b")
+	c.Run("copy", "remove", s.Name, "--site", "a")
+	book(s, "b-1", 1, "present")
+	faults.Together(c, c.PowerOff, "b-1", devcluster.Catalog)
+	restoreCatalog(c)
+	faults.Together(c, c.RestoreDisk, "a-1")
+	faults.Together(c, c.Start, "a-1", devcluster.Catalog)
+	s.Await("a second group", func(reported status.Service) bool { return reported.Primary.Node == "a-1" })
+	for i := range 50 {
+		book(s, "a-1", 2, fmt.Sprint(i))
+	}
+
+	c.Must(c.Start(ctx, "b-1"))
+	for _, node := range []string{"a-1", "b-1"} {
+		there := &rig.Service{Cluster: c.At(node), Name: s.Name}
+		there.Await("the present primary, and word of the second group", func(reported status.Service) bool {
+			return reported.Primary.Node == "b-1" && strings.Contains(strings.Join(reported.Warnings, " "), "two groups")
+		})
+		if present, second := countBookings(s, node, 1), countBookings(s, node, 2); present != 1 || second != 0 {
+			t.Errorf("%s shows %d of the present group's bookings, and %d of the second's", node, present, second)
+		}
+	}
+	copies := filepath.Join(testkit.Must(c.Status(ctx)).Node("a-1").Dir, "set-aside", "*", "*")
+	kept := testkit.Must(volume.Open(disk.OS{}, testkit.Must(filepath.Glob(copies))[0], volume.Options{}))
+	if version := kept.Stats().Version; version < 50 || !hasEvent(s, "second-group") {
+		t.Errorf("want an event, and a copy with all 50 writes; it has version %d", version)
+	}
+	c.Must(kept.Close())
+	c.Run("delete", s.Name, "--yes")
+	testkit.Await(t, "the deletion erases that copy too", func() bool { return len(testkit.Must(filepath.Glob(copies))) == 0 })
 }
 
 // Making sure that it has not moved must not keep a group from coming back by itself. With neither the

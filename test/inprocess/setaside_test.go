@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -50,4 +52,63 @@ func TestAServiceWhoseNameIsTakenKeepsItsData(t *testing.T) {
 			t.Error("the data has outlived its own deletion")
 		}
 	})
+}
+
+// The former members are restored with all the nodes that they know, and so form a second group. Then one link is mended.
+func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
+	for name, longerLog := range map[string]int{"its log is the longer": 0, "its log is the shorter": 3} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 6)
+				c.leaveOldDisksBehind()
+				former, present := c.machines[:3], c.machines[3:]
+				redundantAt := func(m *machine) (s status.Service) {
+					testkit.Polling{Every: time.Second, For: patience}.Await(t, "full redundancy at "+string(m.Name), func() bool {
+						s, _ = m.operator.Status(t.Context(), serviceName)
+						return s.Redundant && s.Problem == ""
+					})
+					return s
+				}
+				for _, m := range former {
+					m.oldNodes = c.registry.nodes[:3]
+					c.separate(m, present...)
+					c.boot(m)
+				}
+				busy := c.machines[longerLog]
+				redundantAt(busy)
+				for range 100 {
+					testkit.Must(busy.operator.Verify(t.Context(), serviceName))
+				}
+				c.powerOff(busy) // for a configuration at the end of that log
+				c.boot(busy)
+				redundantAt(busy)
+				second, before := redundantAt(former[0]), redundantAt(present[0])
+
+				c.sever(former[1], present[1], false)
+				c.sever(present[1], former[1], false)
+				time.Sleep(5 * time.Second)
+				if s := testkit.Must(former[0].operator.Status(t.Context(), serviceName)); s.Primary.Node != "" {
+					t.Fatalf("the second group goes on: %+v", s)
+				}
+				for _, m := range former {
+					c.isolate(m, false)
+				}
+				time.Sleep(time.Minute)
+				if s := redundantAt(present[2]); s.Primary != before.Primary || !warnsOf(s, "two groups") || c.count("second-group") != 2 {
+					t.Errorf("want the same primary, a warning, and an event for each copy: %+v", s)
+				}
+				for _, m := range former {
+					if second.Member(m.Name).Role == status.RoleWitness {
+						continue
+					}
+					dir := filepath.Join("set-aside", serviceName+"@1")
+					kept := testkit.Must(volume.Open(m.disk, filepath.Join(dir, testkit.Must(m.disk.List(dir))[0]), volume.Options{}))
+					if version := kept.Stats().Version; version < second.Version {
+						t.Errorf("%s has kept version %d of %d", m.Name, version, second.Version)
+					}
+					testkit.Check(t, kept.Close())
+				}
+			})
+		})
+	}
 }

@@ -1,16 +1,19 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
 // catalog models the service's record of its voters. It lags, and may be out of reach.
 type catalog struct {
 	at        group.Position
+	roster    roster.Roster
 	voters    []id.Node
 	members   []id.Node
 	downUntil time.Duration
@@ -46,6 +49,8 @@ func (w *world) publishVoters() {
 	members := slices.Sorted(slices.Values(leader.group.Status().Nodes()))
 	if configuration.At.Index > c.at.Index && (inDoubt || !slices.Equal(configuration.VoterNodes(), c.voters) || !slices.Equal(members, c.members)) {
 		c.at, c.voters, c.members = configuration.At, configuration.VoterNodes(), members
+		c.roster = configuration.Roster()
+		w.checkRosterOrder(configuration)
 		c.earlier = append(c.earlier, configuration)
 		w.tellUnlisted(configuration)
 	}
@@ -55,12 +60,32 @@ func (w *world) publishVoters() {
 	})
 }
 
-// tellUnlisted brings a new record to the mirrors of the nodes that it leaves out.
+// checkRosterOrder checks that no former members' configuration could take the record from a later one.
+func (w *world) checkRosterOrder(r *group.Configuration) {
+	for _, old := range w.catalog.earlier {
+		if roster.Forked(old.Roster(), r.Roster()) || roster.Later(old.Roster(), old.At.Index, r.Roster(), r.At.Index) {
+			w.failf("the configuration %v does not supersede the earlier %v", r, old)
+		}
+	}
+}
+
+// givesWay reports whether an error is a member's belief that it is of a second group. There never is
+// one here, so only a member that was running while the group replaced all the voters that it knew may think so.
+func (n *node) givesWay(err error) bool {
+	superseded, ok := errors.AsType[*group.Superseded](err)
+	if !ok || n.group == nil {
+		return false
+	}
+	s := n.group.Summary()
+	return s.Self != 0 && !superseded.Roster.SharesVoter(s.Configuration.Roster())
+}
+
+// tellUnlisted brings a new record to the mirrors of the nodes to which it gives no vote.
 func (w *world) tellUnlisted(r *group.Configuration) {
 	for _, n := range w.nodes {
-		if r.On(n.name) == nil {
+		if !slices.Contains(r.VoterNodes(), n.name) {
 			n.later(w.upTo(time.Second), func() {
-				n.step(func(g *group.Group) { g.Unlisted(n.now(), r.At.Index) })
+				n.step(func(g *group.Group) { g.Unlisted(n.now(), r.At, r.Roster()) })
 			})
 		}
 	}
@@ -80,15 +105,15 @@ func (n *node) inquire() {
 	w := n.w
 	var f group.Findings
 	if f.CatalogRead = w.catalogUp(); f.CatalogRead {
-		f.Latest, f.Contacts, f.RecordedVoters = w.catalog.at, w.catalog.voters, w.catalog.voters
+		f.Latest, f.Roster, f.Contacts, f.RecordedVoters = w.catalog.at, w.catalog.roster, w.catalog.voters, w.catalog.voters
 	}
 	took := time.Millisecond + w.upTo(300*time.Millisecond)
 	for _, other := range w.nodes {
 		w.after(w.upTo(took), func() {
 			if other.wal == nil || other.wal.Err() != nil || other != n && !w.network.works(n, other) {
 				f.Silent = append(f.Silent, other.name)
-			} else if r := group.SavedConfiguration(other.log().State()); r != nil && r.At.Index > f.Latest.Index {
-				f.Latest, f.Contacts = r.At, append(r.VoterNodes(), other.name)
+			} else if r := group.SavedConfiguration(other.log().State()); r != nil && roster.Later(r.Roster(), r.At.Index, f.Roster, f.Latest.Index) {
+				f.Latest, f.Roster, f.Contacts = r.At, r.Roster(), append(r.VoterNodes(), other.name)
 			}
 		})
 	}

@@ -101,6 +101,10 @@ func (n *node) check(err error) bool {
 			n.kill()
 		}
 		n.w.after(n.w.upTo(2*time.Second), n.boot)
+	case n.givesWay(err):
+		n.w.note("gives way", "%s", n.name)
+		n.kill()
+		n.w.after(n.w.upTo(2*time.Second), n.boot)
 	case n.distrusts(err):
 		n.member.fail(err)
 	default:

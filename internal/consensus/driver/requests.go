@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -114,9 +115,9 @@ func (d *Driver) Recorded(index id.Index, voters []id.Node) {
 	d.with(func(now time.Duration) { d.group.Recorded(now, index, voters) })
 }
 
-// Unlisted says that the catalog lists the members as of the configuration at an index, without this node.
-func (d *Driver) Unlisted(index id.Index) {
-	d.with(func(now time.Duration) { d.group.Unlisted(now, index) })
+// Unlisted says that there is a committed configuration in which this node has no vote.
+func (d *Driver) Unlisted(at group.Position, ids roster.Roster) {
+	d.with(func(now time.Duration) { d.group.Unlisted(now, at, ids) })
 }
 
 // Add makes a node a member that does not vote, or changes the kind of one that

@@ -95,6 +95,8 @@ type Group struct {
 	copy        localCopy
 	catchUp     catchUp
 	reported    readiness
+
+	leaderMissedUntil time.Duration // see fork.go
 }
 
 type contact struct {
@@ -180,7 +182,9 @@ func (g *Group) run(now time.Duration, input func()) {
 		}
 	}()
 	g.now, g.deadline = now, Never
-	input()
+	if input(); g.err != nil {
+		return
+	}
 	g.processReady()
 	if g.stopping != nil {
 		g.advanceStop()

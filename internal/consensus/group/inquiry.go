@@ -22,6 +22,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -36,8 +37,9 @@ const (
 // Findings are the result of an inquiry.
 type Findings struct {
 	// Latest is where the latest committed configuration that anyone named stands in the
-	// log, and Contacts are nodes that may have that configuration.
+	// log, Roster has its IDs, and Contacts are nodes that may have it.
 	Latest   Position
+	Roster   roster.Roster
 	Contacts []id.Node
 	// Ended says that somebody knows the service to be deleted, or recovered as a new incarnation.
 	Ended bool
@@ -53,6 +55,7 @@ type Findings struct {
 
 type inquiry struct {
 	wanted, running bool
+	passed          bool      // one has let this run go on
 	findings        *Findings // of the last that ended
 	endedAt         time.Duration
 	again           retry
@@ -73,7 +76,7 @@ func (g *Group) Inquired(now time.Duration, findings Findings) {
 	g.run(now, func() {
 		q := &g.inquiry
 		q.running, q.findings, q.endedAt = false, &findings, now
-		if g.configuration != nil && findings.Latest.Index > g.configuration.At.Index {
+		if g.configuration != nil && g.isLater(findings.Latest, findings.Roster) {
 			g.rejoin.resend.reset() // to greet the new contacts
 		}
 	})
@@ -85,6 +88,7 @@ func (g *Group) confirmCurrent() bool {
 	q := &g.inquiry
 	if q.findings != nil && g.now-q.endedAt < findingsLifetime {
 		if g.rejoin.problem = g.objection(q.findings); g.rejoin.problem == "" {
+			q.passed = true
 			return true
 		}
 	}
@@ -96,7 +100,7 @@ func (g *Group) confirmCurrent() bool {
 
 // objection says why findings do not let this member go on, or is empty if they do.
 func (g *Group) objection(f *Findings) string {
-	known := f.Latest.Index <= g.configuration.At.Index || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool { return r.At == f.Latest })
+	known := !g.isLater(f.Latest, f.Roster) || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool { return r.At == f.Latest })
 	recordedVoterSilent := slices.ContainsFunc(f.RecordedVoters, func(node id.Node) bool { return slices.Contains(f.Silent, node) })
 	switch {
 	case f.Ended:

@@ -51,7 +51,7 @@ func (g *Group) receive(node id.Node, m *message) {
 	case *preVote:
 		g.adopt(b.configuration)
 	}
-	if g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
+	if g.err == nil && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
@@ -138,7 +138,10 @@ func (g *Group) dispatch(m *message) {
 // adopt puts a committed configuration in force, unless it is old.
 func (g *Group) adopt(r *Configuration) {
 	old := g.configuration
-	if r == nil || old != nil && r.At.Index <= old.At.Index {
+	if r == nil || old != nil && r.At == old.At {
+		return
+	}
+	if ids := r.Roster(); !g.isLater(r.At, ids) || g.failIfForked(r.At, ids) {
 		return
 	}
 	if g.lead != nil && !g.holds(r.At) {

@@ -104,7 +104,7 @@ func (g *Group) report() *report {
 func (g *Group) onReport(r *report) {
 	g.useUpProof(r.boot)
 	g.adopt(r.configuration)
-	if !g.rejoining() || r.answers.boot != g.options.Boot {
+	if g.err != nil || !g.rejoining() || r.answers.boot != g.options.Boot {
 		return
 	}
 	if r.leads && r.configuration != nil {

@@ -107,7 +107,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 // revision. It refuses a primary that knows less than the record does.
 func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting) error {
 	_, err := c.updateLive(ctx, service, func(s *Service) error {
-		if voting.Index < s.Voting.Index {
+		if s.Voting.After(voting) {
 			return conflictf("%s has had later members than these", service.Name)
 		}
 		s.Primary, s.Members, s.Voting = primary, slices.Clone(members), voting

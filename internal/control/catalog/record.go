@@ -29,6 +29,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -79,6 +80,13 @@ type Voting struct {
 	Voters []id.Node `json:"voters"`
 	Index  id.Index  `json:"index"`
 	Term   id.Term   `json:"term"`
+	// Roster keeps a second group from taking the record, however long its log is.
+	Roster roster.Roster `json:"roster,omitzero"`
+}
+
+// After reports whether v supersedes other.
+func (v Voting) After(other Voting) bool {
+	return roster.Later(v.Roster, v.Index, other.Roster, other.Index)
 }
 
 // Publication is what a service's primary has last said of its releases. The
@@ -115,7 +123,7 @@ func (s Service) newerThan(other Service) bool {
 	if (s.State == Deleted) != (other.State == Deleted) {
 		return s.State == Deleted
 	}
-	return s.Revision > other.Revision
+	return cmp.Or(roster.Compare(s.Voting.Roster, other.Voting.Roster), cmp.Compare(s.Revision, other.Revision)) > 0
 }
 
 // Node is the record of one node, which registers itself.

@@ -40,17 +40,16 @@ func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
 		ID       id.Service `json:"id"`
 		Revision uint64     `json:"revision"`
 		State    State      `json:"state"`
+		Primary  id.Node    `json:"primary"`
 		TokenKey []byte     `json:"token_key"`
+		Voting   Voting     `json:"voting"`
 	}
 	known := set[name]
 	if !isService || known == nil || json.Unmarshal(stored.Value, &shown) != nil {
 		return
 	}
-	held := Service{ID: known.ID, Revision: known.revision, State: known.State}
-	if (known.State == Deleted) != (shown.State == Deleted) { // only then does the key matter, which takes unpacking
-		held = known.service()
-	}
-	if !held.newerThan(Service{ID: shown.ID, Revision: shown.Revision, State: shown.State, TokenKey: shown.TokenKey}) {
+	same := known.ID == shown.ID && known.revision == shown.Revision && known.State == shown.State && known.Primary == shown.Primary // saves unpacking
+	if same || !known.service().newerThan(Service{ID: shown.ID, Revision: shown.Revision, State: shown.State, TokenKey: shown.TokenKey, Voting: shown.Voting}) {
 		delete(set, name)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
@@ -117,4 +118,36 @@ func TestALeaderThatMissedADeletionDoesNotUndoIt(t *testing.T) {
 	}
 	follow(t, knowing)
 	await(t, "the leader hears of the deletion", lookupFails(leader, "shop", catalog.ErrUnknownService))
+}
+
+func TestASecondGroupCannotKeepTheRecord(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	formerNode, presentNode := cluster.Config(node("a")), cluster.Config(node("b"))
+	publish := func(c *catalog.Catalog, service id.Service, primary id.Node, member id.Member, index id.Index) error {
+		ids := roster.Roster{Next: member + 1, Voters: []id.Member{member}}
+		return c.PublishMembers(t.Context(), service, primary, []id.Node{primary}, catalog.Voting{Voters: []id.Node{primary}, Index: index, Roster: ids})
+	}
+	a, stop := follow(t, formerNode)
+	shop := deploy(t, a, declare("shop")).ID
+	stop()
+	b, stop := follow(t, presentNode)
+	check(t, publish(b, shop, "b", 3, 9))
+	stop()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	a, _ = follow(t, formerNode)
+	for range 3 {
+		check(t, publish(a, shop, "a", 1, 100))
+	}
+
+	b, _ = follow(t, presentNode)
+	await(t, "the mirror has read all records", b.Connected)
+	if record, _ := b.Service("shop"); record.Primary != "b" || !b.Unstored("shop") {
+		t.Fatalf("the present group's mirror names %s, and notices the loss: %v", record.Primary, b.Unstored("shop"))
+	}
+	check(t, publish(b, shop, "b", 3, 9))
+	await(t, "the second group hears of the present one", func() bool { record, _ := a.Service("shop"); return record.Primary == "b" })
+	wantConflict(t, "publishing the second group again", publish(a, shop, "a", 1, 101))
 }

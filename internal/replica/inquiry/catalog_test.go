@@ -30,7 +30,7 @@ func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T)
 	testkit.Await(t, "the catalog answers", c.Connected)
 	declared := spec.Default()
 	declared.Name = shop.Name
-	testkit.Must(c.Create(ctx, "", declared, "sha256:0", "a"))
+	shop := testkit.Must(c.Create(ctx, "", declared, "sha256:0", "a")).ID
 	publish := func() {
 		testkit.Await(t, "the voters are published", func() bool {
 			return c.PublishMembers(ctx, shop, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}) == nil

@@ -4,7 +4,7 @@
 //
 // The inquiries that are wanted at one time share a round, so a node that restarts
 // with thousands of services makes few calls to each peer. A Service has one worker,
-// which has no goroutine between rounds.
+// which has no goroutine between rounds, and a goroutine for each peer that it is giving news.
 package inquiry
 
 import (
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
@@ -60,6 +61,8 @@ type Service struct {
 
 	mu      sync.Mutex
 	waiting []request
+	heard   map[id.Service]sighting
+	calls   sync.WaitGroup
 }
 
 type request struct {
@@ -85,13 +88,16 @@ type answer struct {
 
 // sighting is a committed configuration that somebody knows of, and the nodes that may have it.
 type sighting struct {
-	At    group.Position
-	Nodes []id.Node
-	Ended bool // the incarnation is over, which is later than any configuration
+	At     group.Position
+	Roster roster.Roster `json:",omitzero"`
+	Nodes  []id.Node
+	// voters stay with the node that has seen it.
+	voters []id.Node
+	Ended  bool // the incarnation is over, which is later than any configuration
 }
 
 func later(a, b sighting) sighting {
-	if b.Ended || !a.Ended && b.At.Index > a.At.Index {
+	if b.Ended || !a.Ended && roster.Later(b.Roster, b.At.Index, a.Roster, a.At.Index) {
 		return b
 	}
 	return a
@@ -99,17 +105,22 @@ func later(a, b sighting) sighting {
 
 // New returns a Service that answers its peers from the node's log and mirror.
 func New(peers *peer.Mesh, mirror Catalog, logs func() (*wal.WAL, error)) *Service {
-	s := &Service{peers: peers, catalog: mirror, logs: logs, connectedBy: time.Now().Add(timeout)}
+	s := &Service{peers: peers, catalog: mirror, logs: logs, heard: map[id.Service]sighting{}, connectedBy: time.Now().Add(timeout)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.worker = notify.NewWorker(s.runRound)
 	peer.HandleJSON(peers, method, s.answer)
+	peer.HandleJSON(peers, methodLogs, s.listLogs)
+	peer.HandleJSON(peers, methodNews, s.hear)
 	return s
 }
 
 // Stop returns once no round is running. Inquiries that still wait are never ended.
 func (s *Service) Stop() {
+	s.mu.Lock()
 	s.cancel()
+	s.mu.Unlock()
 	s.worker.Stop()
+	s.calls.Wait()
 }
 
 // Inquire calls done, on another goroutine, with what is found after this call began.
@@ -123,12 +134,30 @@ func (s *Service) Inquire(service id.Service, done func(group.Findings)) {
 // LastVoters returns the voters that this node's log last heard of, even if the node has
 // left the group. They lead a gateway or an operator on when the catalog's record is old.
 func (s *Service) LastVoters(service id.Service) []id.Node {
-	if logs, err := s.logs(); err == nil {
-		if saved := group.SavedConfiguration(logs.State(service.String())); saved != nil {
-			return saved.VoterNodes()
-		}
+	if saved := s.saved(service); saved != nil {
+		return saved.VoterNodes()
 	}
 	return nil
+}
+
+func (s *Service) saved(service id.Service) *group.Configuration {
+	logs, err := s.logs()
+	if err != nil {
+		return nil
+	}
+	return group.SavedConfiguration(logs.State(service.String()))
+}
+
+// latest returns what the node's mirror and log know of a service.
+func (s *Service) latest(service id.Service) sighting {
+	return later(s.mirrored(service), s.sightingOf(s.saved(service)))
+}
+
+func (s *Service) sightingOf(saved *group.Configuration) (seen sighting) {
+	if saved != nil {
+		seen = sighting{At: saved.At, Roster: saved.Roster(), Nodes: append(saved.VoterNodes(), s.peers.Self()), voters: saved.VoterNodes()}
+	}
+	return seen
 }
 
 // answer fails if the log cannot be read, so that the node counts as silent and not as knowing nothing.
@@ -139,10 +168,7 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 	}
 	a := answer{Latest: map[int]sighting{}, CatalogUpFor: s.catalog.ConnectedFor()}
 	for i, service := range q.Services {
-		seen := s.mirrored(service)
-		if saved := group.SavedConfiguration(logs.State(service.String())); saved != nil {
-			seen = later(seen, sighting{At: saved.At, Nodes: append(saved.VoterNodes(), s.peers.Self())})
-		}
+		seen := later(s.mirrored(service), s.sightingOf(group.SavedConfiguration(logs.State(service.String()))))
 		if seen.At.Index != 0 || seen.Ended {
 			a.Latest[i] = seen
 		}
@@ -171,7 +197,7 @@ func (s *Service) mirrored(service id.Service) sighting {
 		return sighting{Ended: record.ID.Incarnation > service.Incarnation}
 	}
 	at := group.Position{Index: record.Voting.Index, Term: record.Voting.Term}
-	return sighting{At: at, Nodes: record.Members, Ended: record.State == catalog.Deleted}
+	return sighting{At: at, Roster: record.Voting.Roster, Nodes: record.Members, voters: record.Voting.Voters, Ended: record.State == catalog.Deleted}
 }
 
 // knownNodes includes those that have called this node, which a mirror on an old disk may not list.
@@ -209,12 +235,15 @@ func (s *Service) runRound() {
 	}
 	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
 	for i, r := range requests {
-		seen := s.mirrored(r.service)
+		s.mu.Lock()
+		seen := s.heard[r.service]
+		s.mu.Unlock()
+		seen = later(s.mirrored(r.service), seen)
 		for _, a := range answers {
 			seen = later(seen, a.Latest[i])
 		}
 		f := findings[i]
-		f.Latest, f.Contacts, f.Ended, f.Silent = seen.At, seen.Nodes, seen.Ended, silent
+		f.Latest, f.Roster, f.Contacts, f.Ended, f.Silent = seen.At, seen.Roster, seen.Nodes, seen.Ended, silent
 		f.NodesUnknown, f.CatalogRead = !whole[i], f.CatalogRead && catalogUpFor >= correctionTime
 		r.done(f)
 	}

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -43,6 +45,7 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:
 		m.recordFailure(action.Err)
+		m.recordFailure(m.giveWayIfSuperseded(v))
 		effect = func(v *view) { m.loaded, v.run, v.standing = nil, nil, &standing{nodes: v.standing.nodes} }
 	case lifecycle.Announce:
 		m.announceAbsence()
@@ -198,6 +201,33 @@ func (m *Member) recordFailure(err error) {
 	} else if last == nil || (*last).Error() != err.Error() {
 		m.Record("member-failed", fmt.Sprintf("stopped answering, and will rejoin when it can: %v", err))
 	}
+}
+
+// giveWayIfSuperseded follows a run. If that was part of a second group, the copy is set aside with all
+// that the log holds, and the next run begins as on an empty disk.
+func (m *Member) giveWayIfSuperseded(v view) error {
+	if v.run == nil {
+		return nil
+	}
+	present, ok := errors.AsType[*group.Superseded](v.run.driver.Err())
+	if !ok {
+		return nil
+	}
+	m.node.Inquiries.PassOn(m.ID, present, v.standing.nodes)
+	if dir := m.files.VolumeDir(); disk.HasDir(m.node.Disk, dir) {
+		opened, err := m.files.Open(m.volumeOptions())
+		if err == nil {
+			err = errors.Join(m.applyTail(opened, m.ID), opened.Close())
+		}
+		// A copy that is damaged or incomplete is kept as it is.
+		if err != nil && !store.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("set a second group's copy aside: %w", err)
+		}
+		if err := m.node.SetAside.KeepSecondGroup(m.ID, dir); err != nil {
+			return fmt.Errorf("set a second group's copy aside: %w", err)
+		}
+	}
+	return m.node.Logs.Remove(m.ID.String())
 }
 
 func (m *Member) exit(removed bool) {

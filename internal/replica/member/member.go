@@ -259,8 +259,12 @@ func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Cou
 // RecordChanged reports a change to the service's record in the catalog.
 func (m *Member) RecordChanged(record catalog.Service) {
 	m.publishedSpec.Store(new(record.Spec))
-	if r := m.view.Load().run; r != nil && !slices.Contains(record.Members, m.node.Self) {
-		r.driver.Unlisted(record.Voting.Index)
+	listed := record.Voting.Voters
+	if record.Voting.Roster.Next == 0 { // an earlier version wrote it, so the group could not tell that it is still a member
+		listed = record.Members
+	}
+	if r := m.view.Load().run; r != nil && !slices.Contains(listed, m.node.Self) {
+		r.driver.Unlisted(group.Position{Index: record.Voting.Index, Term: record.Voting.Term}, record.Voting.Roster)
 	}
 	m.alert()
 }

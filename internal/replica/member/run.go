@@ -276,6 +276,9 @@ func (m *Member) Tick(freeBytes int64) {
 	if v.lead != nil {
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
+	if at, ids, ok := m.node.Inquiries.Heard(m.ID); ok {
+		r.driver.Unlisted(at, ids)
+	}
 	r.fitLogTo(freeBytes)
 	if err := r.logs.Err(); err != nil {
 		r.fail(fmt.Errorf("the node's log failed: %w", err))

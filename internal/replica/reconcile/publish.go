@@ -67,7 +67,8 @@ func (r *Reconciler) publishLedgerAge(step time.Duration) (again time.Duration) 
 func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bool) {
 	group := r.cfg.Group.Status()
 	members = slices.Sorted(slices.Values(group.Nodes()))
-	voting = catalog.Voting{Voters: group.Configuration.VoterNodes(), Index: group.Configuration.At.Index, Term: group.Configuration.At.Term}
+	present := group.Configuration
+	voting = catalog.Voting{Voters: present.VoterNodes(), Index: present.At.Index, Term: present.At.Term, Roster: present.Roster()}
 	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
 	inDoubt := len(members) > 1 && slices.ContainsFunc(group.Members, func(m driver.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
 	lost := r.cfg.Catalog.Unstored(r.cfg.Service.Name)
