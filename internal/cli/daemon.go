@@ -20,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/logqueue"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/threads"
@@ -59,6 +60,9 @@ func newNodeCommand() *cobra.Command {
 			}
 			if err := f.complete(cmd); err != nil {
 				return err
+			}
+			if err := datadir.AbortDeadMounts(f.Dir); err != nil {
+				return fmt.Errorf("free %s from a node that was killed: %w", f.Dir, err)
 			}
 			if err := container.Isolate(); err != nil {
 				return err
