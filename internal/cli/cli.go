@@ -144,7 +144,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
-		newBackupCommand(), newRestoreCommand(), newExportCommand(), newVerifyCommand(),
+		newBackupCommand(), newRestoreCommand(), newExportCommand(), newSalvageCommand(), newVerifyCommand(),
 		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand())
 	addGroup(root, "Clusters:",
 		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),

@@ -9,12 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 func newExportCommand() *cobra.Command {
@@ -23,31 +26,60 @@ func newExportCommand() *cobra.Command {
 		Short: "Copy a service's state, at one version, into a new or empty directory",
 		Args:  exactArgs("NAME", "DIR"),
 		RunE: withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			name, dir := args[0], args[1]
-			entries, err := os.ReadDir(dir)
-			absent := errors.Is(err, fs.ErrNotExist)
-			if err != nil && !absent || len(entries) > 0 {
-				return usagef("%s must be a new or empty directory", dir)
-			}
-			progress := newDisplay(cmd)
-			err = client.Export(cmd.Context(), name, func(tar io.Reader) error {
-				if err := os.MkdirAll(dir, 0o755); err != nil {
-					return err
-				}
-				metered := io.TeeReader(tar, progress.meter("receiving the state", 0))
-				return archive.UnpackDir(cmd.Context(), bufio.NewReaderSize(metered, streamBufferBytes), dir)
-			})
-			progress.close()
-			switch {
-			case err == nil:
-				note(cmd, "Exported %s to %s.", name, dir)
-				return nil
-			case absent: // part of an export could be taken for a whole one
-				return errors.Join(err, os.RemoveAll(dir))
-			default:
-				return errors.Join(err, emptyDir(dir))
-			}
+			return unpackState(cmd, args[0], args[1], func(unpack func(io.Reader) error) error { return client.Export(cmd.Context(), args[0], unpack) })
 		}),
+	}
+}
+
+func newSalvageCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "salvage COPY DIR",
+		Short: "Copy the state out of a copy that this machine's node has set aside",
+		Args:  exactArgs("COPY", "DIR"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			v, err := volume.Open(disk.OS{}, args[0], volume.Options{})
+			if err != nil {
+				return fmt.Errorf("open %s, which must be a path that `driftwell status` names: %w", args[0], err)
+			}
+			view := v.View()
+			err = unpackState(cmd, args[0], args[1], func(unpack func(io.Reader) error) error {
+				tar, w := io.Pipe()
+				var exporting sync.WaitGroup
+				exporting.Go(func() { w.CloseWithError(archive.Export(cmd.Context(), view, volume.RootInode, w)) })
+				defer exporting.Wait()
+				defer tar.Close()
+				return unpack(tar)
+			})
+			view.Close()
+			return errors.Join(err, v.Close())
+		},
+	}
+}
+
+// unpackState fills a new or empty directory from the tar stream that export gives it.
+func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func(io.Reader) error) error) error {
+	entries, err := os.ReadDir(dir)
+	absent := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !absent || len(entries) > 0 {
+		return usagef("%s must be a new or empty directory", dir)
+	}
+	progress := newDisplay(cmd)
+	err = export(func(tar io.Reader) error {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
+		metered := io.TeeReader(tar, progress.meter("receiving the state", 0))
+		return archive.UnpackDir(cmd.Context(), bufio.NewReaderSize(metered, streamBufferBytes), dir)
+	})
+	progress.close()
+	switch {
+	case err == nil:
+		note(cmd, "Exported %s to %s.", source, dir)
+		return nil
+	case absent: // part of an export could be taken for a whole one
+		return errors.Join(err, os.RemoveAll(dir))
+	default:
+		return errors.Join(err, emptyDir(dir))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
 // sweepRetryDelay is the pause after the files of an ended service could not be erased.
@@ -121,20 +122,22 @@ func (h *Host) sweepEnded() error {
 		h.noteHeld(service)
 		h.mu.Unlock()
 		switch record, _ := h.Catalog.Service(service.Name); {
-		case h.mayErase(service, record):
+		case !h.isUnused(service, record):
+		case record.Ends(service):
 			errs = append(errs, h.erase(service))
-		case service.Incarnation < record.ID.Incarnation && !record.Ends(service):
-			h.SetAside.NoteDisplaced(service, h.Files(service).Dir)
+		case service.Incarnation < record.ID.Incarnation:
+			displaced := member.New(h.Node, catalog.Service{ID: service})
+			errs = append(errs, displaced.SetCopyAside("another service has taken the name, and the catalog has no record that this one was deleted"))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// mayErase spares what a recovery came from until the new incarnation is safe without it.
-func (h *Host) mayErase(service id.Service, record catalog.Service) bool {
+// isUnused spares what a recovery came from until the new incarnation is safe without it.
+func (h *Host) isUnused(service id.Service, record catalog.Service) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return record.Ends(service) && !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
+	return !h.founding[service.Name] && h.members[service] == nil && !recovering(record)
 }
 
 // recovering reports whether record comes from a recovery whose group has yet to
@@ -149,7 +152,9 @@ func (h *Host) onDisk() []id.Service {
 	if err != nil {
 		h.Logger.Warn("listing the node's services", "error", err)
 	}
-	names = append(names, h.SetAside.List()...)
+	for _, service := range h.SetAside.List() {
+		names = append(names, service.String())
+	}
 	if logs, err := h.Logs.Get(); err == nil {
 		names = append(names, logs.Names()...)
 	}

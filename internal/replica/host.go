@@ -73,6 +73,11 @@ func NewHost(cfg member.Config) (*Host, error) {
 			m.SuspicionChanged(node)
 		}
 	})
+	h.Inquiries.OnNews(func(service id.Service) {
+		if m := h.member(service); m != nil {
+			m.HeedNews()
+		}
+	})
 	h.handlePeers()
 	return h, nil
 }

@@ -12,8 +12,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
@@ -262,11 +260,12 @@ func TestASecondGroupGivesWayToThePresentOne(t *testing.T) {
 		}
 	}
 	copies := filepath.Join(testkit.Must(c.Status(ctx)).Node("a-1").Dir, "set-aside", "*", "*")
-	kept := testkit.Must(volume.Open(disk.OS{}, testkit.Must(filepath.Glob(copies))[0], volume.Options{}))
-	if version := kept.Stats().Version; version < 50 || !hasEvent(s, "second-group") {
-		t.Errorf("want an event, and a copy with all 50 writes; it has version %d", version)
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	c.Run("salvage", testkit.Must(filepath.Glob(copies))[0], salvaged)
+	again := c.Deploy(rig.Quaystall().With(rig.Spec{"name": "again", "f": 0}), "--import", salvaged)
+	if kept := countBookings(again, "a-1", 2); kept != 50 || !hasEvent(s, "set-aside") {
+		t.Errorf("want an event, and a copy with all 50 bookings; it has %d", kept)
 	}
-	c.Must(kept.Close())
 	c.Run("delete", s.Name, "--yes")
 	testkit.Await(t, "the deletion erases that copy too", func() bool { return len(testkit.Must(filepath.Glob(copies))) == 0 })
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
-	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -35,14 +34,14 @@ func TestAServiceWhoseNameIsTakenKeepsItsData(t *testing.T) {
 		kept := func(change func(*catalog.Service)) bool {
 			c.registry.update(func(record *catalog.Service) bool { change(record); return true })
 			time.Sleep(10 * time.Second)
-			return disk.HasDir(a.disk, a.host.Files(old.ID).VolumeDir())
+			return len(a.host.SetAside.Notices(serviceName)) == 1
 		}
 
-		if !kept(func(record *catalog.Service) { record.ID.Incarnation, record.Members = 1<<50, nil }) {
+		if !kept(func(record *catalog.Service) { record.ID.Incarnation, record.Members = 1<<50, []id.Node{b.Name} }) {
 			t.Fatal("an unrelated service has erased the data")
 		}
 		s := testkit.Must(b.operator.Status(t.Context(), serviceName))
-		if len(a.host.Stats()) > 0 || !warnsOf(s, "two services") || c.count("name-taken") != 1 {
+		if len(a.host.Stats()) > 0 || !warnsOf(s, "two groups") || c.count("set-aside") != 1 {
 			t.Errorf("want the member stopped, a warning and an event: %+v", s)
 		}
 		if !kept(func(record *catalog.Service) { record.State = catalog.Deleted }) {
@@ -94,7 +93,7 @@ func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
 					c.isolate(m, false)
 				}
 				time.Sleep(time.Minute)
-				if s := redundantAt(present[2]); s.Primary != before.Primary || !warnsOf(s, "two groups") || c.count("second-group") != 2 {
+				if s := redundantAt(present[2]); s.Primary != before.Primary || !warnsOf(s, "two groups") || c.count("set-aside") != 2 {
 					t.Errorf("want the same primary, a warning, and an event for each copy: %+v", s)
 				}
 				for _, m := range former {

@@ -62,6 +62,7 @@ type Service struct {
 	mu      sync.Mutex
 	waiting []request
 	heard   map[id.Service]sighting
+	onNews  func(id.Service)
 	calls   sync.WaitGroup
 }
 
@@ -105,7 +106,7 @@ func later(a, b sighting) sighting {
 
 // New returns a Service that answers its peers from the node's log and mirror.
 func New(peers *peer.Mesh, mirror Catalog, logs func() (*wal.WAL, error)) *Service {
-	s := &Service{peers: peers, catalog: mirror, logs: logs, heard: map[id.Service]sighting{}, connectedBy: time.Now().Add(timeout)}
+	s := &Service{peers: peers, catalog: mirror, logs: logs, heard: map[id.Service]sighting{}, onNews: func(id.Service) {}, connectedBy: time.Now().Add(timeout)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.worker = notify.NewWorker(s.runRound)
 	peer.HandleJSON(peers, method, s.answer)

@@ -76,10 +76,19 @@ func (s *Service) hear(_ context.Context, _ id.Node, n news) (struct{}, error) {
 		if service, err := id.ParseService(name); err == nil && s.isNews(service, seen) {
 			s.mu.Lock()
 			s.heard[service] = later(s.heard[service], seen)
+			onNews := s.onNews
 			s.mu.Unlock()
+			onNews(service)
 		}
 	}
 	return struct{}{}, nil
+}
+
+// OnNews sets the function that is called when [Service.Heard] has something new.
+func (s *Service) OnNews(onNews func(id.Service)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onNews = onNews
 }
 
 func (s *Service) isNews(service id.Service, seen sighting) bool {

@@ -203,8 +203,8 @@ func (m *Member) recordFailure(err error) {
 	}
 }
 
-// giveWayIfSuperseded follows a run. If that was part of a second group, the copy is set aside with all
-// that the log holds, and the next run begins as on an empty disk.
+// giveWayIfSuperseded follows a run. If that was part of a second group, the copy is
+// set aside, and the next run begins as on an empty disk.
 func (m *Member) giveWayIfSuperseded(v view) error {
 	if v.run == nil {
 		return nil
@@ -214,20 +214,30 @@ func (m *Member) giveWayIfSuperseded(v view) error {
 		return nil
 	}
 	m.node.Inquiries.PassOn(m.ID, present, v.standing.nodes)
-	if dir := m.files.VolumeDir(); disk.HasDir(m.node.Disk, dir) {
-		opened, err := m.files.Open(m.volumeOptions())
-		if err == nil {
-			err = errors.Join(m.applyTail(opened, m.ID), opened.Close())
-		}
-		// A copy that is damaged or incomplete is kept as it is.
-		if err != nil && !store.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("set a second group's copy aside: %w", err)
-		}
-		if err := m.node.SetAside.KeepSecondGroup(m.ID, dir); err != nil {
-			return fmt.Errorf("set a second group's copy aside: %w", err)
-		}
+	if err := m.SetCopyAside("former members seem to have formed a second group, and the present one has been heard from"); err != nil {
+		return err
 	}
 	return m.node.Logs.Remove(m.ID.String())
+}
+
+// SetCopyAside keeps the copy, if there is one, for an operator, with all that the log holds. It must be closed.
+func (m *Member) SetCopyAside(why string) error {
+	dir := m.files.VolumeDir()
+	if !disk.HasDir(m.node.Disk, dir) {
+		return nil
+	}
+	v, err := m.files.Open(m.volumeOptions())
+	if err == nil {
+		err = errors.Join(m.applyTail(v, m.ID), v.Close())
+	}
+	// A copy that is damaged or incomplete is kept as it is.
+	if err == nil || store.IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
+		err = m.node.SetAside.Keep(m.ID, dir, why)
+	}
+	if err != nil {
+		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
+	}
+	return nil
 }
 
 func (m *Member) exit(removed bool) {

@@ -269,6 +269,15 @@ func (m *Member) RecordChanged(record catalog.Service) {
 	m.alert()
 }
 
+// HeedNews tells the group of any later configuration that a peer has named.
+func (m *Member) HeedNews() {
+	if at, ids, ok := m.node.Inquiries.Heard(m.ID); ok {
+		if r := m.view.Load().run; r != nil {
+			r.driver.Unlisted(at, ids)
+		}
+	}
+}
+
 // NodeChanged reports a change to a node's record in the catalog, such as a drain.
 func (m *Member) NodeChanged(node id.Node) {
 	if slices.Contains(m.view.Load().standing.nodes, node) {

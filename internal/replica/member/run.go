@@ -276,9 +276,7 @@ func (m *Member) Tick(freeBytes int64) {
 	if v.lead != nil {
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
-	if at, ids, ok := m.node.Inquiries.Heard(m.ID); ok {
-		r.driver.Unlisted(at, ids)
-	}
+	m.HeedNews() // it may have come between two runs
 	r.fitLogTo(freeBytes)
 	if err := r.logs.Err(); err != nil {
 		r.fail(fmt.Errorf("the node's log failed: %w", err))

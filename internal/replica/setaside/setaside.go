@@ -1,8 +1,8 @@
-// Package setaside keeps account of data that a node may neither serve nor erase: that of a service
+// Package setaside keeps the copies that a node may neither serve nor erase: that of a service
 // whose name an unrelated one has taken, and that of a second group which former members formed.
 // Both can hold acknowledged writes, and only an operator may accept their loss (I8).
 //
-// A node tells its peers for which names it has such data, so that the status finds it from
+// A node tells its peers for which names it has any, so that the status finds it from
 // anywhere. Each telling has a goroutine, which [Register.Stop] waits for.
 package setaside
 
@@ -11,7 +11,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -30,7 +29,7 @@ const (
 // Config is what a Register works with.
 type Config struct {
 	Disk disk.FS
-	// Dir has a directory for each service that had a second group, with one in it for each copy.
+	// Dir has a directory for each service, with a volume in it for each copy.
 	Dir    string
 	Peers  *peer.Mesh
 	Record func(service, kind, message string)
@@ -44,20 +43,14 @@ type Register struct {
 	telling sync.WaitGroup
 
 	mu sync.Mutex
-	// here has a notice for each directory, and elsewhere the nodes that have told of any. Both are by the service's name.
-	here      map[string]map[string]string
+	// elsewhere has the nodes that have said that they keep a copy, by the service's name.
 	elsewhere map[string][]id.Node
 }
 
-// New returns a Register that knows of the second groups' copies on the disk.
+// New returns a Register that listens to its peers.
 func New(cfg Config) *Register {
-	r := &Register{cfg: cfg, here: map[string]map[string]string{}, elsewhere: map[string][]id.Node{}}
+	r := &Register{cfg: cfg, elsewhere: map[string][]id.Node{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	for _, name := range r.List() {
-		if service, err := id.ParseService(name); err == nil {
-			r.add(service.Name, r.dirOf(service), r.secondGroupNotice(service))
-		}
-	}
 	peer.HandleJSON(cfg.Peers, method, r.hear)
 	return r
 }
@@ -74,68 +67,50 @@ func (r *Register) dirOf(service id.Service) string {
 	return filepath.Join(r.cfg.Dir, service.String())
 }
 
-// List returns the services of which a second group's copy is kept, as [id.Service.String] has them.
-func (r *Register) List() []string {
+// List returns the services of which a copy is kept.
+func (r *Register) List() (services []id.Service) {
 	names, _ := r.cfg.Disk.List(r.cfg.Dir) // on most nodes it does not exist
-	return names
+	for _, name := range names {
+		if service, err := id.ParseService(name); err == nil {
+			services = append(services, service)
+		}
+	}
+	return services
 }
 
-// Erase removes the second groups' copies of a service that has ended.
+// Erase removes the copies of a service that has ended.
 func (r *Register) Erase(service id.Service) error { return r.cfg.Disk.RemoveAll(r.dirOf(service)) }
 
-// KeepSecondGroup moves the volume of a second group's member out of the way, durably.
-func (r *Register) KeepSecondGroup(service id.Service, volumeDir string) error {
+// Keep moves a volume that is closed out of the way, durably, and records an event.
+func (r *Register) Keep(service id.Service, volumeDir, why string) error {
 	fs, dir := r.cfg.Disk, r.dirOf(service)
 	if err := errors.Join(fs.MkdirAll(dir), fs.SyncDir(r.cfg.Dir), fs.SyncDir(filepath.Dir(r.cfg.Dir))); err != nil {
 		return err
 	}
-	if err := fs.Rename(volumeDir, filepath.Join(dir, rand.Text())); err != nil {
+	kept := filepath.Join(dir, rand.Text())
+	if err := fs.Rename(volumeDir, kept); err != nil {
 		return err
 	}
-	r.report(service, dir, "second-group", r.secondGroupNotice(service))
+	r.cfg.Record(service.Name, "set-aside", fmt.Sprintf("%s, so %s has stopped serving from its copy, and keeps it in %s", why, r.cfg.Peers.Self(), kept))
+	for _, p := range r.cfg.Peers.Stats() {
+		r.PeerChanged(p.Node)
+	}
 	return errors.Join(fs.SyncDir(dir), fs.SyncDir(filepath.Dir(volumeDir)))
 }
 
-func (r *Register) secondGroupNotice(service id.Service) string {
-	return fmt.Sprintf("There may have been two groups: %s ran on with former members, and has stopped. Writes that they acknowledged are not in the service. "+
-		"Their copy is kept in %s there; remove that directory to accept the loss.", r.cfg.Peers.Self(), r.dirOf(service))
-}
-
-// NoteDisplaced reports a service that has lost its name without being deleted, if it has a directory. That stays where it is.
-func (r *Register) NoteDisplaced(service id.Service, dir string) {
-	if disk.HasDir(r.cfg.Disk, dir) {
-		r.report(service, dir, "name-taken", fmt.Sprintf("There were two services of this name: the catalog has no record that %s was deleted, and it has stopped. "+
-			"%s keeps its data in %s; remove that directory to accept the loss.", service, r.cfg.Peers.Self(), dir))
-	}
-}
-
-func (r *Register) report(service id.Service, dir, kind, notice string) {
-	if r.add(service.Name, dir, notice) {
-		r.cfg.Record(service.Name, kind, notice)
-		for _, p := range r.cfg.Peers.Stats() {
-			r.PeerChanged(p.Node)
+// Notices describes what the node keeps under a name.
+func (r *Register) Notices(name string) (notices []string) {
+	for _, service := range r.List() {
+		if service.Name != name {
+			continue
+		}
+		copies, _ := r.cfg.Disk.List(r.dirOf(service)) // an operator may just have removed it
+		for _, kept := range copies {
+			notices = append(notices, fmt.Sprintf("There were two groups under this name, and the other has stopped. %s keeps its copy in %s, which may have acknowledged "+
+				"writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), filepath.Join(r.dirOf(service), kept)))
 		}
 	}
-}
-
-func (r *Register) add(name, dir, notice string) (news bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.here[name] == nil {
-		r.here[name] = map[string]string{}
-	}
-	news = r.here[name][dir] == ""
-	r.here[name][dir] = notice
-	return news
-}
-
-// Notices describes what the node still keeps under a name.
-func (r *Register) Notices(name string) []string {
-	r.mu.Lock()
-	notices := maps.Clone(r.here[name])
-	r.mu.Unlock()
-	maps.DeleteFunc(notices, func(dir, _ string) bool { return !disk.HasDir(r.cfg.Disk, dir) })
-	return slices.Sorted(maps.Values(notices))
+	return notices
 }
 
 // Elsewhere returns the other nodes that have said that they keep something under a name.
@@ -149,21 +124,24 @@ func (r *Register) Elsewhere(name string) []id.Node {
 func (r *Register) PeerChanged(node id.Node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if names := slices.Collect(maps.Keys(r.here)); len(names) > 0 && r.ctx.Err() == nil && r.cfg.Peers.Alive(node) {
-		r.telling.Go(func() {
-			ctx, cancel := context.WithTimeout(r.ctx, timeout)
-			defer cancel()
-			_, _ = peer.CallJSON[struct{}](ctx, r.cfg.Peers, node, method, names) // if it has gone down, it is told when it returns
-		})
+	if r.ctx.Err() != nil || !r.cfg.Peers.Alive(node) {
+		return
 	}
+	r.telling.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, timeout)
+		defer cancel()
+		if services := r.List(); len(services) > 0 {
+			_, _ = peer.CallJSON[struct{}](ctx, r.cfg.Peers, node, method, services) // if it has gone down, it is told when it returns
+		}
+	})
 }
 
-func (r *Register) hear(_ context.Context, from id.Node, names []string) (struct{}, error) {
+func (r *Register) hear(_ context.Context, from id.Node, services []id.Service) (struct{}, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, name := range names {
-		if !slices.Contains(r.elsewhere[name], from) {
-			r.elsewhere[name] = append(r.elsewhere[name], from)
+	for _, service := range services {
+		if !slices.Contains(r.elsewhere[service.Name], from) {
+			r.elsewhere[service.Name] = append(r.elsewhere[service.Name], from)
 		}
 	}
 	return struct{}{}, nil
