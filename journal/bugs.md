@@ -705,3 +705,23 @@ All were found by reading.
 
 An app that discarded a mapped file until it was set up, and then used it in turn with another, showed a snapshot's own store. An independent attack built it.
 Such a store now needs [an experiment at the snapshot's own version](tampering.md#snapshots). **Test:** `TestASnapshotIsNotExcusedByAnExperimentAtAnotherVersion`.
+
+## catalog: a service could erase an unrelated one of the same name
+
+If a name was deployed again after the catalog had lost its record, both services counted their incarnations from 1. A higher one erased the other's data, and equal ones shared their files and messages. Found by reading.
+Incarnations are now [drawn](catalog.md#choices), and what a record does not name is set aside. **Tests:** `TestANameThatIsUsedAgainAfterALossIsAnotherService`, `TestAServiceWhoseNameIsTakenKeepsItsData`.
+
+## catalog: a leader that had missed a forced delete could undo it
+
+In a rebuilt catalog its record could reach a higher revision than the tombstone had. A tombstone now supersedes every revision of its own incarnation. **Test:** `TestALeaderThatMissedADeletionDoesNotUndoIt`.
+
+## group: a second group was never stopped, and could remove the present one
+
+Configurations and records were compared by index, which both groups advance. They are now compared by [their rosters](former-members.md#a-second-group-gives-way).
+**Tests:** `TestASecondGroupGivesWayToThePresentOne`, `TestASecondGroupGivesWayAndKeepsItsCopies`, `TestASecondGroupCannotKeepTheRecord`.
+
+## datadir: a node that was killed with its flusher could not be started again
+
+A thread that waits for its own mount outlasts SIGKILL, so the node kept its lock and its ports. A starting node now finds the lock's holder in `/proc/locks`. If that has SIGKILL pending, it aborts
+the holder's mounts within the directory. A file of connection numbers was rejected, since the kernel gives those to other mounts. This needs a `/proc` that shows the dead node, which a new container's does not.
+**Test:** `TestOnlyTheMountsOfTheDirectorysDeadNodeAreAborted`.

@@ -9,6 +9,11 @@ touches a record, an image and several disks, and can stop at any point.
 So a mirror can take a record from the watch, its cache or a peer in any order, and an empty or restored etcd cannot
 make a node erase data or reuse an incarnation. The price is one small record for each name ever used.
 
+**Incarnations are drawn, and a record lists its ancestors.** They used to count from 1, and a higher one erased all lower ones. A catalog that has lost a record then counts
+again, so two unrelated services had one ID, or one erased the other. An incarnation is now the time in microseconds, or a random step past the last if the clock is behind, and only
+the 32 ancestors that a record names may be erased. Putting the token key into a service's ID was the other way. It would have changed every format that holds an ID,
+and a restored catalog gives the same key to both services. The price is a number of 16 digits in paths, cookies and the topics of messages.
+
 **Deploy and delete push the record to every live node**, rather than wait for each node's watch to reach a revision.
 Waiting would fail for a node that hears its peers but not etcd.
 

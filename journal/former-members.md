@@ -55,11 +55,27 @@ that it leads, and writes its record back. If mirrors did that themselves, a for
 The leaders race with the former members, so an inquiry believes only a catalog to which some node has been connected for 8 s. A node may take
 6 s to give up a silent connection, and one that was 250 ms from the catalog took 2 s to make another. It is a head start and no proof: a leader that is cut off from the catalog corrects nothing.
 
-## A second group is not stopped
+## A second group gives way
 
-Two groups meet only at the catalog, where the record with the higher index wins. That says nothing about which is the present one, since both
-logs grow. A group could give way on finding a record that is not from its own history. But after a restore the second group has written first,
-so the present one would give way. Either choice drops acknowledged writes, and only an operator may accept that (I8).
+At first two groups met only at the catalog, where the record with the higher index won. That says nothing about which is the present one, since both
+logs grow. Worse, a member adopted any configuration with a higher index, so either group could remove the other's members and drop their copies.
+
+Member IDs are a better clock. They are given out only when members change, and the present group has changed them, which is why the others are former. A configuration's IDs are
+its *roster*. One roster is past another if it has given out more IDs, or has retired one that the other still has. Within one history that agrees with the index, which the simulation checks. If each is
+past the other there are two histories, and the one whose middle voter has the higher ID wins. This order replaces the index wherever configurations are compared: in a member, an inquiry, a mirror and the catalog.
+
+A member that meets a later configuration of another history fails, and does not adopt it (`fork.go`). Its node applies its log to its copy, sets that aside, tells the other members, and starts again as on an empty disk.
+An inquiry is made only once, so a node also tells each peer that comes up of the groups in which that peer no longer votes (`replica/inquiry/news.go`). It has to be that way round, since an old disk may lack the present members' addresses.
+
+| Instead | Why not |
+|---|---|
+| A hash of its ancestors in each configuration | It would prove every fork, but changes the log's format, and still does not say which side is the present one. |
+| Stop both groups | One old disk could then take a service down. |
+| Go by the lowest ID among the members | It is a single number that never goes back. But a second group wins by dropping an old copy that the present one keeps. |
+| Set aside every former member's copy | Each node that returned after a move would keep a copy and raise an alarm. |
+
+Two guesses were wrong. *"The present group has retired the former members' IDs."* It keeps a copy that is down listed for a while, without a vote, so the test is that no voter is shared.
+*"The second group's members are those that passed an inquiry."* One that is a little late is admitted by the others. What counts is that a member still has a leader when it hears that all its voters were replaced.
 
 ## A removed member that is never told
 

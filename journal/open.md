@@ -20,12 +20,13 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 ### Former members
 
 - **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
-  Nothing then makes one of the two give way ([why](former-members.md#a-second-group-is-not-stopped)), and `status` does not say that there are two.
-  To try: a hash of its ancestors in each configuration, so that members and the catalog can see a fork and report it.
-  The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often. A machine that is restored with its memory asks nobody.
-- If a service is deleted with `--force` while its leader is cut off, and the catalog is then rebuilt, that leader can write its record back before any node writes the tombstone. The service then lives on.
-- If the catalog is rebuilt and a name is deployed anew while every node that knew the name is down, two unrelated records count from the same start. A tombstone gives way to the other
-  record, but of two live ones the higher numbers win, and a higher incarnation erases the other service. This was found by reading. To try: make the token key part of a service's ID.
+  It serves until it hears of the present group, and nothing merges its writes. The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often.
+  A machine that is restored with its memory asks nobody.
+- **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. And a group with the shorter log and no leader is taken for removed members, whose
+  copies are retained for a day at most. A node that is in both groups under one ID can take entries from the wrong leader just before that stops, and its copy may then have to be rebuilt. The simulation never forms a second group.
+  To try: a list of its recoveries in each configuration, which needs a new format of the log.
+- A member that is paused while all its group's voters are replaced may set its copy aside, and `status` then warns of a second group that never was.
+- Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.
@@ -52,9 +53,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
-- **A node can hang when it is killed in the same instant as its flusher,** if one of its threads is waiting for its own mount: in a cache notification, or in the `fsync` of a file that a reader has
-  just changed. The common form of this is [fixed](bugs.md), and this one has not been seen since.
-  It keeps its ports and its directory until the mount is aborted in `/sys/fs/fuse/connections`. Next: have a starting node abort the mounts of a dead one.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, or if writes also change
