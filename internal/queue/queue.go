@@ -80,7 +80,7 @@ type Service struct {
 	Deleted bool
 	// Ends reports whether an incarnation of the name is known to be over. It is needed only with Deleted.
 	Ends func(id.Service) bool
-	Spec    *spec.Spec
+	Spec *spec.Spec
 	// LedgerAge is one that the service's ledger has committed.
 	LedgerAge time.Duration
 }
