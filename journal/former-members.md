@@ -125,6 +125,7 @@ writes the record again at once, so that no later removal has to wait. That is o
   15 whole groups and 179 quorums of former members returned. The planted bug `SkipsInquiries` is found.
 - `TestOneSilentNodeKeepsFormerMembersWaiting` in `test/inprocess` had a second primary in both its cases under the rule of all but f. So had
   the lone member's case "with an old catalog" before leaders corrected the catalog.
+- With rosters, 5,000 new seeds of each simulation passed. No member in them took itself for part of a second group.
 - `make soak-former`, and the scripts `inquiry`, `former_lone_member` and `former_members_with_proofs` in `internal/consensus/group/testdata`.
 
 ## A loss that the bookmark hid
