@@ -25,6 +25,13 @@ func ClientAt(address string) string {
 	return netip.PrefixFrom(ip, 64).Masked().String()
 }
 
+// IsPrivateClient reports whether a client that [ClientAt] has named is on this machine or a private network.
+func IsPrivateClient(client string) bool {
+	text, _, _ := strings.Cut(client, "/")
+	ip := ParseAddress(text)
+	return ip.IsPrivate() || ip.IsLoopback() || ip.IsUnspecified() // The last is the network of ::1.
+}
+
 // ParseAddress reads an IP address, with or without a port. If that is malformed it
 // returns the zero address, which no network contains.
 func ParseAddress(text string) netip.Addr {

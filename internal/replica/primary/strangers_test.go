@@ -66,7 +66,7 @@ func TestAStrangersLongPollsCostOnlyThatClient(t *testing.T) {
 }
 
 func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {
-	const share, more = 10_000, 3000
+	const share, more = 12_000, 3000
 	withRig(t, func(r *rig) {
 		defer func() { r.primary.Stop(); <-time.After(2 * time.Second) }()
 		<-time.After(time.Minute) // The app is no longer new.
@@ -155,5 +155,34 @@ func TestNobodyIsBarredForAnAppThatHangsAltogether(t *testing.T) {
 			<-c.done
 			r.expect(c, "in-doubt")
 		}
+	})
+}
+
+// hangThrice has a client's writes restart the app as often as it takes to be barred from all paths.
+func (r *rig) hangThrice(client string) {
+	r.expectService(time.Second)
+	for i := range 3 {
+		c := r.sendFrom(r.t.Context(), client, http.MethodPost, fmt.Sprint("/hang;", i), fmt.Sprint("hang ", i))
+		<-c.done
+		r.expect(c, "in-doubt")
+	}
+}
+
+func TestALoadBalancerIsNotBarredForOneOfItsClients(t *testing.T) {
+	for _, balancer := range []string{"10.0.0.7", "127.0.0.1", "::1", "fd00::7"} {
+		withRig(t, func(r *rig) {
+			r.hangThrice(balancer)
+			r.expect(r.sendFrom(r.t.Context(), balancer, http.MethodPost, "/", "another client's"), "8")
+		})
+	}
+}
+
+// A refusal would make the request's holder pause, and so keep everybody's queued writes waiting.
+func TestABarredClientsQueuedWritesAreDelivered(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.hangThrice(stranger)
+		queued := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "queued", Queued: true, Header: http.Header{"X-Forwarded-For": {stranger}}}
+		r.expect(r.send(r.t.Context(), queued), "8")
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/", "live"), "refused full")
 	})
 }

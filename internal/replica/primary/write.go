@@ -27,6 +27,8 @@ var (
 func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange.Answer, err error) {
 	a := p.attemptAt(req)
 	a.Key = p.ledgerKey(req.Key, a.Key.Client)
+	// A queued write's holder pauses at each refusal, and a private address is likely to be a load balancer's.
+	a.Unbarrable = req.Queued || exchange.IsPrivateClient(a.Key.Client)
 	if a.Fingerprint, err = p.fingerprint(req); err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}

@@ -118,5 +118,5 @@ func (c *clients) blame(now time.Duration, a *Attempt) {
 
 func (c *clients) barred(now time.Duration, a *Attempt) bool {
 	h := c.hangs[a.Key.Client]
-	return a.Write && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path)
+	return a.Write && !a.Unbarrable && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path)
 }

@@ -17,8 +17,8 @@ const (
 	pollAfter = time.Second
 	// pollCheckInterval is how often the running requests are looked at.
 	pollCheckInterval = pollAfter / 4
-	// maxPolls bounds those that are set aside. More keep their places. One client's share of it is 10,000.
-	maxPolls = 12_500
+	// maxPolls bounds those that are set aside. More keep their places. One client's share of it is 12,000.
+	maxPolls = 15_000
 )
 
 // polls is the part of a [Pipeline] that follows long polls.
