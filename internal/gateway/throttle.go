@@ -20,8 +20,8 @@ const (
 	minWindow                            = 4
 	// manyRequests is how many a service may have in progress even if the node has no CPU to spare.
 	manyRequests = 64
-	// A client that has that many, and one part in greedyShare of all, is hogging the window. Those with
-	// less than that part of what it has may pass. A [load] keeps the same part free for them.
+	// A client that has that many, and one part in greedyShare of all, is hogging the window, and so is one with over half.
+	// Those with less than that part of what it has may pass. A [load] keeps the same part free for them.
 	greedyShare = 8
 	// calmAfter is how long after its last refusal a service is taken to have room again.
 	calmAfter = 500 * time.Millisecond
@@ -116,7 +116,7 @@ func (t *throttle) fits(r *http.Request) bool {
 		return true
 	}
 	most := t.byClient[t.greediest]
-	isHogged := most >= manyRequests && most*greedyShare >= t.inProgress
+	isHogged := 2*most > t.inProgress || most >= manyRequests && most*greedyShare >= t.inProgress
 	return isHogged && t.byClient[t.proxies.clientOf(r)]*greedyShare < most
 }
 

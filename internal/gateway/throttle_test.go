@@ -213,6 +213,40 @@ func TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut(t *testing.T) {
 	})
 }
 
+func TestOneClientsFloodOfASmallAppKeepsNobodyElseOut(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w, room := newWorld(t), make(chan struct{}, manyRequests/4)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			select {
+			case room <- struct{}{}:
+				defer func() { <-room }()
+			case <-time.After(250 * ms):
+				return nil, &exchange.Refused{Code: exchange.Overloaded}
+			}
+			<-time.After(100 * ms)
+			return primaryAt("a", 1)(ctx, req)
+		})
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() {
+			for began := time.Now(); time.Since(began) < 8*time.Second; <-time.After(ms) {
+				flood.Go(func() { w.do(postFrom("192.0.2.66", "/")) })
+			}
+		})
+		<-time.After(3 * time.Second)
+		const sent = 10
+		answered := 0
+		for range sent {
+			if <-time.After(ms / 3); w.do(postFrom("192.0.2.1", "/")).StatusCode == http.StatusOK {
+				answered++
+			}
+		}
+		if answered < sent*4/5 {
+			t.Errorf("%d of the other client's %d writes were answered", answered, sent)
+		}
+	})
+}
+
 func TestOneClientsPollsLeaveRoomForOthersRequests(t *testing.T) {
 	const polls = 100
 	for name, limit := range map[string]func(*Config){
