@@ -50,6 +50,7 @@ type rig struct {
 	queues  map[string]spec.Queue
 	readers spec.Readers
 	unquiet bool
+	files   int
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 
@@ -95,7 +96,7 @@ func (r *rig) failOver() {
 	s, startTime := spec.Default(), r.startTime
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
-	s.Limits.SavedAnswerBytes = largeAnswerBytes - 1
+	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
 		Unquiet: r.unquiet,

@@ -106,6 +106,7 @@ func (p *Primary) attemptAt(req *exchange.Request) *attempt {
 	a.Path, _, _ = strings.Cut(req.URI, "?")
 	// A handover does not wait for a write that is taken for a long poll, and leaves it in doubt.
 	a.MayPoll = !req.Write || req.Method == http.MethodGet
+	a.SpareFiles = maxStreamsAndPolls(p.cfg.Spec) - int64(p.streams.Len())
 	return a
 }
 

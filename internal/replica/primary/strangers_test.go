@@ -97,6 +97,31 @@ func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {
 	})
 }
 
+func TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles(t *testing.T) {
+	const files, streams = 400, 200
+	withRig(t, func(r *rig) {
+		r.files = files
+		r.failOver()
+		defer func() { r.primary.Stop(); <-time.After(2 * time.Second) }()
+		r.expectService(time.Second)
+		for range streams {
+			c := r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/stream", "")
+			defer (<-r.appEnds).Close()
+			<-c.done
+			defer c.answer.Close()
+		}
+		for range files {
+			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", "")
+			<-time.After(50 * time.Millisecond)
+		}
+		if polls := r.inApp.Load(); streams+polls != files*7/8 {
+			t.Errorf("the app has %d polls beside %d streams", polls, streams)
+		}
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/stream", ""), "refused full")
+		r.expectService(time.Second)
+	})
+}
+
 func TestALongPollEndsWithItsClientUnlessItIsAWrite(t *testing.T) {
 	withRig(t, func(r *rig) {
 		ctx, hangUp := context.WithCancel(r.t.Context())

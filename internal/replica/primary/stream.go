@@ -70,6 +70,14 @@ func maxStreams(s spec.Spec) int64 {
 	return int64(s.Resources.Files) * 3 / 4
 }
 
+// maxStreamsAndPolls leaves an eighth of them for the clients that have few long polls.
+func maxStreamsAndPolls(s spec.Spec) int64 {
+	if s.Resources.Files == 0 {
+		return math.MaxInt64
+	}
+	return int64(s.Resources.Files) * 7 / 8
+}
+
 // Streams returns the number of open streams.
 func (p *Primary) Streams() int { return p.streams.Len() }
 

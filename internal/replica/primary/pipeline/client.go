@@ -80,7 +80,8 @@ func (p *Pipeline) objection(now time.Duration, a *Attempt) error {
 	}
 	// Those that queue are counted too, since they take room at the gateways.
 	coming := 1 + p.writesApart.Waiting() + p.readsApart.Waiting()
-	if !fair.Allows(int64(client.aside+coming), int64(maxPolls-p.aside-coming)) {
+	files := p.aside + coming + len(p.writesApart.Running()) + len(p.readsApart.Running())
+	if int64(files) > a.SpareFiles || !fair.Allows(int64(client.aside+coming), int64(maxPolls-p.aside-coming)) {
 		return ErrManyPolls
 	}
 	return nil

@@ -83,6 +83,8 @@ type Attempt struct {
 	Path    string
 	// MayPoll marks a request that may be taken for a long poll.
 	MayPoll bool
+	// SpareFiles is how many connections the app can take beside its open streams, and still have some left for others.
+	SpareFiles int64
 	// Unbarrable marks a write that is run whatever its client has done, since a refusal would cost others too.
 	Unbarrable bool
 	// Tell is given each next step, and TellAside, if set, is called when the attempt is set aside.
