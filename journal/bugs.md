@@ -725,3 +725,14 @@ Configurations and records were compared by index, which both groups advance. Th
 A thread that waits for its own mount outlasts SIGKILL, so the node kept its lock and its ports. A starting node now finds the lock's holder in `/proc/locks`. If that has SIGKILL pending, it aborts
 the holder's mounts within the directory. A file of connection numbers was rejected, since the kernel gives those to other mounts. This needs a `/proc` that shows the dead node, which a new container's does not.
 **Test:** `TestOnlyTheMountsOfTheDirectorysDeadNodeAreAborted`.
+
+## gateway, primary: one client could still shut the others out, and the rules against it hurt bystanders
+
+An independent review found these. The first two were shown on a cluster.
+
+- **A flood of a small app.** Others passed a full window only if one client had 64 requests in it, and the window of an app that answers 160 a second is smaller than that. Beside one address's 2,000 reads a second,
+  131 of another's 280 were answered, and none in the last 7 s. Now over half of a window is enough, and 224 were: `TestOneClientsFloodOfASmallAppKeepsNobodyElseOut`.
+- **Descriptors.** Polls and streams each fitted in `resources.files`, and together they did not, so the app accepted nobody: `TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles`.
+- **Three hanging writes through an unnamed load balancer barred all its clients** for five minutes. A private address is now taken for one: `TestALoadBalancerIsNotBarredForOneOfItsClients`.
+- **A barred client's queued writes held up everybody's,** since a holder pauses for up to a second at each refusal. Behind 400 of them, another waited for seven minutes: `TestABarredClientsQueuedWritesAreDelivered`.
+- **An address with 10,000 polls had its ordinary reads refused,** even if it was the only one. Its share is now the 12,000 that a service used to have: `TestOneClientGetsOnlyItsShareOfLongPolls`.

@@ -64,7 +64,11 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **With readers, one client's long polls at ever new paths can fill a reader's limit,** for 5 s each, and get other reads there refused. This was found by reading. To try: let a reader's clients queue apart, as the primary's do.
-- Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Polls are not bounded by `resources.files`, so one client's polls and streams can use up the app's descriptors.
+- Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
+  Streams that are opened by `POST` after a client's polls can still use up the app's descriptors.
+- **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
+- A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
+  By reading, a write that waits for a lock which a stranger's `GET` holds is blamed for the restart.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
