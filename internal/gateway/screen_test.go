@@ -31,7 +31,7 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 		}
 
 		for range 2 * minWindow {
-			w.services["shop"].writes.enter("")
+			w.services["shop"].writes.enter(Proxies{}.clientOf(write))
 		}
 		text := w.Refuse(nil, write)
 		if text == nil {
@@ -56,7 +56,7 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 			t.Error("a read was refused for want of room for writes")
 		}
 		for range minWindow {
-			w.services["shop"].reads.enter("")
+			w.services["shop"].reads.enter(Proxies{}.clientOf(write))
 		}
 		w.services["shop"].reads.window = minWindow
 		if !passes(request(http.MethodGet, HealthPath, "")) {
