@@ -58,17 +58,18 @@ func playDays(world days.World) {
 }
 
 func reportDays(level string, played []playedDay) {
-	const worstShown = 3
+	const worstShown, worstWanted = 3, 1.4
 	slices.SortFunc(played, func(a, b playedDay) int { return cmp.Compare(b.Ratio(), a.Ratio()) })
-	var moves, copies []int
+	var moves, copies, over int
 	for _, p := range played {
-		moves, copies = append(moves, len(p.Of(placement.Move))), append(copies, len(p.Of(placement.AddCopy)))
+		moves, copies = moves+len(p.Of(placement.Move)), copies+len(p.Of(placement.AddCopy))
+		if p.Ratio() > worstWanted {
+			over++
+		}
 	}
-	slices.Sort(moves)
-	slices.Sort(copies)
 	n := len(played)
-	fmt.Printf("\n%s: median %.3f×, nine in ten %.3f×, worst %.3f×; the median day has %d moves and %d copies\n",
-		level, played[n/2].Ratio(), played[n/10].Ratio(), played[0].Ratio(), moves[n/2], copies[n/2])
+	fmt.Printf("\n%s: median %.3f×, nine in ten %.3f×, worst %.3f×, %d days over %v×; %d moves and %d copies in all\n",
+		level, played[n/2].Ratio(), played[n/10].Ratio(), played[0].Ratio(), over, worstWanted, moves, copies)
 	for _, p := range played[:min(worstShown, n)] {
 		fmt.Printf("  %.3f× (%.1f ms, %.2f× bare) on %v\n", p.Ratio(), 1000*p.Planner/p.Requests, p.Planner/p.Bare, p.Day)
 		if *story {
