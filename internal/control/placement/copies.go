@@ -53,17 +53,7 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 		to = p.regionsFirst(s, future, to)
 	}
 	w := p.copies[s.Network.sites[to]]
-	price := deposit * s.copyPrice()
-	if s.copies >= s.MaxCopies && s.lost == nil {
-		price += kSki * future.cost(s.expected)
-	}
-	if since := s.Now.Sub(p.Memory.LastCopy); since < calm && s.Now.Sub(s.History.began) > time.Minute {
-		price += kBudget * future.cost(s.expected) * (1 - since.Seconds()/calm.Seconds())
-	}
-	left := w.untilPaid(price, minWait<<p.Memory.patience(s.Now))
-	if kFull > 0 && !s.opens(to) {
-		left = max(left, min(calm, seconds(kFull*s.copyPrice()/w.gain))-s.Now.Sub(p.Memory.LastCopy))
-	}
+	left := w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now))
 	if p.refusal.verdict == Refused {
 		left = max(left, seconds(s.copyPrice()/w.gain)-s.Now.Sub(p.refusal.at))
 	}
@@ -73,8 +63,7 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 // wishForCopies renews the wishes for copies, and returns the site that gains most.
 func (p *Planner) wishForCopies(s *survey, future *prospects) (best int) {
 	before, gains, more := future.cost(s.expected), make([]float64, len(s.holder)), append(slices.Clone(s.expected), -1)
-	p.cost = before
-	least := max(kShare*before, kMinSave*future.present.total.Total(), s.rent())
+	least := max(minShare*before, minCopySaving*future.present.total.Total(), s.rent())
 	for site, vacancy := range s.vacancy {
 		if vacancy == nil || s.holder[site] != nil {
 			continue
@@ -152,7 +141,7 @@ func (p *Planner) leastMissed(s *survey, future *prospects, added int) (spare in
 	spare, loss = -1, math.Inf(1)
 	// A copy whose node is down may not return, so none is given up on the strength of it.
 	copies := slices.Concat(s.ready, s.arriving, []int{added})
-	with, now, inTransit := future.cost(copies), future.cost(s.ready), s.copyTime().Seconds()/kEx
+	with, now, inTransit := future.cost(copies), future.cost(s.ready), s.copyTime().Seconds()/exchangeLasts.Seconds()
 	for _, site := range s.ready {
 		if !p.mayDrop(s, site) {
 			continue

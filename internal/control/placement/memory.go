@@ -25,9 +25,8 @@ type Memory struct {
 	// Spell is a moving average of how long the centre has stayed before shifting.
 	Spell time.Duration `json:"spell_ns,omitempty"`
 
-	Irregular time.Time `json:"irregular,omitzero"`
-	LastCopy  time.Time `json:"last_copy,omitzero"`
-	LastMove  time.Time `json:"last_move,omitzero"`
+	LastCopy time.Time `json:"last_copy,omitzero"`
+	LastMove time.Time `json:"last_move,omitzero"`
 	// MoveCost is the seconds of waiting that recent moves have added, for each request a second
 	// that needed the primary. Measured is set once the last move has been counted in it.
 	MoveCost float64 `json:"move_cost,omitempty"`

@@ -67,7 +67,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	for _, site := range slices.Concat(candidates, awaited) {
 		gains[site] = present.primary[s.primary] - present.primary[site]
 	}
-	least := min(kMove*present.total.Total(), minTripSaving*present.total.trips())
+	least := min(minMeanSaving*present.total.Total(), minTripSaving*present.total.trips())
 	p.moves = p.moves.renew(s, gains, max(least, movePrice/time.Hour.Seconds()))
 
 	to := present.best(candidates, -1)

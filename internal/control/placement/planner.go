@@ -91,7 +91,6 @@ type Planner struct {
 	Memory        Memory
 	moves, copies wishes
 	refusal       refusal
-	cost          float64
 	// began is when each copy in transit is thought to have begun.
 	began map[id.Site]time.Time
 }

@@ -33,18 +33,15 @@ func newProspects(s *survey, present *model, window int, spell time.Duration) *p
 	p := &prospects{
 		network: s.Network, present: present, pull: make([]float64, len(present.rates)),
 		coming: newModel(s, s.History.forecast(s.Now, s.Network, max(window, 1), s.copyTime())),
-		usual:  newModel(s, s.History.average(s.Now, s.Network, max(window, kUsual))),
+		usual:  newModel(s, s.History.average(s.Now, s.Network, max(window, usualWindow))),
 	}
 	// lasts is the chance that demand has not moved on before a new copy has been of use.
-	lasts := math.Exp(-(s.copyTime() + seconds(kLead)).Seconds() / spell.Seconds())
-	if kH > 0 {
-		lasts *= -math.Expm1(-kH/spell.Seconds()) * spell.Seconds() / kH
-	}
+	lasts := math.Exp(-(s.copyTime() + shortestStay).Seconds() / spell.Seconds())
 	for site, chance := range p.usual.turns() {
 		// The planner is not sensitive to these weights.
 		now, coming, usual := present.rates[site].CopyReads, p.coming.rates[site].CopyReads, p.usual.rates[site].CopyReads
-		reads := usual + lasts*(kSum*((1-kC)*(now-usual)+kC*(coming-usual)))
-		p.pull[site] = reads + (kTurn+kTurn2*(1-lasts)+kTurn3*s.copyTime().Seconds()/600)*chance*p.usual.total.Total()
+		reads := usual + lasts*(0.3*(now-usual)+0.5*(coming-usual))
+		p.pull[site] = reads + turnWeight*chance*p.usual.total.Total()
 	}
 	return p
 }
@@ -54,7 +51,7 @@ func newProspects(s *survey, present *model, window int, spell time.Duration) *p
 func (p *prospects) cost(copies []int) (total float64) {
 	for _, m := range [...]*model{p.present, p.coming} {
 		primary := m.best(copies, -1)
-		total += (m.primary[primary] + kFail*m.primary[m.best(copies, primary)]) / 2
+		total += (m.primary[primary] + failoverWeight*m.primary[m.best(copies, primary)]) / 2
 	}
 	for site, pull := range p.pull {
 		if pull > 0 {
@@ -71,7 +68,7 @@ func (m *model) turns() []float64 {
 	for site, d := range m.rates {
 		if d.Total() > 0 {
 			regional := m.share(site)
-			chances[site] = d.Total() / math.Pow(regional, kPow) * min(max(regional/strayShare-1, 0), 1)
+			chances[site] = d.Total() / math.Sqrt(regional) * min(max(regional/strayShare-1, 0), 1)
 			total += chances[site]
 		}
 	}

@@ -31,27 +31,18 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 	}
 	// A new service's first centre may only be the gateway that reported first.
 	known = known && (!m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= firstReports)
-	if known && kLeft > 0 && s.Network.regional(present.rates, before) > kLeft*s.Network.regional(s.History.average(s.Now, s.Network, 2), before) && sum(present.rates).Total() > 1.3*sum(s.History.average(s.Now, s.Network, 2)).Total() {
-		return
-	}
-	if known && (m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= seconds(kSettled)) {
-		first := m.Unsettled.IsZero()
-		if m.Unsettled = s.Now; !first && s.Now.Sub(m.CentreSince) < seconds(kUpTo) {
-			m.Unsettled = s.Now.Add(seconds(kGrace))
-		}
-	}
-	if stayed := s.Now.Sub(m.CentreSince); known && stayed >= settled && stayed < calm && !m.Unsettled.IsZero() {
-		m.Irregular = s.Now
+	if known && (m.Unsettled.IsZero() || s.Now.Sub(m.CentreSince) >= settled) {
+		m.Unsettled = s.Now
 	}
 	if known {
-		m.Spell = ((kSm-1)*cmp.Or(m.Spell, seconds(kSpell0)) + s.Now.Sub(m.CentreSince)) / kSm
+		m.Spell = (3*cmp.Or(m.Spell, calm) + s.Now.Sub(m.CentreSince)) / 4
 	}
 	m.Centre, m.CentreSince = s.Network.sites[centre], s.Now
 }
 
 // spell is for how long demand can be expected to stay in one place.
 func (m *Memory) spell(now time.Time) time.Duration {
-	return max(cmp.Or(m.Spell, seconds(kSpell0)), seconds(kAge*now.Sub(m.CentreSince).Seconds()), shortestStay)
+	return max(cmp.Or(m.Spell, calm), now.Sub(m.CentreSince), shortestStay)
 }
 
 // whyTooSoon says why no copy may begin at a site yet, however much it would save. From when demand
@@ -59,12 +50,9 @@ func (m *Memory) spell(now time.Time) time.Duration {
 // of the region that it has gone to is exempt, unless it has already shifted again.
 func (p *Planner) whyTooSoon(s *survey, site int) string {
 	m := &p.Memory
-	if kPace == 0 || s.Now.Sub(m.Irregular) < seconds(kIrr) && p.copies[s.Network.sites[site]].gain >= kBig*p.cost {
-		return ""
-	}
-	left := min(calm-s.Now.Sub(m.LastCopy), seconds(kSettled)-s.Now.Sub(m.CentreSince))
+	left := min(calm-s.Now.Sub(m.LastCopy), settled-s.Now.Sub(m.CentreSince))
 	// A shift takes some seconds to show, so a copy from just before it counts.
-	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > seconds(kBack) {
+	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay {
 		return ""
 	}
 	if centre := s.Network.index[m.Centre]; m.CentreSince.Equal(m.Unsettled) && s.opens(centre) && s.Network.rtt[centre][site] <= regionRTT {
