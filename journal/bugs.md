@@ -728,10 +728,12 @@ the holder's mounts within the directory. A file of connection numbers was rejec
 
 ## gateway, primary: one client could still shut the others out, and the rules against it hurt bystanders
 
-An independent review found these. The first two were shown on a cluster.
+An independent review found these. The first three were shown on a cluster.
 
 - **A flood of a small app.** Others passed a full window only if one client had 64 requests in it, and the window of an app that answers 160 a second is smaller than that. Beside one address's 2,000 reads a second,
   131 of another's 280 were answered, and none in the last 7 s. Now over half of a window is enough, and 224 were: `TestOneClientsFloodOfASmallAppKeepsNobodyElseOut`.
+- **Polls at a reader.** Each spelling of a path, such as `/%6cive/poll`, is new to a gateway, so 250 polls a second kept a reader's queue full, and 155 of another client's 280 reads took over 2 s.
+  Now no read waits at a reader that has answered nothing for a second, and 10 took that long: `TestNoReadWaitsLongBehindLongPolls`.
 - **Descriptors.** Polls and streams each fitted in `resources.files`, and together they did not, so the app accepted nobody: `TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles`.
 - **Three hanging writes through an unnamed load balancer barred all its clients** for five minutes. A private address is now taken for one: `TestALoadBalancerIsNotBarredForOneOfItsClients`.
 - **A barred client's queued writes held up everybody's,** since a holder pauses for up to a second at each refusal. Behind 400 of them, another waited for seven minutes: `TestABarredClientsQueuedWritesAreDelivered`.

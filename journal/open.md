@@ -63,7 +63,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
-- **With readers, one client's long polls at ever new paths can fill a reader's limit,** for 5 s each, and get other reads there refused. This was found by reading. To try: let a reader's clients queue apart, as the primary's do.
+- **With readers, one client's long polls at ever new paths keep a reader full and restarting.** Other reads there then wait for about a second and go to the primary, and some are refused in the first seconds. To try: let a reader's clients queue apart, as the primary's do.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after a client's polls can still use up the app's descriptors.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.

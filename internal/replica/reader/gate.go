@@ -2,10 +2,20 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+)
+
+// A gate is blocked once a read has run for blockedAfter, and none has been answered meanwhile. Those inside
+// are then likely to be long polls, which any client can send, so no read waits behind them.
+const blockedAfter = time.Second
+
+var (
+	errExcess  = errors.New("the reader at this site has more reads than it can serve")
+	errBlocked = errors.New("the reader at this site is full of reads that it does not answer")
 )
 
 // gate puts the primary's admission controller in front of a reader. With few reads inside
@@ -14,16 +24,16 @@ type gate struct {
 	born time.Time
 
 	mu         sync.Mutex
-	controller *admission.Controller[chan bool]
+	controller *admission.Controller[chan error]
 	timer      *time.Timer
 	timerAt    time.Duration
 }
 
-// ticket's channel receives whether the read is admitted.
-type ticket = admission.Ticket[chan bool]
+// ticket's channel receives nil if the read is admitted, and otherwise why not.
+type ticket = admission.Ticket[chan error]
 
 func newGate(deadline time.Duration) *gate {
-	return &gate{born: time.Now(), controller: admission.New[chan bool](deadline), timerAt: admission.Never}
+	return &gate{born: time.Now(), controller: admission.New[chan error](deadline), timerAt: admission.Never}
 }
 
 // update gives the controller an input, and passes on what it then decides.
@@ -33,7 +43,11 @@ func (g *gate) update(input func(now time.Duration)) {
 	now := time.Since(g.born)
 	input(now)
 	for t, admitted := g.controller.Next(now, true); t != nil; t, admitted = g.controller.Next(now, true) {
-		t.Request <- admitted
+		if admitted {
+			t.Request <- nil
+		} else {
+			t.Request <- errExcess
+		}
 	}
 	if at := g.controller.NextAt(true); at < g.timerAt {
 		if g.timer != nil {
@@ -66,31 +80,53 @@ func (g *gate) hasQueue() bool {
 	return g.controller.Waiting() > 0
 }
 
+// isBlocked needs g.mu.
+func (g *gate) isBlocked(now time.Duration) bool {
+	running := g.controller.Running()
+	return g.controller.Waiting() > 0 && len(running) > 0 && min(now-running[0].AdmittedAt, g.controller.QuietFor(now)) >= blockedAfter
+}
+
 func (g *gate) enqueue() *ticket {
-	t := &ticket{Request: make(chan bool, 1)}
+	t := &ticket{Request: make(chan error, 1)}
 	g.update(func(now time.Duration) {
-		if t.Arrived = now; !g.controller.Enqueue(now, t) {
-			t.Request <- false
+		if t.Arrived = now; g.isBlocked(now) {
+			t.Request <- errBlocked
+		} else if !g.controller.Enqueue(now, t) {
+			t.Request <- errExcess
 		}
 	})
 	return t
 }
 
-// await reports whether a read is admitted. If so, leave must follow.
-func (g *gate) await(ctx context.Context, t *ticket) bool {
-	select {
-	case admitted := <-t.Request:
-		return admitted
-	case <-ctx.Done():
+// await returns nil if a read is admitted. If so, leave must follow.
+func (g *gate) await(ctx context.Context, t *ticket) error {
+	for len(t.Request) == 0 {
+		select {
+		case err := <-t.Request:
+			return err
+		case <-time.After(blockedAfter / 4):
+			g.update(func(now time.Duration) {
+				if len(t.Request) == 0 && g.isBlocked(now) {
+					g.controller.Dequeue(t)
+					t.Request <- errBlocked
+				}
+			})
+		case <-ctx.Done():
+			g.abandon(t)
+			return errExcess
+		}
 	}
+	return <-t.Request
+}
+
+func (g *gate) abandon(t *ticket) {
 	g.update(func(time.Duration) {
 		if len(t.Request) == 0 {
 			g.controller.Dequeue(t)
-		} else if <-t.Request {
+		} else if <-t.Request == nil {
 			g.controller.Withdraw(t)
 		}
 	})
-	return false
 }
 
 func (g *gate) leave(t *ticket, answered bool) {

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,7 @@ func TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther(t *testing.T) 
 			}
 			clients.Go(func() {
 				ticket := r.gate.enqueue()
-				if !r.gate.await(t.Context(), ticket) {
+				if r.gate.await(t.Context(), ticket) != nil {
 					refused.Add(1)
 					return
 				}
@@ -34,6 +35,23 @@ func TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther(t *testing.T) 
 			t.Error("nothing was refused at twice the capacity")
 		}
 		clients.Wait()
+	})
+}
+
+func TestNoReadWaitsLongBehindLongPolls(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		g := newGate(time.Minute)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 400 { // Those that are admitted are never answered.
+			clients.Go(func() {
+				began := time.Now()
+				if err := g.await(t.Context(), g.enqueue()); err != nil && !errors.Is(err, errBlocked) || time.Since(began) > 2*blockedAfter {
+					t.Errorf("after %v a read got %v", time.Since(began), err)
+				}
+			})
+			<-time.After(10 * time.Millisecond)
+		}
 	})
 }
 

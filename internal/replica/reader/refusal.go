@@ -62,10 +62,15 @@ func (r *Reader) refuseTurn(atLeast id.Version) error {
 	})
 }
 
-func (r *Reader) refuseOverloaded() error {
+// refuseAtGate lets a read go elsewhere only if the gate is blocked.
+func (r *Reader) refuseAtGate(why error) error {
+	code := exchange.Overloaded
+	if errors.Is(why, errBlocked) {
+		code = exchange.Starting
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.refuse(RefusedBusy, &exchange.Refused{Code: exchange.Overloaded, Reason: "the reader at this site has more reads than it can serve"})
+	return r.refuse(RefusedBusy, &exchange.Refused{Code: code, Reason: why.Error()})
 }
 
 // refuseAnswer counts and explains a read whose turn gave no answer that may be used.

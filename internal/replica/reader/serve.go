@@ -90,11 +90,11 @@ func (r *Reader) admit(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		r.giveBack(rd)
 		rd = nil
 	}
-	if !r.gate.await(ctx, t) {
+	if err := r.gate.await(ctx, t); err != nil {
 		if rd != nil {
 			r.giveBack(rd)
 		}
-		return nil, nil, r.refuseOverloaded()
+		return nil, nil, r.refuseAtGate(err)
 	}
 	if rd == nil {
 		if rd = r.turn(ctx, req, atLeast); rd == nil {
