@@ -171,8 +171,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
   with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.
 - **Not run on this code:** the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
-- **The worst of 200 generated days at session level is about 1.75 times the best plan with hindsight,** against a target of 1.4 ([placement.md](placement.md#judging-on-many-days)).
-  One day in 50 is over it. They have few writes and more busy sites than copies, and the rule for swings delays the correction of a wrong guess.
+- **The worst of 200 generated days at session level is 1.75 to 2.0 times the best plan with hindsight,** against a target of 1.4, and the worst of 1,600 was 3.9 times ([placement.md](placement.md#the-worst-days)).
+  One day in 50 is over it, and 9 of the last 200 were. They have few writes and more busy sites than copies. About half are due to the rule for swings, which delays the correction of a wrong guess.
+  Each way of relaxing that rule that helped these days also broke the limit on copies under swings more often.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
 - **A copy answers no reads until it is whole.** A new service's first 85 s are 0.9% of an overseas continent's reads on the reference day, so they set its p99 if
   a few more are slow. [A model](partial-copies.md) says that a partial copy would answer over 90% of them within 10 s. It is not built.

@@ -34,6 +34,7 @@ The targets are 1.15× in the median and 1.4× at worst. The last two columns ar
 **The worst day at session level misses its target.** Of 600 development days, 12 are over 1.4×, and the worst is at 2.2×. Nearly all have under 10% writes, so that
 the best plan waits only 3 to 10 ms, and more busy sites than the five copies can cover. Hindsight knows which of them is next. The planner guesses, and after a wrong guess
 the rule for swings holds its next copy back for 150 s or more. Without that rule the hardest days gained 0.025, and the worst was still at 1.8×.
+On 200 more unseen days the same planner's worst was 2.01×, and so was that of [the best other design](#the-worst-days).
 
 On the reference day the simulated means are 0.445× and 0.145× the bare app's (they were 0.467× and 0.151×), with three moves and four copies.
 Both overseas copies begin within 4 s at both levels, and each peak has its second copy more than two minutes beforehand.
@@ -88,6 +89,64 @@ and the copies from 7,431 to 5,743.
 
 Other weights, horizons from 1 to 10 minutes, and an hour's average in place of 17 minutes' all gave means within 0.02 of each other on the hard days. They moved the worst day
 between 1.7× and 3.3× with no pattern, so none was chosen for its worst day.
+
+## The worst days
+
+Several more designs were tried against the worst days at session level. **None was better overall, so the planner is unchanged.**
+They are in 1b9cba6, each behind a variable in the environment, and were removed in eae2bec. Sites are the measured ones unless it says otherwise.
+
+Seventeen of the worst days among seeds 1 to 1,600 were read step by step (`-days 1 -seed N -story`). They have four causes.
+
+| Cause | Seeds | As it is | With no pacing of copies |
+|---|---|---|---|
+| Demand shifts just after a copy was begun, so the copy that it needs waits 150 s. | 942, 928, 1164, 511 | 3.88, 3.28, 2.06, 1.84 | 2.30, 1.61, 1.37, 1.40 |
+| In hours of irregular swings, pacing makes each exchange come late in its spell. | 455, 18 | 2.24, 1.55 | 1.58, 1.28 |
+| Such swings are about as short as a copy takes. Following them and ignoring them are equally poor. | 437, 1322 | 1.78, 1.74 | 1.78, 1.68 |
+| Demand comes within seconds to a site without a copy, and a copy takes 3 minutes or more. | 1300, 1048 | 1.97, 1.84 | 1.97, 1.84 |
+
+The first two are the price of the target for swings. Until a spell has outlasted 2 minutes, the planner cannot tell it from a 2-minute swing.
+
+The designs were compared on the 1,500 days from seed 5001, at session level. The number of moves varied by under 0.5%. The last column counts the services, of 600 active ones,
+that begin more than one copy in 10 minutes under 2-minute swings (`-services 2000 -only 'swing of 2m' -story`).
+
+| Design | Variables | Median | Worst | Days over 1.4× | Copies | Services over the limit |
+|---|---|---|---|---|---|---|
+| The planner as it is | | 1.061 | 2.21 | 32 | 15,635 | 6 |
+| No pacing | `PACE=0` | 1.061 | 1.69 | 16 | 18,337 | 529 |
+| A budget in place of pacing: after a copy, the next must first have saved 10 s of the service's whole expected waiting, which falls to nothing in 10 minutes | `PACE=0 BUDGET=10` | 1.063 | 1.71 | 31 | 16,509 | 533 |
+| The same with 40 s | `PACE=0 BUDGET=40` | 1.067 | 2.37 | 48 | 13,821 | 529 |
+| Rent or buy for exchanges: one must first have saved 2 s of that waiting | `SKI=2` | 1.065 | 2.22 | 37 | 15,062 | 7 |
+| A further copy in a region must save its whole price since the last copy | `FULL=1` | 1.062 | 2.30 | 36 | 15,100 | 6 |
+| A crowd that adds to demand, and takes none from the old centre, is no shift | `LEFT=0.7` | 1.061 | 2.21 | 32 | 15,631 | 6 |
+| A copy is valued over the 10 minutes for which it cannot be exchanged | `H=600` | 1.067 | 1.92 | 41 | 12,486 | 11 |
+| Quiet regions count equally, and for more the longer a copy takes | `SUM=1 C=0.5 POW=1 TURN=0.15 TURN3=1 AGE=0` | 1.059 | 1.85 | 33 | 16,973 | 6 |
+| No pacing for 5 minutes after a spell of 2.5 to 10 minutes, which shows that the swings are not all short | `IRR=300` | 1.061 | 1.70 | 21 | 17,793 | 7 |
+| The same, only for a copy that saves a quarter of the expected wait | `IRR=300 BIG=0.25` | 1.061 | 1.68 | 24 | 16,291 | 7 |
+
+The last came nearest to being kept. But when swings of 5 minutes turn into swings of 2, it takes 14 services over the limit, where the planner takes none (`test/cmd/trials/late` in that commit).
+So it gives up part of one target, adds a rule, and still misses the other. After that decision, both were played once on 200 unseen days (`make placesim-days SIMFLAGS='-seed 50001'`).
+Each cell is median / worst, days over 1.4×, moves and copies.
+
+| Sites | Level | The planner | With the last design |
+|---|---|---|---|
+| Measured | linearizable | 1.011 / 1.26, 0, 4,394 and 1,962 | 1.011 / 1.26, 0, 4,396 and 2,049 |
+| | session | 1.058 / **2.01**, 9, 3,988 and 2,070 | 1.058 / **2.01**, 7, 3,994 and 2,153 |
+| Invented | linearizable | 1.011 / 1.26, 0, 4,228 and 1,924 | 1.011 / 1.26, 0, 4,228 and 2,037 |
+| | session | 1.056 / **1.78**, 9, 4,023 and 2,309 | 1.055 / **1.78**, 7, 4,023 and 2,459 |
+
+With either, the reference day's means are 0.445× and 0.145×, with three moves and four copies. On the reference network, 2-minute swings keep to one copy
+in 10 minutes, and to at most 0.66× the best fixed placement's mean.
+
+**How much is out of reach?** Little of it has been proved to be. Twins are days that are the same until their first crowd, and differ in where it comes, so any planner
+without foresight meets them all with the same copies. With hindsight in all else, one of the 12 twins of day 1048 is at 1.45× or more, whichever copies those are (`test/cmd/trials/twins`).
+So no planner can promise 1.4× on every day. But that is the only such day found in 4,000, of which those with a crowd, up to 20% writes and up to two hours were tried.
+Weaker evidence says that the rest is hard: choosing the best of ten variants for each day afterwards, two of them without pacing, leaves 11 of the 37 bad days with up to 8% writes among seeds 1 to 1,600 over 1.4×, and the worst at 1.78×.
+
+Wrong guesses:
+
+- I expected a budget to do the work of the rule for swings. A swing's copies save as much as a crowd's, so neither price held them back, and the higher one already made the days worse.
+- The weights for quiet regions took the days over 1.4× from 66 to 56 on the 760 days on which they were fitted, and gained nothing on others.
+- 130 s looked long enough to tell a spell from a 2-minute swing. With those weights it took the services over the limit from 6 to 57.
 
 ## A simulated fleet
 
