@@ -76,6 +76,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
   By calculation, a thousand clients can get an app stopped on a node of 16 GiB, if it accepts their WebSockets and does not read them.
+- **Long polls with bodies that the app does not read fill its sockets.** Each of 100 left 112 KiB in the app's and the other 395 KiB in the node's, which nobody is charged for. By calculation, one client's 2,300 get a tenant's app
+  stopped on a node of 16 GiB: every 30 s with 80 Mbit/s, and with 250 Mbit/s so often that its restarts back off. To try: count such a poll by its body against its client's share.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the app for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
