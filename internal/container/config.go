@@ -14,6 +14,7 @@ import (
 	"github.com/opencontainers/runc/libcontainer/configs"
 	"github.com/opencontainers/runc/libcontainer/specconv"
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 )
@@ -160,7 +161,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 	}
 	score := oomScore
 	if config.Tenant != "" {
-		score, linux.Sysctl["net.ipv4.tcp_rmem"] = tenantOOMScore, tenantReceiveBuffers
+		score, linux.Sysctl["net.ipv4.tcp_rmem"], linux.Sysctl["net.ipv4.tcp_wmem"] = tenantOOMScore, tenantBuffers, tenantBuffers
 	}
 	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
 	granted := &specs.LinuxCapabilities{Bounding: capabilities}
@@ -191,5 +192,8 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		app.shareNamespaces(converted)
 	}
 	converted.Rlimits, err = config.Resources.processLimits()
+	if config.Tenant != "" {
+		converted.Rlimits = append(converted.Rlimits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: tenantLockedBytes, Hard: tenantLockedBytes})
+	}
 	return converted, err
 }

@@ -61,6 +61,7 @@ type Container struct {
 	network   *os.File        // its namespace
 	owner     *os.File        // the user namespace that owns it; nil without sidecars
 	freezer   freezer
+	uncharged uncharged
 	commands  atomic.Uint64 // how many have been started by Exec
 	closeOnce sync.Once
 	closeErr  error
@@ -200,11 +201,16 @@ func (c *Container) Run() error {
 	}
 	if c.config.Outbound {
 		err := inNetwork(c.network, func() (err error) {
-			c.relay, err = outbound.Open(c.runtime.Outbound, cmp.Or(c.config.Output, io.Discard))
+			c.relay, err = outbound.Open(c.runtime.Outbound, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
 			return err
 		})
 		if err != nil {
 			return fmt.Errorf("open the outbound network: %w", err)
+		}
+	}
+	if c.tenant != nil {
+		if err := inNetwork(c.network, c.uncharged.begin); err != nil {
+			return fmt.Errorf("count its sockets: %w", err)
 		}
 	}
 	if len(c.sidecars) == 0 {
@@ -376,6 +382,7 @@ func (c *Container) releaseOwn() error {
 	c.tidying.Wait()
 	err := errors.Join(c.bundle.remove(), os.RemoveAll(filepath.Join(c.runtime.dir, c.name)))
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
+	c.uncharged.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()

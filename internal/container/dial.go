@@ -26,6 +26,9 @@ func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 		}
 		return err
 	})
+	if tcp, ok := conn.(*net.TCPConn); ok && c.tenant != nil {
+		c.uncharged.addDialed(tcp)
+	}
 	return conn, err
 }
 

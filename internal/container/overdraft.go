@@ -47,18 +47,23 @@ func (ts *tenants) checkMemory() {
 func (ts *tenants) checkSockets() {
 	const resource = "socket buffers"
 	share := ts.runtime.Shares.Sockets
-	if socketPoolBytes() <= share.Each {
+	mostBytes := socketPoolBytes()
+	ts.measure(func(c *Container) int64 {
+		mostBytes += c.uncharged.netlinkBytes()
+		return 0
+	})
+	if mostBytes <= share.Each {
 		return
 	}
-	unaccepted := map[*tenant]int64{}
+	unchargedBytes := map[*tenant]int64{}
 	found := ts.measure(func(c *Container) int64 {
-		waiting := c.unacceptedBytes(burstFactor * share.Each)
-		unaccepted[c.tenant] += waiting
-		return waiting + c.cgroup.SocketBytes()
+		bytes := c.unacceptedBytes(burstFactor*share.Each) + c.uncharged.netlinkBytes() + c.uncharged.dialedBytes()
+		unchargedBytes[c.tenant] += bytes
+		return bytes + c.cgroup.SocketBytes()
 	})
 	for t, containers := range found {
 		// Its own group also counts what containers have left behind.
-		if held := unaccepted[t] + t.cgroup.SocketBytes(); held > burstFactor*share.Each {
+		if held := unchargedBytes[t] + t.cgroup.SocketBytes(); held > burstFactor*share.Each {
 			ts.bar(t)
 			for c := range containers {
 				ts.stop(c, fair.Overdraft{Share: share, TenantBytes: held}.Explain(resource))

@@ -19,6 +19,8 @@ const (
 	defaultFiles      = 1 << 16
 	cpuPeriodMicros   = 20_000 // short, so that a throttled app pauses for little
 	maxPendingSignals = 4096
+	// tenantLockedBytes is enough for keys. A locked page of a shared image may be one that another container paid for.
+	tenantLockedBytes = 64 << 10
 	// A preferred container has preferredWeight times the kernel's usualCPUShares.
 	preferredWeight, usualCPUShares = 4, 1024
 	// A machine that is out of memory kills a tenant's app first, then another app, and the node last.

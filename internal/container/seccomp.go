@@ -32,6 +32,38 @@ var absentCalls = []string{"clone3", "io_uring_setup", "io_uring_enter", "io_uri
 // kernel is in the next cut whether it syncs or not (I1).
 var syncCalls = []string{"fsync", "fdatasync", "sync", "syncfs", "sync_file_range", "sync_file_range2"}
 
+var socketCalls = []string{"socket", "socketpair"}
+
+// lastProtocols has the families of socket that a tenant may use, each with its highest protocol. What
+// these hold is charged to its control group or counted by the watcher, which is not known of the others.
+var lastProtocols = map[uint64]uint64{
+	unix.AF_UNIX: unix.PF_UNIX, unix.AF_INET: unix.IPPROTO_UDP, unix.AF_INET6: unix.IPPROTO_UDP,
+	unix.AF_NETLINK: unix.NETLINK_ROUTE, // by which C libraries, Go and Node list their interfaces
+}
+
+// tenantRules leave a tenant no way to take what nobody counts. Each error is that of a kernel without the feature.
+func tenantRules() []specs.LinuxSyscall {
+	rules := []specs.LinuxSyscall{returning(unix.ENOSYS, []string{"io_setup"})} // the whole machine has one fs.aio-max-nr
+	for family := range uint64(unix.AF_NETLINK + 1) {
+		isFamily := specs.LinuxSeccompArg{Index: 0, Op: specs.OpEqualTo, Value: family}
+		if last, allowed := lastProtocols[family]; allowed {
+			rules = append(rules, returning(unix.EPROTONOSUPPORT, socketCalls, isFamily, argumentOver(2, last)))
+		} else {
+			rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, isFamily))
+		}
+		if family == unix.AF_INET || family == unix.AF_INET6 {
+			const typeMask = 0xf
+			for _, kind := range []uint64{unix.SOCK_SEQPACKET, unix.SOCK_DCCP} { // which choose SCTP and DCCP by themselves
+				rules = append(rules, returning(unix.EPROTONOSUPPORT, socketCalls, isFamily, argumentIs(1, typeMask, kind)))
+			}
+		}
+	}
+	for _, option := range []uint64{unix.SO_RCVBUF, unix.SO_SNDBUF} { // see bufferBytes and netlinkSocketBytes
+		rules = append(rules, returning(0, []string{"setsockopt"}, argumentIs(1, math.MaxUint32, unix.SOL_SOCKET), argumentIs(2, math.MaxUint32, option)))
+	}
+	return rules
+}
+
 func syscallFilter(config Config) *specs.LinuxSeccomp {
 	if !seccomp.Enabled {
 		return nil
@@ -43,11 +75,9 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_NEWUSER, unix.CLONE_NEWUSER)),
 	}
 	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
-	rules = append(rules, returning(unix.EAFNOSUPPORT, []string{"socket", "socketpair"},
-		specs.LinuxSeccompArg{Index: 0, Op: specs.OpGreaterThan, Value: unix.AF_NETLINK}))
-	if config.Tenant != "" { // see receiveBufferBytes
-		rules = append(rules, returning(0, []string{"setsockopt"},
-			argumentIs(1, math.MaxUint32, unix.SOL_SOCKET), argumentIs(2, math.MaxUint32, unix.SO_RCVBUF)))
+	rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, argumentOver(0, unix.AF_NETLINK)))
+	if config.Tenant != "" {
+		rules = append(rules, tenantRules()...)
 	}
 	if !config.RealSync {
 		rules = append(rules, returning(0, syncCalls),
@@ -64,4 +94,8 @@ func returning(errno unix.Errno, names []string, args ...specs.LinuxSeccompArg) 
 
 func argumentIs(index uint, mask, value uint64) specs.LinuxSeccompArg {
 	return specs.LinuxSeccompArg{Index: index, Op: specs.OpMaskedEqual, Value: mask, ValueTwo: value}
+}
+
+func argumentOver(index uint, value uint64) specs.LinuxSeccompArg {
+	return specs.LinuxSeccompArg{Index: index, Op: specs.OpGreaterThan, Value: value}
 }

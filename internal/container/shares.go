@@ -55,8 +55,20 @@ func sysctl(name string, index int) (n int64) {
 func spareBytes() int64 {
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if info, err := proc.Meminfo(); err == nil && info.MemAvailableBytes != nil {
-			return int64(*info.MemAvailableBytes) - MachineBytes()/16
+			return spareOf(info, MachineBytes())
 		}
 	}
 	return MachineBytes()
+}
+
+// spareOf counts as spare what the kernel has taken for itself beyond a sixteenth. Nothing shows on
+// whose behalf it did, so to stop the tenant with the most memory might only make room for the culprit.
+func spareOf(info procfs.Meminfo, machineBytes int64) int64 {
+	var kernelBytes int64
+	for _, bytes := range []*uint64{info.SUnreclaimBytes, info.VmallocUsedBytes} {
+		if bytes != nil {
+			kernelBytes += int64(*bytes)
+		}
+	}
+	return int64(*info.MemAvailableBytes) - machineBytes/16 + max(0, kernelBytes-machineBytes/16)
 }

@@ -2,24 +2,101 @@ package container
 
 // All of a machine's sockets take their buffers from one pool. A control group is charged for a connection
 // only once it has been accepted, so those that wait in a listener's queue are counted here, at the most that each can hold.
+// So are the node's ends of connections to the app, and netlink sockets, which are outside that pool and are charged to nobody.
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"net"
 	"os"
 	"runtime"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
-// receiveBufferBytes is the most that a TCP socket in a tenant's container can be sent and leave unread.
+// bufferBytes is the most that a TCP socket in a tenant's network can hold in each direction, even one of the node's.
 // It is ample for a loopback, which is all that a container has.
-const receiveBufferBytes = 256 << 10
+const bufferBytes = 256 << 10
 
-// tenantReceiveBuffers is the tcp_rmem of such a container. Its filter keeps SO_RCVBUF from overriding that.
-var tenantReceiveBuffers = fmt.Sprint(4<<10, 128<<10, receiveBufferBytes)
+// tenantBuffers is the tcp_rmem and tcp_wmem of such a container. Its filter keeps SO_RCVBUF and SO_SNDBUF from overriding that.
+var tenantBuffers = fmt.Sprint(4<<10, 128<<10, bufferBytes)
+
+// netlinkSocketBytes is the most that a tenant's netlink socket can hold: a full queue, and a last
+// error that quotes the longest request, in an allocation of up to twice its size.
+var netlinkSocketBytes = sync.OnceValue(func() int64 {
+	return cmp.Or(sysctl("net/core/rmem_default", 0), bufferBytes) + 2*cmp.Or(sysctl("net/core/wmem_default", 0), bufferBytes)
+})
+
+// uncharged finds the sockets of a tenant's container for which no control group is charged. It is safe for concurrent use.
+type uncharged struct {
+	mu sync.Mutex
+	// protocols is the table of its network's sockets, and is nil until it runs. By then the kernel and the node had ownNetlinks.
+	protocols   *os.File
+	ownNetlinks int64
+	// dialed has the node's ends of connections to the app. Closed ones are dropped when there are twice as many as were kept before.
+	dialed []*socket.Conn
+	kept   int
+}
+
+// begin must be called on a thread in the container's network, before anything of its image runs.
+func (u *uncharged) begin() (err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.protocols, err = os.Open("/proc/thread-self/net/protocols")
+	u.ownNetlinks = countNetlinks(u.protocols)
+	return err
+}
+
+func (u *uncharged) close() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_ = u.protocols.Close() // it may be nil
+}
+
+// netlinkBytes returns the most that the app's netlink sockets can hold. To read what they do hold takes a walk through all of the machine's.
+func (u *uncharged) netlinkBytes() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return max(0, countNetlinks(u.protocols)-u.ownNetlinks) * netlinkSocketBytes()
+}
+
+// countNetlinks is zero for a table that is nil or closed.
+func countNetlinks(protocols *os.File) (count int64) {
+	var table [8 << 10]byte
+	n, _ := protocols.ReadAt(table[:], 0)
+	_, row, _ := bytes.Cut(table[:n], []byte("\nNETLINK "))
+	_, _ = fmt.Sscan(string(row), new(int), &count)
+	return count
+}
+
+func (u *uncharged) addDialed(conn *net.TCPConn) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.dialed) > 2*u.kept {
+		u.dialed = slices.DeleteFunc(u.dialed, (*socket.Conn).IsClosed)
+		u.kept = len(u.dialed)
+	}
+	u.dialed = append(u.dialed, socket.New(conn))
+}
+
+// dialedBytes returns what the node's ends hold, which is mostly what the app has not let it send.
+func (u *uncharged) dialedBytes() (held int64) {
+	u.mu.Lock()
+	dialed := slices.Clone(u.dialed)
+	u.mu.Unlock()
+	for _, conn := range dialed {
+		held += conn.HeldBytes()
+	}
+	return held
+}
 
 // socketPoolBytes returns what all of the machine's sockets hold. Each also counts as a page,
 // so that listeners are noticed before they are too many to list quickly.
@@ -47,10 +124,10 @@ func socketPoolBytes() (bytes int64) {
 func (c *Container) unacceptedBytes(enough int64) int64 {
 	var waiting int64
 	_ = inNetwork(c.network, func() (err error) { // it may have been closed
-		waiting, err = countUnaccepted(enough / receiveBufferBytes)
+		waiting, err = countUnaccepted(enough / bufferBytes)
 		return err
 	})
-	return waiting * receiveBufferBytes
+	return waiting * bufferBytes
 }
 
 // CheckListeners returns an error if the kernel cannot say how many connections wait to be accepted.
@@ -73,20 +150,20 @@ const diagQueueOffset = 56
 
 // countUnaccepted counts the TCP listeners of the thread's network, and the connections in their queues.
 func countUnaccepted(enough int64) (count int64, err error) {
-	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return 0, os.NewSyscallError("socket", err)
 	}
-	defer func() { _ = unix.Close(socket) }()
+	defer func() { _ = unix.Close(fd) }()
 	buffer := make([]byte, 8<<10)
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		request := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << tcpListening}
 		request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
-		if err := binary.Write(fdWriter(socket), binary.NativeEndian, request); err != nil {
+		if err := binary.Write(fdWriter(fd), binary.NativeEndian, request); err != nil {
 			return count, os.NewSyscallError("write", err)
 		}
 		for done := false; !done; {
-			n, err := unix.Read(socket, buffer)
+			n, err := unix.Read(fd, buffer)
 			if err != nil {
 				return count, os.NewSyscallError("read", err)
 			}

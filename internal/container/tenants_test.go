@@ -3,13 +3,18 @@ package container
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/opencontainers/cgroups/fscommon"
 	"github.com/opencontainers/runc/libcontainer/seccomp"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/fair"
@@ -197,7 +202,7 @@ func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
 	s := newStreet(t, smallSocketShares)
 	neighbour := s.settle(holder("alice", 0))
 	var output bytes.Buffer
-	config := of("mallory", "unread", "40", "wait", "")
+	config := of("mallory", "unread", "120", "wait", "")
 	config.Output = &output
 	attacker, err := s.Start(config)
 	check(t, err)
@@ -220,8 +225,7 @@ func TestUnacceptedConnectionsCountAgainstATenant(t *testing.T) {
 
 func TestAnUnacceptedConnectionHoldsNoMoreThanItCountsAs(t *testing.T) {
 	output, _ := run(t, of("mallory", "unaccepted", "10"))
-	const senderBytes = 128 << 10
-	if sent, err := strconv.Atoi(output); err != nil || seccomp.Enabled && sent > 10*(receiveBufferBytes+senderBytes) {
+	if sent, err := strconv.Atoi(output); err != nil || seccomp.Enabled && sent > 10*2*bufferBytes { // half is the sender's
 		t.Errorf("ten connections took %s bytes", output)
 	}
 }
@@ -242,6 +246,99 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 		t.Errorf("a further start gave %v", err)
 	}
 	s.wentOn(neighbour, s.settle(holder("alice", 0)))
+}
+
+func TestATenantHasOnlyTheSocketsThatAreCounted(t *testing.T) {
+	if !seccomp.Enabled {
+		t.Skip("it needs the tag seccomp")
+	}
+	const junk = 1 << 32 // which the kernel ignores
+	var args, want []string
+	for _, each := range [][4]int{
+		{unix.AF_UNIX, unix.SOCK_SEQPACKET, 0, 0},
+		{unix.AF_INET, unix.SOCK_STREAM | unix.SOCK_CLOEXEC, unix.IPPROTO_TCP, 0},
+		{unix.AF_INET6, unix.SOCK_DGRAM, unix.IPPROTO_UDP, 0},
+		{unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE, 0},
+		{unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_USERSOCK, int(unix.EPROTONOSUPPORT)},
+		{unix.AF_NETLINK, unix.SOCK_RAW, junk | unix.NETLINK_USERSOCK, int(unix.EPROTONOSUPPORT)},
+		{junk | unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_USERSOCK, int(unix.EAFNOSUPPORT)},
+		{unix.AF_INET, unix.SOCK_STREAM, unix.IPPROTO_MPTCP, int(unix.EPROTONOSUPPORT)},
+		{unix.AF_INET6, unix.SOCK_SEQPACKET | unix.SOCK_NONBLOCK, 0, int(unix.EPROTONOSUPPORT)},
+		{unix.AF_KEY, unix.SOCK_RAW, 0, int(unix.EAFNOSUPPORT)},
+		{unix.AF_PACKET, unix.SOCK_RAW, 0, int(unix.EAFNOSUPPORT)},
+	} {
+		args, want = append(args, "socket", fmt.Sprint(each[0], each[1], each[2])), append(want, strconv.Itoa(each[3]))
+	}
+	wantOutput(t, of("mallory", args...), strings.Join(want, " "))
+	wantOutput(t, of("mallory", "call", strconv.Itoa(unix.SYS_IO_SETUP), "self", ""), fmt.Sprint(int(unix.ENOSYS), " 1 0 0 / shop-1 1"))
+}
+
+// The machine has 200 MiB to spare, less what the attacker's queues can hold.
+func TestUnreadNetlinkAnswersCountAgainstATenant(t *testing.T) {
+	var attacker atomic.Pointer[Container]
+	s := newStreet(t, func(rt *Runtime) {
+		smallSocketShares(rt)
+		rt.Shares.Memory = fair.Share{Each: 128 * mib, All: 256 * mib}
+		rt.tenants.spare = func() int64 { return 200*mib - queuedNetlinkBytes(attacker.Load()) }
+	})
+	neighbour := s.settle(of("alice", "netlink", "4", "hog", strconv.Itoa(60*mib), "echo", ":80"))
+	config := of("mallory", "netlink", "2000", "wait", "")
+	config.Resources.MemoryBytes, config.Resources.CPUs = 32*mib, 0.25
+	c, err := s.Start(config)
+	check(t, err)
+	attacker.Store(c)
+	s.oneEnds("of socket buffers", c)
+	s.wentOn(neighbour)
+}
+
+func queuedNetlinkBytes(c *Container) (queued int64) {
+	if c == nil {
+		return 0
+	}
+	var table []byte
+	_ = inNetwork(c.network, func() (err error) { // it may have been closed
+		table, err = os.ReadFile("/proc/thread-self/net/netlink")
+		return err
+	})
+	for line := range strings.Lines(string(table)) {
+		n, _ := strconv.ParseInt(strings.Fields(line)[4], 10, 64)
+		queued += n
+	}
+	return queued
+}
+
+func TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown(t *testing.T) {
+	const gib = 1 << 30
+	byPrograms := procfs.Meminfo{MemAvailableBytes: new(uint64(gib / 2)), SUnreclaimBytes: new(uint64(gib / 2))}
+	byKernel := procfs.Meminfo{MemAvailableBytes: new(uint64(gib / 2)), SUnreclaimBytes: new(uint64(4 * gib))}
+	if programs, kernel := spareOf(byPrograms, 16*gib), spareOf(byKernel, 16*gib); programs != -gib/2 || kernel <= 0 {
+		t.Errorf("%s is spare when programs have the memory, and %s when the kernel has", mebibytes(programs), mebibytes(kernel))
+	}
+}
+
+func TestWhatAnAppLeavesInTheNodesSocketsCountsAgainstItsTenant(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 4 * mib, All: 8 * mib} })
+	neighbour, attacker := s.settle(holder("alice", 0)), s.settle(of("mallory", "ignore", ":81", "echo", ":80"))
+	for body, i := make([]byte, 8*mib), 0; i < 40; i++ {
+		conn, err := attacker.Dial(t.Context(), 81)
+		if err != nil {
+			break
+		}
+		defer func() { _, _ = conn.(*net.TCPConn).SetLinger(0), conn.Close() }()
+		_ = conn.SetDeadline(time.Now().Add(5 * time.Millisecond))
+		if sent, _ := conn.Write(body); sent > 2*bufferBytes {
+			t.Fatalf("one connection took %d bytes", sent)
+		}
+	}
+	s.oneEnds("of socket buffers", attacker)
+	s.wentOn(neighbour)
+}
+
+func BenchmarkCountingNetlinkSockets(b *testing.B) {
+	c := start(b, holder("alice", 0))
+	for b.Loop() {
+		c.uncharged.netlinkBytes()
+	}
 }
 
 func BenchmarkMeasuringSockets(b *testing.B) {

@@ -104,7 +104,7 @@ func ShedOver(limitBytes int64) (ended int) {
 	charged.Unlock()
 	var all []weighed
 	for conn, charge := range conns {
-		if bytes := conn.heldBytes(); bytes > 0 {
+		if bytes := conn.HeldBytes(); bytes > 0 {
 			all = append(all, weighed{charge: charge, conn: conn, bytes: bytes})
 		}
 	}
@@ -124,8 +124,11 @@ func ShedOver(limitBytes int64) (ended int) {
 	return ended
 }
 
-// heldBytes returns what the connection has of the pool, or zero if it is closed.
-func (c *Conn) heldBytes() int64 {
+// IsClosed reports whether this end has been closed, even if not through c.
+func (c *Conn) IsClosed() bool { return c.raw.Control(func(uintptr) {}) != nil }
+
+// HeldBytes returns what the connection has of the pool, or zero if it is closed.
+func (c *Conn) HeldBytes() int64 {
 	var info [unix.SK_MEMINFO_VARS]int32
 	_ = c.raw.Control(func(fd uintptr) {
 		size := uint32(unsafe.Sizeof(info))

@@ -43,7 +43,7 @@ func TestTheHolderWithTheMostUnreadBytesLosesItsConnections(t *testing.T) {
 	}
 	ended, reset, heldBytes := ShedOver(limitBytes), 0, int64(0)
 	for conn := range charged.conns {
-		heldBytes += conn.heldBytes()
+		heldBytes += conn.HeldBytes()
 	}
 	for _, far := range greedy {
 		if isReset(far) {

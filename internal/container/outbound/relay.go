@@ -35,13 +35,19 @@ const (
 	queryTimeout  = 2 * time.Second
 	acceptPause   = 50 * time.Millisecond
 	maxQueryBytes = 4096
+	// maxUnsentBytes is what the kernel may keep of a connection that has been closed, and so is no longer counted.
+	maxUnsentBytes = 64 << 10
 )
+
+// tenantName cannot be taken for another kind of holder in [socket.Conn.Charge].
+type tenantName string
 
 var errUnread = errors.New("the app's connections hold too many unread bytes, and the node is short of memory for them")
 
 // Relay is one container's way out.
 type Relay struct {
 	policy *Policy
+	tenant string
 	report io.Writer
 	tables *nftables.Conn
 
@@ -55,9 +61,9 @@ type Relay struct {
 
 // Open makes a relay for the network namespace that the calling thread is in.
 // The reason for each connection that fails is written to report, as a line,
-// since the app sees only a reset.
-func Open(policy *Policy, report io.Writer) (_ *Relay, err error) {
-	r := &Relay{policy: policy, report: report}
+// since the app sees only a reset. All relays of one tenant answer together for what their sockets hold.
+func Open(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error) {
+	r := &Relay{policy: policy, tenant: tenant, report: report}
 	if r.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
 		return nil, err
 	}
@@ -131,8 +137,13 @@ func (r *Relay) join(app, far *socket.Conn) {
 	abort := func() { app.Reset(); far.Reset() }
 	defer context.AfterFunc(r.ctx, abort)()
 	var shed atomic.Bool
+	var holder any = r
+	if r.tenant != "" {
+		holder = tenantName(r.tenant)
+	}
 	for _, conn := range []*socket.Conn{app, far} {
-		conn.Charge(r, func() { shed.Store(true); abort() })
+		conn.LimitUnsent(maxUnsentBytes)
+		conn.Charge(holder, func() { shed.Store(true); abort() })
 	}
 	pass := func(to, from *socket.Conn) {
 		// These types keep the copy from splice, which takes two more descriptors each way.

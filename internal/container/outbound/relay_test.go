@@ -1,10 +1,12 @@
 package outbound
 
 import (
+	"context"
 	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -41,4 +43,35 @@ func TestAnAppThatLeavesMuchUnreadLosesItsOwnConnections(t *testing.T) {
 	}
 	testkit.Must(io.WriteString(far, "ok"))
 	testkit.Must(io.ReadFull(app, make([]byte, 2)))
+}
+
+func TestATenantsRelaysAnswerTogetherForTheirUnreadBytes(t *testing.T) {
+	// The buffers are alike, and the neighbour fills more of them than any one other relay.
+	fill := func(r *Relay) net.Conn {
+		app, far := relayed(t, r)
+		for err := error(nil); err == nil; {
+			testkit.Check(t, far.SetWriteDeadline(time.Now().Add(10*time.Millisecond)))
+			_, err = far.Write(make([]byte, 64<<10))
+		}
+		return app
+	}
+	var log strings.Builder
+	ctx, stop := context.WithCancel(t.Context())
+	neighbour := &Relay{ctx: t.Context(), tenant: "alice", report: &log}
+	apps := []net.Conn{fill(neighbour), fill(neighbour), fill(neighbour)}
+	for range 24 {
+		greedy := &Relay{ctx: ctx, tenant: "mallory", report: io.Discard}
+		defer greedy.running.Wait()
+		fill(greedy)
+	}
+	defer stop()
+	for limitBytes := int64(256 << 20); socket.ShedOver(limitBytes) == 0; {
+		limitBytes -= limitBytes / 8
+	}
+	for _, app := range apps {
+		testkit.Check(t, app.Close())
+	}
+	if neighbour.running.Wait(); log.Len() > 0 {
+		t.Errorf("the neighbour's log says %q", log.String())
+	}
 }

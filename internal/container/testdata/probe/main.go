@@ -61,6 +61,20 @@ func strand(connections int, accept bool) (total int) {
 	return total
 }
 
+// clogNetlink asks the kernel about the loopback on so many sockets, and never reads the answers.
+func clogNetlink(sockets int) {
+	request := make([]byte, 32)
+	*(*syscall.NlMsghdr)(unsafe.Pointer(&request[0])) = syscall.NlMsghdr{Len: 32, Type: syscall.RTM_GETLINK, Flags: syscall.NLM_F_REQUEST}
+	request[20] = 1
+	for range sockets {
+		fd, err := syscall.Socket(syscall.AF_NETLINK, syscall.SOCK_RAW|syscall.SOCK_NONBLOCK, syscall.NETLINK_ROUTE)
+		check(err)
+		for range 120 {
+			_ = syscall.Sendto(fd, request, 0, &syscall.SockaddrNetlink{Family: syscall.AF_NETLINK})
+		}
+	}
+}
+
 func main() {
 	for args := os.Args[1:]; len(args) > 0; args = args[2:] {
 		run(args[0], args[1])
@@ -134,6 +148,29 @@ func run(verb, arg string) {
 		check(listener.Close())
 	case "unread", "unaccepted": // so many connections, each with all that it will take, and say how many bytes that is
 		fmt.Println(strand(number, verb == "unread"))
+	case "netlink":
+		clogNetlink(number)
+	case "socket":
+		var family, kind, protocol uintptr
+		_, err := fmt.Sscan(arg, &family, &kind, &protocol)
+		check(err)
+		_, _, errno := syscall.Syscall(syscall.SYS_SOCKET, family, kind, protocol)
+		fmt.Println(int(errno))
+	case "ignore": // all connections, with so small a window that their bytes stay with the sender
+		config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(fd uintptr) {
+				check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_WINDOW_CLAMP, 4096))
+			})
+		}}
+		listener, err := config.Listen(context.Background(), "tcp", arg)
+		check(err)
+		go func() {
+			for {
+				conn, err := listener.Accept()
+				check(err)
+				kept = append(kept, conn)
+			}
+		}()
 	case "spawn":
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())
