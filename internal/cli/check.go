@@ -105,7 +105,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
-		tar, stop := archive.Packed(ctx, f.importDir)
+		tar, stop := archive.Packed(ctx, f.importDir, false)
 		defer stop()
 		config.State = tar
 	}

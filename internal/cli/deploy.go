@@ -180,7 +180,7 @@ func deploy(ctx context.Context, client *admin.Client, file specFile, request ad
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
-		tar, stop := archive.Packed(ctx, importDir)
+		tar, stop := archive.Packed(ctx, importDir, false)
 		defer stop()
 		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}

@@ -228,6 +228,11 @@ func (c *Container) Run() error {
 
 // assemble puts the container's files together.
 func (c *Container) assemble(config Config) (err error) {
+	if c.tenant != nil {
+		if err := config.Image.Uncache(); err != nil {
+			return fmt.Errorf("drop its image from the node's cache: %w", err)
+		}
+	}
 	if err := c.bundle.create(config, c.etcFiles(), c.users); err != nil {
 		return err
 	}

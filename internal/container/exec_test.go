@@ -28,8 +28,7 @@ func execProbe(t *testing.T, c *Container, out io.Writer, args ...string) (wait 
 
 func TestACommandHasTheAppsUserAndFilter(t *testing.T) {
 	config := probe("wait", "")
-	image := *config.Image
-	image.User.UID, image.User.GID, config.Image = 1000, 1001, &image
+	config.Image.User.UID, config.Image.User.GID = 1000, 1001
 	var out strings.Builder
 	check(t, execProbe(t, start(t, config), &out, "self", "", "call", strconv.Itoa(unix.SYS_IO_URING_SETUP))())
 	if text := out.String(); !strings.Contains(text, " 1000 1001 ") || seccomp.Enabled && !strings.HasSuffix(text, fmt.Sprintf("\n%d\n", int(unix.ENOSYS))) {

@@ -24,8 +24,10 @@ import (
 
 const (
 	tenantsGroup = "tenants"
-	// lingeringBytes of sockets keep a tenant's group after its last container, so that they are still counted.
+	// lingeringBytes of sockets or cached files keep a tenant's group after its last container,
+	// so that they still count against its next. Such a group is looked at again after lingerFor.
 	lingeringBytes = 1 << 20
+	lingerFor      = time.Minute
 )
 
 // tenants keeps the control groups of a runtime's tenants. One goroutine watches them while there are any.
@@ -52,7 +54,7 @@ type tenant struct {
 	containers map[*Container]bool
 	// The limits that have been applied, which only grow.
 	memoryBytes, processes int64
-	barredUntil            time.Time
+	barredUntil, keptUntil time.Time
 }
 
 func newTenants(rt *Runtime) *tenants {
@@ -165,7 +167,12 @@ func (ts *tenants) dropUnused() (remain bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for name, t := range ts.byName {
-		if len(t.containers) == 0 && time.Now().After(t.barredUntil) && t.cgroup.SocketBytes() < lingeringBytes && t.cgroup.Destroy(0) == nil {
+		now := time.Now()
+		switch {
+		case len(t.containers) > 0 || now.Before(t.barredUntil) || now.Before(t.keptUntil):
+		case t.cgroup.SocketBytes()+t.cgroup.CachedBytes() >= lingeringBytes:
+			t.keptUntil = now.Add(lingerFor)
+		case t.cgroup.Destroy(0) == nil:
 			delete(ts.byName, name)
 		}
 	}

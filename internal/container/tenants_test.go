@@ -2,9 +2,11 @@ package container
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const mib = 1 << 20
@@ -181,7 +184,11 @@ func TestATenantWeighsAsMuchAsItsMostPreferredContainer(t *testing.T) {
 	}
 	config := holder("alice", 0)
 	config.Resources.Preferred = true
-	primary, reader := s.settle(config), s.settle(holder("alice", 0))
+	readerConfig := holder("alice", 0)
+	readerConfig.Image = config.Image
+	check(t, config.Image.Uncache())
+	testkit.Must(os.ReadFile(filepath.Join(config.Image.Root, "probe"))) // so that no cached file keeps alice's group
+	primary, reader := s.settle(config), s.settle(readerConfig)
 	s.settle(holder("bob", 0))
 	other := s.settle(holder("bob", 0))
 	weights := func() [3]uint64 {
@@ -194,6 +201,36 @@ func TestATenantWeighsAsMuchAsItsMostPreferredContainer(t *testing.T) {
 	}
 	check(t, reader.Close())
 	eventually(t, "alice's group is removed", func() bool { _, err := os.Stat(reader.tenant.cgroup.Dir("cpu")); return err != nil })
+}
+
+// withBigFile gives config an image of its own, with /big in it, which is cached as one that the node has just unpacked.
+func withBigFile(t *testing.T, config Config, mebibytes int) Config {
+	root := t.TempDir()
+	check(t, os.Link(filepath.Join(config.Image.Root, "probe"), filepath.Join(root, "probe")))
+	file := testkit.Must(os.Create(filepath.Join(root, "big")))
+	testkit.Must(file.Write(make([]byte, mebibytes*mib)))
+	check(t, errors.Join(file.Sync(), file.Close()))
+	config.Image.Root = root
+	return config
+}
+
+// So its own limits bound them.
+func TestATenantPaysForThePagesOfItsImageThatItPins(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	attacker := s.settle(withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 64))
+	if cached := attacker.cgroup.CachedBytes(); cached < 64*mib {
+		t.Errorf("it keeps 64 MiB from being dropped, and is charged %s: %v", mebibytes(cached), attacker.Err())
+	}
+}
+
+func TestCachedFilesStayChargedToATenantThatHasNoContainer(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	config := withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 16)
+	check(t, s.settle(config).Close())
+	s.tenants.dropUnused()
+	if cached := s.settle(config).tenant.cgroup.CachedBytes(); cached < 16*mib {
+		t.Errorf("its next container pins 16 MiB, and the tenant is charged %s", mebibytes(cached))
+	}
 }
 
 func smallSocketShares(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 16 * mib, All: 32 * mib} }

@@ -15,12 +15,21 @@ import (
 // HeldBytes returns the memory that is charged to g and cannot be taken back by dropping
 // cached files. It is zero for a group that is gone, or that has no memory controller.
 func (g Group) HeldBytes() int64 {
-	usage, prefix := "memory.usage_in_bytes", "total_"
+	usage := "memory.usage_in_bytes"
 	if cgroups.IsCgroup2UnifiedMode() {
-		usage, prefix = "memory.current", ""
+		usage = "memory.current"
 	}
-	stat := g.memoryStat()
-	return max(0, number(g.Dir("memory"), usage)-stat[prefix+"active_file"]-stat[prefix+"inactive_file"])
+	cached := g.CachedBytes()
+	return max(0, number(g.Dir("memory"), usage)-cached)
+}
+
+// CachedBytes returns the cached files that are charged to g.
+func (g Group) CachedBytes() int64 {
+	prefix, stat := "total_", g.memoryStat()
+	if cgroups.IsCgroup2UnifiedMode() {
+		prefix = ""
+	}
+	return stat[prefix+"active_file"] + stat[prefix+"inactive_file"]
 }
 
 // SocketBytes returns what the buffers of g's sockets hold, with those that have outlived a group beneath it.

@@ -48,6 +48,8 @@ type Image struct {
 	User       User
 	// Sidecars holds the images that were packed with this one, by their containers' names.
 	Sidecars map[string]*Image
+
+	cache cacheState
 }
 
 // User is the account that an image runs as, resolved against its own files.

@@ -249,7 +249,7 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	if _, err := load(dir); err != nil {
 		return err
 	}
-	sum, err := checksum(dir)
+	sum, err := checksum(dir, false)
 	if err != nil {
 		return err
 	}
@@ -299,7 +299,13 @@ func (s *slot) intact() bool {
 	if err != nil {
 		return false
 	}
-	got, err := checksum(s.dir)
+	var direct bool
+	if s.verified != nil { // a sidecar's image is uncached only after its app's
+		var done func()
+		direct, done = s.verified.Reading()
+		defer done()
+	}
+	got, err := checksum(s.dir, direct)
 	return err == nil && bytes.Equal(got, want)
 }
 
@@ -308,9 +314,10 @@ func (s *slot) load() (err error) {
 	return err
 }
 
-// checksum covers the names, owners, modes and content of an image directory.
-func checksum(dir string) ([]byte, error) {
+// checksum covers the names, owners, modes and content of an image directory. direct bypasses the page cache.
+func checksum(dir string, direct bool) ([]byte, error) {
 	hash := xxh3.New()
+	var uncached disk.DirectReader
 	err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err != nil || path == dir || path == filepath.Join(dir, sumName) {
 			return err
@@ -327,7 +334,11 @@ func checksum(dir string) ([]byte, error) {
 			if err != nil {
 				return err
 			}
-			_, err = io.Copy(hash, file)
+			var content io.Reader = file
+			if direct {
+				content = io.NewSectionReader(uncached.Of(file), 0, info.Size())
+			}
+			_, err = io.Copy(hash, content)
 			return errors.Join(err, file.Close())
 		}
 		return nil

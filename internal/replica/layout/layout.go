@@ -137,7 +137,9 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 	case !info.IsDir():
 		return syscall.ENOTDIR
 	}
-	stream, stop := archive.Packed(ctx, source)
+	direct, done := img.Reading()
+	defer done()
+	stream, stop := archive.Packed(ctx, source, direct)
 	defer stop()
 	return archive.Import(ctx, t.view, stream, archive.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
 }

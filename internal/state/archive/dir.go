@@ -24,8 +24,11 @@ import (
 
 // PackDir writes a directory as a stream. It follows no symbolic link inside it.
 // Nothing may write to the directory meanwhile.
-func PackDir(ctx context.Context, dir string, w io.Writer) error {
+func PackDir(ctx context.Context, dir string, w io.Writer) error { return packDir(ctx, dir, w, false) }
+
+func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 	p := newPacker(w)
+	var uncached disk.DirectReader
 	err := walk(dir, func(root *os.Root, e entry) error {
 		if !e.is(syscall.S_IFREG) {
 			return p.add(ctx, e, nil)
@@ -34,7 +37,11 @@ func PackDir(ctx context.Context, dir string, w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(p.add(ctx, e, diskFile{file}), file.Close())
+		content := diskFile{file, file}
+		if direct {
+			content.ReaderAt = uncached.Of(file)
+		}
+		return errors.Join(p.add(ctx, e, content), file.Close())
 	})
 	if err == nil {
 		err = p.out.Close()
@@ -46,12 +53,13 @@ func PackDir(ctx context.Context, dir string, w io.Writer) error {
 }
 
 // Packed returns the stream that [PackDir] would write, which is made as it is read. The caller must call stop.
-func Packed(ctx context.Context, dir string) (stream io.Reader, stop func()) {
+// direct keeps the files out of the page cache.
+func Packed(ctx context.Context, dir string, direct bool) (stream io.Reader, stop func()) {
 	r, w := io.Pipe()
 	var packing sync.WaitGroup
 	packing.Go(func() {
 		buffered := bufio.NewWriterSize(w, pipeBytes)
-		w.CloseWithError(cmp.Or(PackDir(ctx, dir, buffered), buffered.Flush()))
+		w.CloseWithError(cmp.Or(packDir(ctx, dir, buffered, direct), buffered.Flush()))
 	})
 	return r, func() {
 		r.CloseWithError(context.Canceled)
@@ -134,10 +142,13 @@ func diskEntry(root *os.Root, name string) (entry, error) {
 	return e, err
 }
 
-type diskFile struct{ *os.File }
+type diskFile struct {
+	io.ReaderAt
+	file *os.File
+}
 
 func (f diskFile) nextData(offset int64) (start, end int64, err error) {
-	return disk.NextData(f.File, offset)
+	return disk.NextData(f.file, offset)
 }
 
 // UnpackDir writes a stream's files into a directory, which it makes if need be.

@@ -171,6 +171,16 @@ func run(verb, arg string) {
 				kept = append(kept, conn)
 			}
 		}()
+	case "pin": // the cached pages of a file, in pipes
+		file, err := syscall.Open(arg, 0, 0)
+		check(err)
+		for moved := 1; moved > 0; {
+			var pipe [2]int
+			check(syscall.Pipe2(pipe[:], syscall.O_NONBLOCK))
+			_, _, _ = syscall.Syscall(syscall.SYS_FCNTL, uintptr(pipe[1]), syscall.F_SETPIPE_SZ, 1<<20)
+			moved, err = syscall.Sendfile(pipe[1], file, nil, 1<<20)
+			check(errors.Join(err, syscall.Close(pipe[1])))
+		}
 	case "spawn":
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())
