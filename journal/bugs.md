@@ -738,3 +738,13 @@ An independent review found these. The first three were shown on a cluster.
 - **Three hanging writes through an unnamed load balancer barred all its clients** for five minutes. A private address is now taken for one: `TestALoadBalancerIsNotBarredForOneOfItsClients`.
 - **A barred client's queued writes held up everybody's,** since a holder pauses for up to a second at each refusal. Behind 400 of them, another waited for seven minutes: `TestABarredClientsQueuedWritesAreDelivered`.
 - **An address with 10,000 polls had its ordinary reads refused,** even if it was the only one. Its share is now the 12,000 that a service used to have: `TestOneClientGetsOnlyItsShareOfLongPolls`.
+
+## container, member: tenants could take memory and disk that were in no share
+
+- **What.** Unread netlink answers were charged to nobody, and the watcher then stopped a neighbour for the shortage. The node's ends of connections to an app held megabytes each.
+  An app could pin its image's pages, which were charged to the node. Scratch disks were sparse, and passed every reserve. A tenant could also fill a disk with many small services.
+  [The journal](tenants.md#what-no-control-group-counts) has the choices.
+- **Found by** an independent review, which reproduced the first four. The last was found by reading.
+- **Tests:** `TestATenantHasOnlyTheSocketsThatAreCounted`, `TestUnreadNetlinkAnswersCountAgainstATenant`, `TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown`, `TestWhatAnAppLeavesInTheNodesSocketsCountsAgainstItsTenant`,
+  `TestATenantsRelaysAnswerTogetherForTheirUnreadBytes`, `TestATenantPaysForThePagesOfItsImageThatItPins`, `TestCachedFilesStayChargedToATenantThatHasNoContainer`, `TestTheNodeNeverCachesAnImageAgainOnceItHasDroppedIt`,
+  `TestTheTenantWithTheMostScratchFilesPaysForThem`, `TestScratchFilesCannotTakeTheDisksReserves` and `TestATenantThatFillsADiskWithSmallServicesGivesWayFirst`.

@@ -77,6 +77,24 @@ A watcher is late by its nature, and a stopped app is started again. So a tenant
 **The heap.** Telling the app `ENOSPC` would be gentler than stopping a copy, but only a primary can refuse a write, and a tenant's backups can gather at one node from primaries at many.
 A stopped copy goes on counting as what it held, or it would be opened and stopped again every few seconds.
 
+## What no control group counts
+
+**Sockets.** Tenants have a list of allowed kinds, since each further one would need its own account. Netlink stays for `NETLINK_ROUTE`, without which Go and Node cannot list interfaces.
+The table that shows its queues is a walk through all of the machine's netlink sockets, which an attacker can make long. So each socket counts as the most that it can hold, and `SO_SNDBUF` does nothing, which bounds that.
+Reading the count takes 33 µs for each container at each look (`go test -tags seccomp -run - -bench CountingNetlink ./internal/container`).
+
+**Pinned pages.** Denying `splice`, `vmsplice` and `tee` was rejected on paper. `sendfile` into a pipe pins the same pages, a filter cannot see what a descriptor is, and nginx fails a request if `sendfile` does.
+So the pages must be the tenant's own. The node drops its cache of an image when a tenant first runs it, and reads it with `O_DIRECT` from then on. That start reads from the disk, even in a failover, which has not been timed.
+A tenant's group also stays for as long as files are cached in it, or its next container could pin what the last one had read.
+
+| For scratch | |
+|---|---|
+| Allocate each disk in full | Rejected on paper. The default is 10 GiB for each container, so a few services would take a node's disk and leave it empty. |
+| Give each a part of what its tenant has left | Rejected on paper. An app's room would depend on the order of starts, and many tenants would still overcommit. |
+| **Stop the container with the most** | Chosen, as for memory. Cached writes count before they reach the disk, and are dropped with it. Scratch may vanish at any start, so no promise is broken. |
+
+**Volumes** cannot be taken back. To show a large tenant less free space uses every step that a full disk already has, at primaries and backups alike.
+
 ## The way out
 
 | Option | |

@@ -44,9 +44,9 @@ type Container struct {
 	inner    *libcontainer.Container
 	process  *libcontainer.Process // nil until it has been created
 	output   *os.File
-	upper    *os.File // what the app has written to its root
-	scratch  *os.File // the root of that disk; nil without scratch directories
-	abort    *os.File // see openAbort; nil unless the state is on FUSE
+	upper    *os.File     // what the app has written to its root
+	scratch  *scratchDisk // nil without scratch directories
+	abort    *os.File     // see openAbort; nil unless the state is on FUSE
 	tidying  sync.WaitGroup
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
@@ -397,7 +397,7 @@ func (c *Container) releaseOwn() error {
 			_ = c.relay.Close()
 		}
 		if c.scratch != nil {
-			_ = c.scratch.Close() // the last hold on its disk
+			c.scratch.close()
 		}
 	})
 	return err

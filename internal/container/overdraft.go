@@ -1,7 +1,7 @@
 package container
 
 // The kernel cannot be told whom to blame when tenants together take too much memory, and on cgroup v2
-// it cannot limit their sockets at all. So the runtime watches both, and stops the containers that are at fault.
+// it cannot limit their sockets at all. Nor can it limit the sum of their scratch disks, which are sparse. So the runtime watches these, and stops the containers that are at fault.
 
 import (
 	"time"
@@ -18,8 +18,10 @@ const (
 	// time. It loses all its containers, and for barredFor it can start none with which to do it again.
 	burstFactor = 2
 	barredFor   = time.Minute
-	// However short of memory the machine is, tenants keep 1/leastRoomPart of their share.
+	// However short of memory or disk the machine is, tenants keep 1/leastRoomPart of their share.
 	leastRoomPart = 8
+	// A stopped container's scratch disk has been given back after freedWithin.
+	freedWithin = 10 * time.Second
 )
 
 // holdings are what running containers hold of one resource, by tenant.
@@ -30,6 +32,7 @@ func (ts *tenants) watch() {
 		began := time.Now()
 		ts.checkMemory()
 		ts.checkSockets()
+		ts.checkScratch()
 		pause = max(watchInterval, 3*time.Since(began)) // at most a quarter of a core
 	}
 }
@@ -41,6 +44,30 @@ func (ts *tenants) checkMemory() {
 	if held > room {
 		found := ts.measure(func(c *Container) int64 { return c.cgroup.HeldBytes() })
 		ts.stopOverdrawn(found, fair.Share{Each: room, All: room}, "memory")
+	}
+}
+
+func (ts *tenants) checkScratch() {
+	var takenBytes int64
+	found := ts.measure(func(c *Container) int64 {
+		if c.scratch == nil {
+			return 0
+		}
+		taken, due := c.scratch.usage()
+		takenBytes += taken
+		return due
+	})
+	if takenBytes == 0 {
+		return
+	}
+	// What a stopped container has is neither counted nor free yet, and nobody else is to pay for that.
+	if all := ts.runtime.Shares.ScratchBytes; time.Since(ts.scratchStoppedAt) > freedWithin {
+		ts.scratchRoom = min(all, max(takenBytes+ts.runtime.SpareDisk(), all/leastRoomPart))
+	}
+	for c, overdraft := range fair.Overdrawn(found, fair.Share{Each: ts.scratchRoom, All: ts.scratchRoom}) {
+		ts.stop(c, overdraft.Explain("scratch files"))
+		ts.watching.Go(c.scratch.abandon)
+		ts.scratchStoppedAt = time.Now()
 	}
 }
 

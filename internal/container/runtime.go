@@ -40,6 +40,7 @@ import (
 	"github.com/opencontainers/cgroups"
 	cgroupv1 "github.com/opencontainers/cgroups/fs"
 	"github.com/opencontainers/runc/libcontainer/seccomp"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/container/outbound"
@@ -54,6 +55,9 @@ type Runtime struct {
 	Outbound *outbound.Policy
 	// Shares may be replaced likewise.
 	Shares Shares
+	// SpareDisk returns how much more of the disk scratch directories may take, which is negative if they
+	// should give some back. It may be replaced likewise, and at first allows all.
+	SpareDisk func() int64
 
 	logger     *slog.Logger
 	tenants    *tenants
@@ -106,6 +110,12 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 		return nil, err
 	}
 	rt.Shares, rt.logger, rt.tenants = MachineShares(), logger, newTenants(rt)
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return nil, &os.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	diskBytes := int64(stat.Blocks) * stat.Bsize
+	rt.Shares.ScratchBytes, rt.SpareDisk = shareOf(diskBytes).All, func() int64 { return diskBytes }
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"os"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -35,9 +36,12 @@ type extent struct {
 	data   []byte
 }
 
-// mount mounts an empty disk at dir, and returns its root, which keeps it.
+// scratchDisk is one container's. It lasts until it is closed.
+type scratchDisk struct{ root, image *os.File }
+
+// mount mounts an empty disk at dir.
 // A size of zero means a quarter to a half of what is free.
-func (d *scratchDisks) mount(dir string, sizeBytes int64) (*os.File, error) {
+func (d *scratchDisks) mount(dir string, sizeBytes int64) (*scratchDisk, error) {
 	if sizeBytes == 0 {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(d.dir, &stat); err != nil {
@@ -50,14 +54,43 @@ func (d *scratchDisks) mount(dir string, sizeBytes int64) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = image.Close() }()
 	if err := d.format(image, sizeBytes); err != nil {
-		return nil, err
+		return nil, errors.Join(err, image.Close())
 	}
 	if err := loop.Mount(image, dir, unix.MS_NOSUID|unix.MS_NODEV); err != nil {
-		return nil, err
+		return nil, errors.Join(err, image.Close())
 	}
-	return os.Open(dir)
+	root, err := os.Open(dir)
+	if err != nil {
+		return nil, errors.Join(err, image.Close())
+	}
+	return &scratchDisk{root, image}, nil
+}
+
+func (d *scratchDisk) close() { _, _ = d.root.Close(), d.image.Close() } // none of its data is wanted
+
+// usage returns how much of the node's disk it has taken, and how much it will have once its cached writes are there too.
+func (d *scratchDisk) usage() (takenBytes, dueBytes int64) {
+	if info, err := d.image.Stat(); err == nil { // it may have been closed
+		const statBlockBytes = 512
+		takenBytes = info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+	}
+	var stat unix.Statfs_t
+	d.withRoot(func(fd int) error { return unix.Fstatfs(fd, &stat) })
+	return takenBytes, max(takenBytes, int64(stat.Blocks-stat.Bfree)*stat.Bsize)
+}
+
+// abandon fails all further writes, and drops those that are cached.
+func (d *scratchDisk) abandon() {
+	const ext4Shutdown, withoutFlush = 0x8004587d, 2
+	d.withRoot(func(fd int) error { return unix.IoctlSetPointerInt(fd, ext4Shutdown, withoutFlush) })
+}
+
+// withRoot does nothing once the disk is closed, and a call on an open one has no reason to fail.
+func (d *scratchDisk) withRoot(call func(fd int) error) {
+	if raw, err := d.root.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = call(int(fd)) })
+	}
 }
 
 func (d *scratchDisks) format(image *os.File, sizeBytes int64) error {

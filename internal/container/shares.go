@@ -22,6 +22,8 @@ type Shares struct {
 	Sockets fair.Share
 	// Processes includes threads. The kernel refuses more.
 	Processes fair.Share
+	// ScratchBytes is for all of their scratch directories. Past it, a container of the tenant with the most is stopped.
+	ScratchBytes int64
 }
 
 // shareOf gives a tenant a quarter of something, and all of them half.

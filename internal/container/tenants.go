@@ -35,6 +35,9 @@ type tenants struct {
 	runtime *Runtime
 	cgroup  cgroup.Group
 	spare   func() int64 // see spareBytes
+	// These belong to the watcher.
+	scratchRoom      int64
+	scratchStoppedAt time.Time
 
 	ctx      context.Context
 	cancel   context.CancelFunc

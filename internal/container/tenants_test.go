@@ -214,22 +214,46 @@ func withBigFile(t *testing.T, config Config, mebibytes int) Config {
 	return config
 }
 
+// uncountedBytes allows for what each processor has not yet added to a group's statistics.
+const uncountedBytes = 16 * mib
+
 // So its own limits bound them.
 func TestATenantPaysForThePagesOfItsImageThatItPins(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
 	attacker := s.settle(withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 64))
-	if cached := attacker.cgroup.CachedBytes(); cached < 64*mib {
+	if cached := attacker.cgroup.CachedBytes(); cached < 64*mib-uncountedBytes {
 		t.Errorf("it keeps 64 MiB from being dropped, and is charged %s: %v", mebibytes(cached), attacker.Err())
 	}
 }
 
 func TestCachedFilesStayChargedToATenantThatHasNoContainer(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
-	config := withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 16)
+	config := withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 32)
 	check(t, s.settle(config).Close())
 	s.tenants.dropUnused()
-	if cached := s.settle(config).tenant.cgroup.CachedBytes(); cached < 16*mib {
-		t.Errorf("its next container pins 16 MiB, and the tenant is charged %s", mebibytes(cached))
+	if cached := s.settle(config).tenant.cgroup.CachedBytes(); cached < 32*mib-uncountedBytes {
+		t.Errorf("its next container pins 32 MiB, and the tenant is charged %s", mebibytes(cached))
+	}
+}
+
+func TestTheTenantWithTheMostScratchFilesPaysForThem(t *testing.T) {
+	for name, change := range map[string]func(*Runtime){
+		"past their share": func(rt *Runtime) { rt.Shares.ScratchBytes = 160 * mib },
+		"on a disk that is nearly full": func(rt *Runtime) {
+			rt.Shares.ScratchBytes, rt.SpareDisk = leastRoomPart*160*mib, func() int64 { return -1 << 40 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStreet(t, change)
+			filler := func(tenant string, scratchBytes int64) *Container {
+				config := of(tenant, "fill", "/cache/file", "echo", ":80")
+				config.Scratch, config.Resources.ScratchBytes = []string{"/cache"}, scratchBytes
+				return s.settle(config)
+			}
+			neighbour, own := filler("alice", 64*mib), filler("", 128*mib)
+			s.oneEnds("of scratch files at this node, where 160 MiB is allowed", filler("mallory", 512*mib))
+			s.wentOn(neighbour, own)
+		})
 	}
 }
 

@@ -226,6 +226,7 @@ func (n *node) openHost() error {
 	if err != nil {
 		return fmt.Errorf("open the node's services: %w", err)
 	}
+	runtime.SpareDisk = n.host.SpareBytes
 	exchange.Register(n.peers, n.spool, n.host)
 	return nil
 }

@@ -108,12 +108,13 @@ func (h *Host) Run(ctx context.Context) error {
 
 func (h *Host) keepTime(ctx context.Context) {
 	for notify.Sleep(ctx, tickInterval) {
-		h.SweepRetained(member.RetainedReserveBytes)
+		h.SweepRetained(h.WantedFreeBytes())
 		freeBytes, members := h.FreeBytes(), h.allMembers()
 		for _, m := range members {
 			m.Tick(freeBytes)
 		}
 		h.ShareHeap(members)
+		h.ShareDisk(members)
 		if err := h.Logs.Reclaim(); err != nil {
 			h.Logger.Warn("reclaiming the log's space", "error", err)
 		}

@@ -93,12 +93,14 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	} else {
 		r.LastVoters, r.Declines = h.Inquiries.LastVoters(service), h.declines(service)
 	}
-	if record, _ := h.Catalog.Service(service.Name); record.ID == service {
+	record, _ := h.Catalog.Service(service.Name)
+	if record.ID == service {
 		r.Recorded = record.Voting
 	}
 	r.SetAside, r.SetAsideAt = h.SetAside.Notices(service.Name), h.SetAside.Elsewhere(service.Name)
 	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
-	r.FreeBytes, r.RoomBytes, r.RTTs = h.FreeBytes(), h.RoomFor(service), map[id.Node]time.Duration{}
+	headroomBytes := h.HeadroomOf(record.Tenant)
+	r.FreeBytes, r.RoomBytes, r.RTTs = max(0, h.FreeBytes()-headroomBytes), max(0, h.RoomFor(service)-headroomBytes), map[id.Node]time.Duration{}
 	for _, n := range h.Catalog.Nodes() {
 		r.RTTs[n.Name] = h.Peers.RTT(n.Name)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -173,6 +174,35 @@ func TestAnAppThatFillsTheNodesDiskIsToldAndCanStillDelete(t *testing.T) {
 	s.clients.Writes(50)
 	b.succeed(b.write(streetNode, "DELETE /blobs/hoard"))
 	b.succeed(b.write(streetNode, "POST /blobs/again?bytes=1000"))
+	s.wentOn()
+}
+
+// The default terms allow one container more scratch than these disks hold, and no node has room to take the neighbour over.
+func TestScratchFilesCannotTakeTheDisksReserves(t *testing.T) {
+	s := newStreet(t, "768MiB")
+	blobs := s.honest.Cluster.Deploy(rig.Hostile("blobs"), "--primary", "london")
+	var hogs []*rig.Service
+	sites := []string{"london", "paris", "rome"}
+	for _, site := range sites {
+		changes := rig.Spec{"name": "hog-" + site, "f": 0, "sleep": "never", "scratch": []string{"cache"}}
+		hogs = append(hogs, s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(changes), "--primary", site))
+	}
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	for i, hog := range hogs {
+		filling.Go(func() { hog.Send(sites[i]+"-1", "POST /fill?keep&path=/data/cache/x", "") })
+	}
+	for _, hog := range hogs {
+		s.Eventually("mallory to be told", func() error {
+			if answer := blobs.Send(streetNode, "PUT /blobs/a", "x"); answer.Outcome()[0] != '2' {
+				t.Fatalf("a neighbour's write got %s", answer.Outcome())
+			}
+			if told := s.mallory.Run("events", hog.Name); !bytes.Contains(told, []byte("of scratch files")) {
+				return fmt.Errorf("its events are %s", told)
+			}
+			return nil
+		})
+	}
 	s.wentOn()
 }
 

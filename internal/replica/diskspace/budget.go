@@ -41,6 +41,8 @@ const (
 	// A service gives way earlier by a quarter of its state, up to this much, so that
 	// the one that fills a disk is stopped while the small ones still have room.
 	maxHeadroomBytes = 512 << 20
+	// All of a tenant's services give way earlier by an eighth of what it has beyond this much, up to this much.
+	tenantStepBytes = 2 << 30
 	// culpritBytes of growth, after its writes were first refused, show who that is.
 	culpritBytes = 32 << 20
 )
@@ -76,7 +78,8 @@ type Budget struct {
 	refusingSince atomic.Pointer[time.Time]
 }
 
-func (r *Budget) logBytes() int64 { return r.Log.Bytes(r.Log.First()) }
+// LogBytes returns the size of the member's log.
+func (r *Budget) LogBytes() int64 { return r.Log.Bytes(r.Log.First()) }
 
 func (r *Budget) usualLogBytes() int64 { return r.LimitBytes() + max(r.LimitBytes(), minLogSlackBytes) }
 
@@ -87,14 +90,14 @@ func (r *Budget) fullLogBytes() int64 {
 }
 
 // Filling reports whether the log is past its limit, and half way to being full.
-func (r *Budget) Filling() bool { return r.logBytes() > (r.LimitBytes()+r.usualLogBytes())/2 }
+func (r *Budget) Filling() bool { return r.LogBytes() > (r.LimitBytes()+r.usualLogBytes())/2 }
 
 // LimitLogTo replaces the usual limit of the log with what the members' disks can hold. Zero undoes that.
 func (r *Budget) LimitLogTo(capacityBytes int64) { r.capacityBytes.Store(capacityBytes) }
 
 // PastUsualLimit reports whether [Budget.LimitLogTo] has let the log grow too large for the usual limit.
 func (r *Budget) PastUsualLimit() bool {
-	return r.capacityBytes.Load() > 0 && r.logBytes() > r.usualLogBytes()
+	return r.capacityBytes.Load() > 0 && r.LogBytes() > r.usualLogBytes()
 }
 
 // LogCapacity returns how large a member's log may grow, given its size and its node's free disk.
@@ -104,7 +107,7 @@ func LogCapacity(logBytes, freeBytes int64) int64 {
 
 // RetainBytes is how much log is worth keeping for members that are away.
 func (r *Budget) RetainBytes(freeBytes int64) int64 {
-	return min(r.LimitBytes(), max(0, freeBytes+r.logBytes()-2*WriteReserveBytes)/4)
+	return min(r.LimitBytes(), max(0, freeBytes+r.LogBytes()-2*WriteReserveBytes)/4)
 }
 
 // ForWrite returns why a write that needs so much room should be refused, or nil.
@@ -112,7 +115,7 @@ func (r *Budget) ForWrite(neededBytes int64) error {
 	switch {
 	case r.FreeBytes() < WriteReserveBytes+neededBytes:
 		return ErrDiskFull
-	case r.logBytes() > r.fullLogBytes():
+	case r.LogBytes() > r.fullLogBytes():
 		return errLogFull
 	}
 	return nil
@@ -120,6 +123,11 @@ func (r *Budget) ForWrite(neededBytes int64) error {
 
 // HeadroomBytes is how much earlier than a small service one with such a state gives way.
 func HeadroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
+
+// TenantHeadroomBytes is how much earlier again every step comes for a tenant that has so much of the disk.
+func TenantHeadroomBytes(heldBytes int64) int64 {
+	return min(max(0, heldBytes-tenantStepBytes)/8, tenantStepBytes)
+}
 
 // Crowded reports whether an app must be told that the disk is full: its writes are
 // being refused, and still it has gone on filling the disk. No other app is told,
@@ -146,10 +154,10 @@ func (r *Budget) ForDelete() error {
 func (r *Budget) ForProposal(entryBytes int, cutBytes int64) error {
 	if IsLargeCut(cutBytes) {
 		r.largeCutBytes.Store(max(r.largeCutBytes.Load(), cutBytes))
-	} else if r.largeCutBytes.Load() > 0 && r.logBytes() <= r.usualLogBytes() {
+	} else if r.largeCutBytes.Load() > 0 && r.LogBytes() <= r.usualLogBytes() {
 		r.largeCutBytes.Store(0)
 	}
-	if r.logBytes() > r.fullLogBytes()+runningBytes {
+	if r.LogBytes() > r.fullLogBytes()+runningBytes {
 		return errLogFull
 	}
 	return r.ForEntry(entryBytes)

@@ -86,11 +86,11 @@ func TestOnlyALargeCutOrAnExtensionRaisesTheLimitOfTheLog(t *testing.T) {
 		t.Error("the writes after a large cut are refused")
 	}
 	for r.ForWrite(0) == nil {
-		if !propose(partBytes) || r.logBytes() > largeBytes+minLogSlackBytes+2*partBytes {
-			t.Fatalf("writes are still taken with %d MiB of log", r.logBytes()>>20)
+		if !propose(partBytes) || r.LogBytes() > largeBytes+minLogSlackBytes+2*partBytes {
+			t.Fatalf("writes are still taken with %d MiB of log", r.LogBytes()>>20)
 		}
 	}
-	if r.LimitLogTo(2 * r.logBytes()); r.ForWrite(0) != nil || !r.PastUsualLimit() {
+	if r.LimitLogTo(2 * r.LogBytes()); r.ForWrite(0) != nil || !r.PastUsualLimit() {
 		t.Error("an extension has no effect")
 	}
 }

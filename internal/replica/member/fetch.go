@@ -94,7 +94,7 @@ func (r *run) fetchFrom(ctx context.Context, source id.Node, others []id.Node, i
 	began := time.Now()
 	var last transfer.Progress
 	v, err := transfer.Receive(ctx, n.Disk, dir,
-		transfer.Options{Volume: r.volumeOptions(), Pace: n.paceFrom(source, voter), Stored: index.Add},
+		transfer.Options{Volume: r.volumeOptions(), Pace: r.paceFrom(source, voter), Stored: index.Add},
 		func(ctx context.Context) (io.ReadWriteCloser, error) {
 			stream, err := n.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
 			return watchedStream{stream, stalled}, err
@@ -137,8 +137,8 @@ func (s watchedStream) Read(p []byte) (int, error) {
 }
 
 // paceFrom keeps a copy from filling either the link or the disk.
-func (n *Node) paceFrom(source id.Node, voter bool) transfer.Pace {
-	reserveBytes := int64(diskspace.CopyReserveBytes)
+func (m *Member) paceFrom(source id.Node, voter bool) transfer.Pace {
+	n, reserveBytes := m.node, int64(diskspace.CopyReserveBytes)
 	if voter {
 		reserveBytes = diskspace.VoterCopyReserveBytes
 	}
@@ -147,8 +147,8 @@ func (n *Node) paceFrom(source id.Node, voter bool) transfer.Pace {
 		return n.Peers.LatestRTT(source)
 	}, func() uint64 { return n.Peers.Losses(source) })
 	return func(ctx context.Context, bytes int) (arrived func(), err error) {
-		if n.FreeBytes() < reserveBytes {
-			if n.SweepRetained(RetainedReserveBytes); n.FreeBytes() < reserveBytes {
+		if m.FreeBytes() < reserveBytes {
+			if n.SweepRetained(n.WantedFreeBytes()); m.FreeBytes() < reserveBytes {
 				return nil, diskspace.ErrDiskFull
 			}
 		}

@@ -94,6 +94,9 @@ type Member struct {
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
 	noHeap    atomic.Pointer[error]
 	heapBytes int64
+	// These are set by [Node.ShareDisk].
+	volumeBytes    int64
+	volumeMeasured bool
 }
 
 // view is a member's state at one moment. It never changes once it is published.

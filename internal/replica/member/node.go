@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/bootclock"
@@ -33,8 +34,8 @@ import (
 const (
 	// maxFetches is above what permits allow a site, so large copies never keep small ones waiting.
 	maxFetches = 8
-	// RetainedReserveBytes is the free disk that retained copies must leave. It is more than a node writes between two ticks.
-	RetainedReserveBytes = 1 << 30
+	// retainedReserveBytes is the free disk that retained copies must leave. It is more than a node writes between two ticks.
+	retainedReserveBytes = 1 << 30
 )
 
 // Catalog is the node's mirror of the catalog. Its reads never block, except FetchStored.
@@ -84,6 +85,7 @@ type Node struct {
 	topology      *telemetry.TopologyCache
 	activity      fair.Activity
 	standbyMemory standby.Memory
+	headrooms     atomic.Pointer[headrooms]
 	streams       *stream.Room
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore

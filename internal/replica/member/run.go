@@ -66,7 +66,7 @@ type offer struct {
 }
 
 func (m *Member) newRun() (*run, error) {
-	freeBytes := m.node.FreeBytes()
+	freeBytes := m.FreeBytes()
 	if freeBytes < diskspace.FloorBytes {
 		return nil, diskspace.ErrDiskFull
 	}
@@ -81,7 +81,7 @@ func (m *Member) newRun() (*run, error) {
 		return nil, err
 	}
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
-	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.node.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
+	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
 	r.retainedBytes, r.observer = r.space.RetainBytes(freeBytes), notify.NewWorker(r.observe)
 	return r, nil
 }

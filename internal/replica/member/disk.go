@@ -1,0 +1,70 @@
+package member
+
+import (
+	"cmp"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+)
+
+// headrooms are in bytes, and never change.
+type headrooms struct {
+	byTenant map[id.Tenant]int64
+	largest  int64
+}
+
+// ShareDisk makes the disk look fuller to the members of tenants that have much of it, so that those give way first, however
+// small each of their services is. It must be called about once a second, by one goroutine, with all of the node's members.
+func (n *Node) ShareDisk(members []*Member) {
+	held := map[id.Tenant]int64{}
+	for _, m := range members {
+		if tenant := m.Sandbox.Tenant; tenant != "" {
+			held[tenant] += m.measureDisk()
+		}
+	}
+	next := &headrooms{byTenant: map[id.Tenant]int64{}}
+	for tenant, bytes := range held {
+		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
+		next.largest = max(next.largest, next.byTenant[tenant])
+	}
+	n.headrooms.Store(next)
+}
+
+// HeadroomOf returns how much of the free disk a tenant's members must do without.
+func (n *Node) HeadroomOf(tenant id.Tenant) int64 {
+	return cmp.Or(n.headrooms.Load(), &headrooms{}).byTenant[tenant]
+}
+
+// WantedFreeBytes is the free disk that retained copies and tenants' scratch directories must leave, so that no member is refused for their sake.
+func (n *Node) WantedFreeBytes() int64 {
+	return retainedReserveBytes + cmp.Or(n.headrooms.Load(), &headrooms{}).largest
+}
+
+// SpareBytes returns how much more is free than that, once retained copies have given way. It may be negative.
+func (n *Node) SpareBytes() int64 {
+	wantedBytes := n.WantedFreeBytes()
+	if n.FreeBytes() < wantedBytes {
+		n.SweepRetained(wantedBytes)
+	}
+	return n.FreeBytes() - wantedBytes
+}
+
+// measureDisk counts the volume and the log. It looks at the files of a closed volume only once.
+func (m *Member) measureDisk() int64 {
+	v := m.view.Load()
+	if v.store != nil {
+		m.volumeBytes, m.volumeMeasured = v.store.Stats().DiskBytes, false
+	} else if !m.volumeMeasured {
+		m.volumeBytes, m.volumeMeasured = disk.UsedBytes(m.files.VolumeDir()), true
+	}
+	if v.run == nil {
+		return m.volumeBytes
+	}
+	return m.volumeBytes + v.run.space.LogBytes()
+}
+
+// FreeBytes returns how much of the node's disk is free for this member.
+func (m *Member) FreeBytes() int64 {
+	return max(0, m.node.FreeBytes()-m.node.HeadroomOf(m.Sandbox.Tenant))
+}
