@@ -31,6 +31,7 @@ func (ts *tenants) watch() {
 	for pause := watchInterval; notify.Sleep(ts.ctx, pause) && ts.dropUnused(); {
 		began := time.Now()
 		ts.checkMemory()
+		ts.checkThrashing()
 		ts.checkSockets()
 		ts.checkScratch()
 		pause = max(watchInterval, 3*time.Since(began)) // at most a quarter of a core
@@ -134,15 +135,19 @@ func (ts *tenants) stopOverdrawn(found holdings, share fair.Share, resource stri
 	}
 }
 
-// stop does not wait, since an app can put off its death for some seconds.
 func (ts *tenants) stop(c *Container, reason string) {
+	ts.end(c, &ExitError{Code: -1, Signal: unix.SIGKILL, Overdraft: reason})
+}
+
+// end does not wait, since an app can put off its death for some seconds.
+func (ts *tenants) end(c *Container, cause *ExitError) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if !c.tenant.containers[c] {
 		return // it has been closed meanwhile
 	}
 	c.tenant.containers[c] = false
-	c.fate.blame(&ExitError{Code: -1, Signal: unix.SIGKILL, Overdraft: reason})
-	ts.runtime.logger.Warn("stopping a tenant's container", "tenant", c.tenant.name, "service", c.config.Name, "reason", reason)
+	c.fate.blame(cause)
+	ts.runtime.logger.Warn("stopping a tenant's container", "tenant", c.tenant.name, "service", c.config.Name, "reason", cause)
 	ts.watching.Go(func() { _ = c.killProcesses() }) // Close tries again and reports
 }

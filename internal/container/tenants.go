@@ -38,6 +38,8 @@ type tenants struct {
 	// These belong to the watcher.
 	scratchRoom      int64
 	scratchStoppedAt time.Time
+	squeezed         squeezed
+	squeezedAt       time.Time
 
 	ctx      context.Context
 	cancel   context.CancelFunc

@@ -25,11 +25,21 @@ func (g Group) HeldBytes() int64 {
 
 // CachedBytes returns the cached files that are charged to g.
 func (g Group) CachedBytes() int64 {
-	prefix, stat := "total_", g.memoryStat()
+	stat := g.memoryStat()
+	return stat[withChildren("active_file")] + stat[withChildren("inactive_file")]
+}
+
+// RereadBytes returns how much g has ever read into the cache that had been dropped from it.
+func (g Group) RereadBytes() int64 {
+	return g.memoryStat()[withChildren("workingset_refault_file")] * int64(os.Getpagesize())
+}
+
+// withChildren returns the name of a statistic that includes the groups beneath.
+func withChildren(name string) string {
 	if cgroups.IsCgroup2UnifiedMode() {
-		prefix = ""
+		return name
 	}
-	return stat[prefix+"active_file"] + stat[prefix+"inactive_file"]
+	return "total_" + name
 }
 
 // SocketBytes returns what the buffers of g's sockets hold, with those that have outlived a group beneath it.
