@@ -87,8 +87,8 @@ Reading the count takes 33 µs for each container at each look (`go test -tags s
 So the pages must be the tenant's own. The node drops its cache of an image when a tenant first runs it, and reads it with `O_DIRECT` from then on. That start reads from the disk, even in a failover, which has not been timed.
 A tenant's group also stays for as long as files are cached in it, or its next container could pin what the last one had read.
 
-*A wrong guess:* that this would change nothing else. A hog's own program could now be dropped from the cache, so the kernel read it again without end and killed nothing, and `TestAHostileAppHarmsOnlyItself` timed out.
-The watcher now stops a container that thrashes.
+*A wrong guess:* that this would change nothing else. A hog's own program could now be dropped from the cache, so the kernel read it again without end for a minute or more before it killed anything, and `TestAHostileAppHarmsOnlyItself` failed in one run of two.
+The watcher now stops a container that thrashes (`TestAnAppThatThrashesIsToldThatItIsOutOfMemory`).
 
 | For scratch | |
 |---|---|

@@ -226,6 +226,20 @@ func TestATenantPaysForThePagesOfItsImageThatItPins(t *testing.T) {
 	}
 }
 
+func TestAnAppThatThrashesIsToldThatItIsOutOfMemory(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	reader := func(tenant string, heldMebibytes, fileMebibytes int) *Container {
+		config := withBigFile(t, of(tenant, "hog", strconv.Itoa(heldMebibytes*mib), "reread", "/big"), fileMebibytes)
+		config.Resources.MemoryBytes, config.Resources.CPUs = 256*mib, 0.5
+		return testkit.Must(s.Start(config))
+	}
+	// Neither has room for its file, but the first has more than a sliver.
+	roomy, squeezed := reader("alice", 220, 48), reader("mallory", 247, 16)
+	if s.oneEnds("out of memory", squeezed); roomy.Err() != nil {
+		t.Errorf("the other app ended: %v", roomy.Err())
+	}
+}
+
 func TestCachedFilesStayChargedToATenantThatHasNoContainer(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
 	config := withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 32)

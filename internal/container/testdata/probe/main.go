@@ -181,6 +181,14 @@ func run(verb, arg string) {
 			moved, err = syscall.Sendfile(pipe[1], file, nil, 1<<20)
 			check(errors.Join(err, syscall.Close(pipe[1])))
 		}
+	case "reread": // a file, for ever
+		file, err := os.Open(arg)
+		check(err)
+		for buffer := make([]byte, 64<<10); ; {
+			if _, err := file.Read(buffer); err != nil {
+				_, _ = file.Seek(0, io.SeekStart)
+			}
+		}
 	case "spawn":
 		for range number {
 			check(exec.Command("/probe", "wait", "").Start())
