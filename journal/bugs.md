@@ -745,6 +745,6 @@ An independent review found these. The first three were shown on a cluster.
   An app could pin its image's pages, which were charged to the node. Scratch disks were sparse, and passed every reserve. A tenant could also fill a disk with many small services.
   [The journal](tenants.md#what-no-control-group-counts) has the choices.
 - **Found by** an independent review, which reproduced the first four. The last was found by reading.
-- **Tests:** `TestATenantHasOnlyTheSocketsThatAreCounted`, `TestUnreadNetlinkAnswersCountAgainstATenant`, `TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown`, `TestWhatAnAppLeavesInTheNodesSocketsCountsAgainstItsTenant`,
+- **Tests:** `TestATenantHasOnlyTheSocketsThatAreCounted`, `TestUnreadNetlinkAnswersCountAgainstATenant`, `TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown`, `TestWhatAnAppLeavesInTheNodesSocketsCostsItThoseConnections`,
   `TestATenantsRelaysAnswerTogetherForTheirUnreadBytes`, `TestATenantPaysForThePagesOfItsImageThatItPins`, `TestCachedFilesStayChargedToATenantThatHasNoContainer`, `TestTheNodeNeverCachesAnImageAgainOnceItHasDroppedIt`,
   `TestTheTenantWithTheMostScratchFilesPaysForThem`, `TestScratchFilesCannotTakeTheDisksReserves` and `TestATenantThatFillsADiskWithSmallServicesGivesWayFirst`.

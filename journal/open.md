@@ -76,14 +76,16 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
   By calculation, a thousand clients can get an app stopped on a node of 16 GiB, if it accepts their WebSockets and does not read them.
-- **Long polls with bodies that the app does not read fill its sockets.** Each of 100 left 112 KiB in the app's and the other 395 KiB in the node's, which nobody is charged for. By calculation, one client's 2,300 get a tenant's app
+- **Long polls with bodies that the app does not read fill its sockets.** Each of 100 left 112 KiB in the app's and the rest in the node's, which are reset past a share. By calculation, one client's 2,300 get a tenant's app
   stopped on a node of 16 GiB: every 30 s with 80 Mbit/s, and with 250 Mbit/s so often that its restarts back off. To try: count such a poll by its body against its client's share.
 - **An app can still pin cached pages that it did not pay for,** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). The node is charged for the pages of a state that it prefetches, warms, or passes to a live reader, and
   no share bounds their sum. Pages of an image that two tenants both have are charged to the first that reads them. Pinned pages look like any cached file, so several tenants can together fill the group of all, and the kernel then
   kills the largest process. All this is by reading. To try: store those pages from a process in the tenant's group.
+- **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
+  Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limits on terminals, inotify and POSIX message queues, and a few can use them up.
 - **A tenant's images are in no share of the disk.** They leave 384 MiB, which is too little for the writes of a neighbour with over 512 MiB of state. Two tenants that each have 13 GiB or more at a node give way at about the same time.
   A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
-- The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the app for writes' streams, and closed ones whose last 64 KiB are unsent.
+- The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
 - That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of

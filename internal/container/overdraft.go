@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 const (
@@ -85,10 +86,11 @@ func (ts *tenants) checkSockets() {
 	}
 	unchargedBytes := map[*tenant]int64{}
 	found := ts.measure(func(c *Container) int64 {
-		bytes := c.unacceptedBytes(burstFactor*share.Each) + c.uncharged.netlinkBytes() + c.uncharged.dialedBytes()
+		bytes := c.unacceptedBytes(burstFactor*share.Each) + c.uncharged.netlinkBytes()
 		unchargedBytes[c.tenant] += bytes
 		return bytes + c.cgroup.SocketBytes()
 	})
+	ts.resetDialed(found, fair.Share{Each: share.Each / 2, All: share.All / 2})
 	for t, containers := range found {
 		// Its own group also counts what containers have left behind.
 		if held := unchargedBytes[t] + t.cgroup.SocketBytes(); held > burstFactor*share.Each {
@@ -100,6 +102,24 @@ func (ts *tenants) checkSockets() {
 		}
 	}
 	ts.stopOverdrawn(found, share, resource)
+}
+
+// resetDialed keeps the node's ends of connections to apps within share. It stops no app, since any client can send what the app does not read.
+func (ts *tenants) resetDialed(running holdings, share fair.Share) {
+	held := map[*tenant]map[*socket.Conn]int64{}
+	for t, containers := range running {
+		held[t] = map[*socket.Conn]int64{}
+		for c := range containers {
+			c.uncharged.weighDialed(held[t])
+		}
+	}
+	overdrawn := fair.Overdrawn(held, share)
+	for conn := range overdrawn {
+		conn.Reset()
+	}
+	if len(overdrawn) > 0 {
+		ts.runtime.logger.Warn("reset connections on which tenants' apps left too much unread", "connections", len(overdrawn))
+	}
 }
 
 // measure leaves out the containers that are being stopped, so that no other pays for what they have yet to give back.

@@ -87,15 +87,16 @@ func (u *uncharged) addDialed(conn *net.TCPConn) {
 	u.dialed = append(u.dialed, socket.New(conn))
 }
 
-// dialedBytes returns what the node's ends hold, which is mostly what the app has not let it send.
-func (u *uncharged) dialedBytes() (held int64) {
+// weighDialed records what each of the node's ends holds, which is mostly what the app has not let it send.
+func (u *uncharged) weighDialed(held map[*socket.Conn]int64) {
 	u.mu.Lock()
 	dialed := slices.Clone(u.dialed)
 	u.mu.Unlock()
 	for _, conn := range dialed {
-		held += conn.HeldBytes()
+		if bytes := conn.HeldBytes(); bytes > 0 {
+			held[conn] = bytes
+		}
 	}
-	return held
 }
 
 // socketPoolBytes returns what all of the machine's sockets hold. Each also counts as a page,

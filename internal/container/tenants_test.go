@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -391,22 +392,36 @@ func TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown(t *testing.T) {
 	}
 }
 
-func TestWhatAnAppLeavesInTheNodesSocketsCountsAgainstItsTenant(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 4 * mib, All: 8 * mib} })
-	neighbour, attacker := s.settle(holder("alice", 0)), s.settle(of("mallory", "ignore", ":81", "echo", ":80"))
-	for body, i := make([]byte, 8*mib), 0; i < 40; i++ {
-		conn, err := attacker.Dial(t.Context(), 81)
-		if err != nil {
-			break
-		}
-		defer func() { _, _ = conn.(*net.TCPConn).SetLinger(0), conn.Close() }()
-		_ = conn.SetDeadline(time.Now().Add(5 * time.Millisecond))
+func TestWhatAnAppLeavesInTheNodesSocketsCostsItThoseConnections(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 8 * mib, All: 16 * mib} })
+	config := of("alice", "ignore", ":81", "echo", ":80")
+	neighbour := s.settle(config)
+	config.Tenant = "mallory"
+	attacker, body := s.settle(config), make([]byte, 8*mib)
+	stall := func(c *Container) *socket.Conn {
+		conn := socket.New(testkit.Must(c.Dial(t.Context(), 81)).(*net.TCPConn))
+		t.Cleanup(conn.Reset)
+		_ = conn.SetDeadline(time.Now().Add(5 * time.Millisecond)) // it may have been reset
 		if sent, _ := conn.Write(body); sent > 2*bufferBytes {
 			t.Fatalf("one connection took %d bytes", sent)
 		}
+		return conn
 	}
-	s.oneEnds("of socket buffers", attacker)
-	s.wentOn(neighbour)
+	modest, greedy := stall(neighbour), []*socket.Conn{}
+	for range 40 {
+		greedy = append(greedy, stall(attacker))
+	}
+	eventually(t, "the node's ends hold half a share at most", func() bool {
+		var held int64
+		for _, conn := range greedy {
+			held += conn.HeldBytes()
+		}
+		return held <= 4*mib
+	})
+	if modest.IsClosed() {
+		t.Error("the neighbour's connection was reset")
+	}
+	s.wentOn(neighbour, attacker)
 }
 
 func BenchmarkCountingNetlinkSockets(b *testing.B) {

@@ -37,12 +37,17 @@ func Overdrawn[Tenant, Holder comparable](held map[Tenant]map[Holder]int64, shar
 		}
 	}
 	overdrawn := map[Holder]Overdraft{}
+	ranked := map[Tenant][]Holder{} // largest first, since a tenant may have thousands
 	for total > 0 {
 		tenant := largest(sums)
 		if total <= share.All && sums[tenant] <= share.Each {
 			break
 		}
-		holder := largest(held[tenant])
+		if ranked[tenant] == nil {
+			ranked[tenant] = slices.SortedFunc(maps.Keys(held[tenant]), func(a, b Holder) int { return cmp.Compare(held[tenant][b], held[tenant][a]) })
+		}
+		holder := ranked[tenant][0]
+		ranked[tenant] = ranked[tenant][1:]
 		overdrawn[holder] = Overdraft{Share: share, TenantBytes: sums[tenant], TotalBytes: total}
 		sums[tenant] -= held[tenant][holder]
 		total -= held[tenant][holder]
