@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -23,6 +26,11 @@ func (c *cluster) count(kind string) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.counts[kind]
+}
+
+func (c *cluster) rosterAt(m *machine) roster.Roster {
+	record, _ := c.registry.Service(serviceName)
+	return testkit.Must(status.Ask(c.t.Context(), m.operator.Peers, m.Name, record.ID)).Group.Configuration.Roster()
 }
 
 func TestAServiceWhoseNameIsTakenKeepsItsData(t *testing.T) {
@@ -55,7 +63,14 @@ func TestAServiceWhoseNameIsTakenKeepsItsData(t *testing.T) {
 
 // The former members are restored with all the nodes that they know, and so form a second group. Then one link is mended.
 func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
-	for name, longerLog := range map[string]int{"its log is the longer": 0, "its log is the shorter": 3} {
+	for name, test := range map[string]struct {
+		longerLog int
+		sharesID  bool
+	}{
+		"its log is the longer":                       {0, false},
+		"its log is the shorter":                      {3, false},
+		"a restart has given it a present voter's ID": {3, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 6)
@@ -73,7 +88,7 @@ func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
 					c.separate(m, present...)
 					c.boot(m)
 				}
-				busy := c.machines[longerLog]
+				busy := c.machines[test.longerLog]
 				redundantAt(busy)
 				for range 100 {
 					testkit.Must(busy.operator.Verify(t.Context(), serviceName))
@@ -81,6 +96,18 @@ func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
 				c.powerOff(busy) // for a configuration at the end of that log
 				c.boot(busy)
 				redundantAt(busy)
+				if test.sharesID {
+					for _, m := range former { // while the present group lists them, their IDs alone prove the fork
+						drop := mover.Request{Verb: mover.DropCopyAt, Site: m.Site}
+						testkit.Check(t, present[0].operator.Change(t.Context(), serviceName, drop, func(operator.Progress) {}))
+					}
+					for i := 0; !c.rosterAt(former[i%3]).SharesVoter(c.rosterAt(present[0])); i++ {
+						c.powerOff(former[i%3])
+						c.boot(former[i%3])
+						time.Sleep(5 * time.Second)
+						redundantAt(former[i%3])
+					}
+				}
 				second, before := redundantAt(former[0]), redundantAt(present[0])
 
 				c.sever(former[1], present[1], false)

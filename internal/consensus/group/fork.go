@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // leaderMissedFor is how long a group still seems to work after its leader has said that it stops.
@@ -28,8 +29,9 @@ func (*Superseded) Error() string {
 
 // Roster returns the configuration's member IDs.
 func (r *Configuration) Roster() roster.Roster {
-	ids := roster.Roster{Next: r.NextID}
+	ids := roster.Roster{Next: r.NextID, Nodes: map[id.Member]id.Node{}}
 	for _, m := range r.Members {
+		ids.Nodes[m.ID] = m.Node
 		if m.Voter {
 			ids.Voters = append(ids.Voters, m.ID)
 		} else {

@@ -19,6 +19,8 @@ type Roster struct {
 	// Voters is sorted.
 	Voters []id.Member `json:"voters"`
 	Others []id.Member `json:"others,omitempty"`
+	// Nodes says who has each ID. Two groups go on from the same Next, and so give out the same IDs.
+	Nodes map[id.Member]id.Node `json:"nodes,omitempty"`
 }
 
 // Has reports whether an ID is a member's.
@@ -38,8 +40,15 @@ func (r Roster) isPast(other Roster) bool {
 		(r.Next > other.Next || slices.ContainsFunc(other.Voters, retired) || slices.ContainsFunc(other.Others, retired))
 }
 
-// Forked reports whether each is past the other, which cannot happen in one history.
-func Forked(a, b Roster) bool { return a.isPast(b) && b.isPast(a) }
+// Forked reports whether they give one ID to two nodes, or each is past the other. Neither can happen in one history.
+func Forked(a, b Roster) bool {
+	for member, node := range a.Nodes {
+		if other, ok := b.Nodes[member]; ok && other != node {
+			return true
+		}
+	}
+	return a.isPast(b) && b.isPast(a)
+}
 
 // Compare is positive if a is past b, and negative if b is past a. If both are, the greater
 // is the one whose quorum joined later. Within one history it never contradicts the log's order.
