@@ -68,6 +68,18 @@ func TestASnapshotIsNotExcusedByAnExperimentAtAnotherVersion(t *testing.T) {
 	g.wantEvent(EventRestarted, `stored through mmap into "ticks-a"`)
 }
 
+func TestAStartUpThatHasChangedIsNotExcusedByAnEarlierExperiment(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersSnapshot,
+		apps.EnvTicker+"=alternating 1h", apps.EnvTickWhenSetUp+"=1", apps.EnvTickAtStart+"=1")
+	g.wantRead("/tick", 0, "\"0 0\"\n")
+	g.write("/setup", "")
+	check(t, g.primary.Kill())
+	g.startPrimary()
+	g.wantRefusal("/tick", g.commit(true), patience)
+	g.wantEvent(EventRestarted, `stored through mmap into "ticks-a"`)
+}
+
 func TestAStoreIntoANewPlaceWaitsForANewExperiment(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, images.Hostile, "mmap"), spec.ReadersLive, apps.EnvTicker+"=mapped 1h", apps.EnvTickWhenSetUp+"=1")

@@ -22,6 +22,7 @@
 //
 // An experiment speaks only for the version at which it ran. So a snapshot reader must have discarded
 // the file itself, and once it is healthy, may store only after an experiment at its own version.
+// Its start-up's stores need one too, if that start-up also changed something that none has been observed to.
 // A live reader is never the file's first user, and changes version too often for that. It may
 // only copy words within a page, as a process does to mark how far it is reading, so it adds no value
 // of its own. And it may do so only in lines of 64 bytes where a reader had done so before an
@@ -143,7 +144,11 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 			return Error{c}
 		} else if !c.Mapped { // the others must prove disposable
 			recovery = append(recovery, c)
-		} else if _, disposable := w.cfg.Findings.isDisposable(c.Path); disposable && !w.cfg.Live && discarded(c) {
+		}
+	}
+	observed := w.cfg.Findings.areObserved(recovery)
+	for _, c := range changes { // earlier experiments say nothing of an app that now starts in another way
+		if _, disposable := w.cfg.Findings.isDisposable(c.Path); disposable && observed && c.Mapped && !w.cfg.Live && discarded(c) {
 			w.cfg.Mount.AcceptStores(c.Path)
 		}
 	}
@@ -151,7 +156,7 @@ func (w *Watch) Started(ctx context.Context, took time.Duration) error {
 	if len(recovery) == 0 {
 		return check()
 	}
-	if !w.cfg.Findings.areObserved(recovery) {
+	if !observed {
 		took = max(took, observation)
 	}
 	for end, over := time.Now().Add(took), false; err == nil && !over; err = check() {
