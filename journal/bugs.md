@@ -748,3 +748,13 @@ An independent review found these. The first three were shown on a cluster.
 - **Tests:** `TestATenantHasOnlyTheSocketsThatAreCounted`, `TestUnreadNetlinkAnswersCountAgainstATenant`, `TestNoTenantPaysForWhatTheKernelTookForSomebodyUnknown`, `TestWhatAnAppLeavesInTheNodesSocketsCostsItThoseConnections`,
   `TestATenantsRelaysAnswerTogetherForTheirUnreadBytes`, `TestATenantPaysForThePagesOfItsImageThatItPins`, `TestCachedFilesStayChargedToATenantThatHasNoContainer`, `TestTheNodeNeverCachesAnImageAgainOnceItHasDroppedIt`,
   `TestTheTenantWithTheMostScratchFilesPaysForThem`, `TestScratchFilesCannotTakeTheDisksReserves` and `TestATenantThatFillsADiskWithSmallServicesGivesWayFirst`.
+
+## roster: one restart could hide a second group
+
+Both groups give out the same IDs after they part. Once they shared a voter's ID, the loser ran on, or was taken for removed members and dropped its copies without a warning. An independent attack found it.
+A roster now names the node of each ID, and one ID at two nodes proves a fork. **Tests:** `TestOneIDAtTwoNodesProvesAFork`, and the third case of `TestASecondGroupGivesWayAndKeepsItsCopies`.
+
+## tamper: an old experiment excused what a snapshot stored while it started
+
+A job that ran at start-up showed its own random store, in a file that had ceased to be disposable. A start-up that changes a new place now needs [its own experiment](tampering.md#snapshots).
+**Test:** `TestAStartUpThatHasChangedIsNotExcusedByAnEarlierExperiment`.

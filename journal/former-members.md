@@ -62,7 +62,7 @@ logs grow. Worse, a member adopted any configuration with a higher index, so eit
 
 Member IDs are a better clock. They are given out only when members change, and the present group has changed them, which is why the others are former. A configuration's IDs are
 its *roster*. One roster is past another if it has given out more IDs, or has retired one that the other still has. Within one history that agrees with the index, which the simulation checks. If each is
-past the other there are two histories, and the one whose middle voter has the higher ID wins. This order replaces the index wherever configurations are compared: in a member, an inquiry, a mirror and the catalog.
+past the other there are two histories, and the one whose middle voter has the higher ID wins. One ID at two nodes proves two histories as well, but does not change the order. This order replaces the index wherever configurations are compared: in a member, an inquiry, a mirror and the catalog.
 
 A member that meets a later configuration of another history fails, and does not adopt it (`fork.go`). Its node applies its log to its copy, sets that aside, tells the other members, and starts again as on an empty disk.
 An inquiry is made only once, so a node also tells each peer that comes up of the groups in which that peer no longer votes (`replica/inquiry/news.go`). It has to be that way round, since an old disk may lack the present members' addresses.

@@ -93,3 +93,29 @@ These suspicions remain, all about live readers and an app that recovers only at
 - If a job does hold such a lock, a cut can fall between the app's death, which frees it, and the news of that death. So can one at a new primary whose recovery takes no lock.
 
 Spare containers and standbys took part only as the moves and failovers happened to use them.
+
+## An attack on second groups
+
+Somebody who had written none of it attacked rosters, drawn incarnations and the abort of a dead node's mounts, at 25ea2c2. The first question was whether they can harm a group that is the only one.
+No schedule was found in which they stop such a group or lose one of its writes. The promise that former members never displace the present group does not hold once they have formed a second group.
+
+In `test/inprocess`, former members formed a second group out of the catalog's reach, and lost power one at a time, from 0 to 10 times. Then all links were mended. The present group and the catalog were sound throughout.
+
+| Power losses in the second group | Outcome, in 22 cases |
+|---|---|
+| 0 to 5 | The present group went on. But in three cases the second held a present voter's ID, and dropped its copies without a warning. In other runs of that schedule it went on serving. This is [fixed](bugs.md#roster-one-restart-could-hide-a-second-group). |
+| 6 to 8 | **The second group took the service and the record** in three cases of six. The present group's copies were set aside. |
+| 9 or 10 | It always did. Once the two shared an ID, and the present group's copies were dropped without a warning, which had the same cause as above. |
+
+Rosters cannot prevent that, since a group that has given out more IDs looks like a later one. They were kept, because before them the longer log won and nothing was set aside.
+
+| Also tried | Result |
+|---|---|
+| A backup is cut off and replaced, and each voter then loses power in turn | Nothing, unless the whole group had restarted earlier. Then the backup set its copy aside and raised a false alarm. The service went on. |
+| 20,000 new seeds of `TestFormerMembersNeverReviveTheGroup`, from 757732703293 | All passed, with 3,974 whole groups of former members, and no member gave way. The simulation forms no second group, and would let a member that gave way keep its disk. |
+| Four deletes, deploys and moves under load, with two of four nodes at ee1446f | No request failed, and the copies were identical. |
+| A snapshot whose job stores at start-up into a file that is no longer disposable | It showed its own store. That case is [fixed](bugs.md#tamper-an-old-experiment-excused-what-a-snapshot-stored-while-it-started), and a narrower one is [open](open.md#readers). |
+
+The rest was only read. While a record survives, a name's incarnations grow whatever the clock says. A wrong clock matters only after the record is lost, when it can give the name to the older service.
+`recover` and queued writes showed nothing beyond what [open.md](open.md#former-members) lists. Mounts are aborted only if a thread with SIGKILL pending has them within the directory, each node has a mount namespace of its own,
+and a mount's number cannot be used again while it is listed there.

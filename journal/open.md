@@ -14,6 +14,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
   That is just what SQLite does in order to read. The only sound rule that we know excuses none but declared files, and would take live readers from every SQLite app in WAL mode until its spec named its `-shm`
   ([tampering.md](tampering.md#why-a-live-readers-excuse-cannot-be-made-sound)).
+- **Such a file can also mislead a snapshot,** if a job stores into it before the app is healthy, and the start-up changes no other file or directory that earlier ones did not. No twin compares those stores.
+  The sound rule is an experiment for every snapshot, which would take three starts each for SQLite.
 - A live reader could show half of what a background job does, if the job holds no lock on a file under `state`. This was found by reading ([the attack](independent-check.md#read-and-not-reproduced)).
 - **Readers can show half of a write that was answered with a stream of events,** with no fault at all. If a move stops that write halfway, a retry gets `answer-gone` and not `in-doubt`.
 
@@ -22,10 +24,11 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
   It serves until it hears of the present group, and nothing merges its writes. The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often.
   A machine that is restored with its memory asks nobody.
-- **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. And a group with the shorter log and no leader is taken for removed members, whose
+- **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. [Six power losses](independent-check.md#an-attack-on-second-groups) in the second were enough, with a sound catalog. And a group with the shorter log and no leader is taken for removed members, whose
   copies are retained for a day at most. A node that is in both groups under one ID can take entries from the wrong leader just before that stops, and its copy may then have to be rebuilt. The simulation never forms a second group.
-  To try: a list of its recoveries in each configuration, which needs a new format of the log.
-- A member that is paused while all its group's voters are replaced may set its copy aside, and `status` then warns of a second group that never was.
+  To try: a list of its recoveries in each configuration, which needs a new format of the log. Or let the catalog decide, since a true successor of its record keeps f+1 of that record's voting nodes.
+- A member that is paused while all its group's voters are replaced, or restart without a clean stop, may set its copy aside, and `status` then warns of a second group that never was.
+  If the member has been running since its whole group restarted, being cut off is enough.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
   A node of ee1446f also drops a record's ancestors when it writes it, so during an upgrade a recovery can leave old copies set aside that should have been erased.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.

@@ -75,6 +75,9 @@ experiment excused them, and one showed its own store. A snapshot has only one v
 What it stored before is part of its start-up. SQLite sets its read mark while it recovers, so it needs no further experiment unless the app's last act before it is healthy is a write. Such an app's snapshots
 take three starts each. `BenchmarkReads/snapshot` served 100%, 90% and 0.1% of reads in one run, as before.
 
+That left the start-up's own stores to an old experiment, and a job that ran at start-up showed its own. They now need a new experiment too if the start-up has changed a place that no earlier one was observed to.
+Such a start-up is watched for longer anyway. This narrows the case and does not close it.
+
 ### Why a live reader's excuse cannot be made sound
 
 The same attack misled a live reader, with a job that publishes a draft by copying one word. From outside, that is a read mark. Only the app's next start tells the two apart. Two more designs were worked out, and not built.

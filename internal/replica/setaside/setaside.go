@@ -106,8 +106,8 @@ func (r *Register) Notices(name string) (notices []string) {
 		}
 		copies, _ := r.cfg.Disk.List(r.dirOf(service)) // an operator may just have removed it
 		for _, kept := range copies {
-			notices = append(notices, fmt.Sprintf("There were two groups under this name, and the other has stopped. %s keeps its copy in %s, which may have acknowledged "+
-				"writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), filepath.Join(r.dirOf(service), kept)))
+			notices = append(notices, fmt.Sprintf("There seem to have been two groups under this name, and the other has stopped. %s keeps its copy in %s, which may have "+
+				"acknowledged writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), filepath.Join(r.dirOf(service), kept)))
 		}
 	}
 	return notices
