@@ -758,3 +758,8 @@ A roster now names the node of each ID, and one ID at two nodes proves a fork. *
 
 A job that ran at start-up showed its own random store, in a file that had ceased to be disposable. A start-up that changes a new place now needs [its own experiment](tampering.md#snapshots).
 **Test:** `TestAStartUpThatHasChangedIsNotExcusedByAnEarlierExperiment`.
+
+## group: a lone voter could wait for ever for the log of a member that it had removed
+
+With f = 0, a leader published a removal and crashed before its disk knew that the removal had committed. The former member then returned on an empty disk, and the recovery waited for its log.
+One simulated seed in 22,000 found it. A pending configuration that an inquiry names as committed is now adopted. **Test:** `TestTheCatalogProvesThatAPendingRemovalHasCommitted`.

@@ -113,6 +113,7 @@ Rosters cannot prevent that, since a group that has given out more IDs looks lik
 |---|---|
 | A backup is cut off and replaced, and each voter then loses power in turn | Nothing, unless the whole group had restarted earlier. Then the backup set its copy aside and raised a false alarm. The service went on. |
 | 20,000 new seeds of `TestFormerMembersNeverReviveTheGroup`, from 757732703293 | All passed, with 3,974 whole groups of former members, and no member gave way. The simulation forms no second group, and would let a member that gave way keep its disk. |
+| 2,000 further seeds | Seed 71143198230 left a service with f = 0 waiting for ever. That had nothing to do with rosters, and is [fixed](bugs.md#group-a-lone-voter-could-wait-for-ever-for-the-log-of-a-member-that-it-had-removed). |
 | Four deletes, deploys and moves under load, with two of four nodes at ee1446f | No request failed, and the copies were identical. |
 | A snapshot whose job stores at start-up into a file that is no longer disposable | It showed its own store. That case is [fixed](bugs.md#tamper-an-old-experiment-excused-what-a-snapshot-stored-while-it-started), and a narrower one is [open](open.md#readers). |
 

@@ -18,6 +18,7 @@ package group
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -76,6 +77,10 @@ func (g *Group) Inquired(now time.Duration, findings Findings) {
 	g.run(now, func() {
 		q := &g.inquiry
 		q.running, q.findings, q.endedAt = false, &findings, now
+		// A leader may have published a change, and crashed before its disk knew that the change had committed.
+		if i := slices.IndexFunc(g.pending, func(r *Configuration) bool { return r.At == findings.Latest }); i >= 0 && reflect.DeepEqual(g.pending[i].Roster(), findings.Roster) {
+			g.adopt(g.pending[i])
+		}
 		if g.configuration != nil && g.isLater(findings.Latest, findings.Roster) {
 			g.rejoin.resend.reset() // to greet the new contacts
 		}
