@@ -16,7 +16,10 @@ import (
 	"time"
 
 	"github.com/opencontainers/runc/libcontainer/configs"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // sidecarPoll is how often the port of a starting sidecar is tried. A failover waits for it.
@@ -123,6 +126,21 @@ func (c *Container) Awaited() error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	return c.fate.awaited
+}
+
+// LostSidecar reports whether the first process of any sidecar has begun to exit. That is
+// so before its connections break, whereas [Container.Done] closes some time after.
+func (c *Container) LostSidecar() bool {
+	const exiting = 0x4 // the kernel's PF_EXITING
+	return slices.ContainsFunc(c.sidecars, func(sidecar *Container) bool {
+		pid, _ := sidecar.process.Pid() // it fails only for a process that was never started
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return true
+		}
+		stat, err := process.Stat()
+		return err != nil || stat.Flags&exiting != 0 || notify.Closed(sidecar.exited) // Its ID may be another's by now.
+	})
 }
 
 func (f *fate) await(sidecar error) {

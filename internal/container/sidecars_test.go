@@ -62,6 +62,22 @@ func TestTheEndOfOneContainerEndsTheOthers(t *testing.T) {
 	}
 }
 
+func TestASidecarIsKnownToBeLostOnceItsConnectionsBreak(t *testing.T) {
+	config := probe("wait", "")
+	config.Sidecars = []Sidecar{sidecar("db", 7001, "echo", ":7001")}
+	c := start(t, config)
+	eventually(t, "the sidecar listens", func() bool { return c.Awaited() == nil })
+	conn := testkit.Must(c.Dial(t.Context(), 7001))
+	defer conn.Close()
+	if c.LostSidecar() {
+		t.Error("a running sidecar is lost")
+	}
+	check(t, c.sidecars[0].process.Signal(syscall.SIGKILL))
+	if _, err := conn.Read(make([]byte, 1)); err == nil || !c.LostSidecar() {
+		t.Errorf("the connection ended with %v, and the sidecar is not lost", err)
+	}
+}
+
 // The app exits until it can reach port 7002, which the sidecar opens only when the test has seen it do so.
 func TestAnAppIsStartedAgainUntilItIsReady(t *testing.T) {
 	for _, namespaced := range []bool{true, false} {

@@ -230,9 +230,10 @@ func (p *process) Done() <-chan struct{}                     { return p.alive.Do
 func (p *process) Err() error                                { return context.Cause(p.alive) }
 func (p *process) Stop(context.Context, time.Duration) error { return p.Close() }
 
-func (*process) Responsive() bool { return true }
-func (*process) Freeze() error    { return nil }
-func (*process) Thaw() error      { return nil }
+func (*process) Responsive() bool  { return true }
+func (*process) LostSidecar() bool { return false }
+func (*process) Freeze() error     { return nil }
+func (*process) Thaw() error       { return nil }
 
 func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
 

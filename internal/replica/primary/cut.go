@@ -99,13 +99,16 @@ func (p *Primary) waitOutStall() error {
 // seal makes the next version of the volume. due says whether there is anything to propose.
 func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
 	last := p.app.recovered.Load() // before the cut, which may hold less than a run has done by its end
+	live := p.cfg.Spec.Readers == spec.ReadersLive
+	// The app may have answered a write in which its sidecar died. Asking can wait for the mount, so it too comes before the cut.
+	lostSidecar := live && last != nil && last.LostSidecar()
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}
 			// A snapshot recovers by itself, but a live reader would show what the app's next start rolls back.
-			if p.cfg.Spec.Readers == spec.ReadersLive && p.app.mayNeedRecovery(last, p.cfg.Unquiet) {
+			if live && p.app.mayNeedRecovery(last, lostSidecar, p.cfg.Unquiet) {
 				quiet = false
 			}
 			// A write that ended without a change would hide its version from readers until the next.

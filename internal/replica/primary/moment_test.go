@@ -50,6 +50,13 @@ func TestLiveReadersAreShownNoHalfWriteUntilTheAppHasRecovered(t *testing.T) {
 			<-time.After(moment)
 			testkit.Check(r.t, r.primary.app.current().Close())
 		},
+		"by the crash of a sidecar, for which the app answers": func(r *rig) {
+			dying := r.primary.app.current()
+			dying.App.(*counter).lostSidecar.Store(true)
+			r.post("a", "/")
+			<-time.After(moment)
+			testkit.Check(r.t, dying.Close())
+		},
 		"by a failover": func(r *rig) {
 			r.unquiet = true
 			r.failOver()

@@ -68,6 +68,8 @@ type App interface {
 	// Done is closed when every process of the container is dead.
 	Done() <-chan struct{}
 	Err() error
+	// LostSidecar reports whether a sidecar has begun to exit, which the app can notice before Done is closed.
+	LostSidecar() bool
 	// Stop asks the app and then its sidecars to exit, kills each that takes longer than grace, and returns when all are dead.
 	Stop(ctx context.Context, grace time.Duration) error
 	// Close kills the container and returns when it is dead.

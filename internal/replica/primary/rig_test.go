@@ -177,16 +177,17 @@ func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { retur
 // Each is a link to the key of its write.
 type counter struct {
 	nobody
-	view       *volume.View
-	inApp      *atomic.Int32
-	finishSlow <-chan struct{}
-	appEnds    chan<- net.Conn
-	startTime  time.Duration
-	turn       chan struct{}
-	mu         sync.Mutex
-	stopping   chan struct{}
-	dead       chan struct{}
-	closing    sync.Once
+	view        *volume.View
+	inApp       *atomic.Int32
+	finishSlow  <-chan struct{}
+	appEnds     chan<- net.Conn
+	startTime   time.Duration
+	lostSidecar atomic.Bool
+	turn        chan struct{}
+	mu          sync.Mutex
+	stopping    chan struct{}
+	dead        chan struct{}
+	closing     sync.Once
 }
 
 func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -269,6 +270,7 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 }
 
 func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
+func (c *counter) LostSidecar() bool     { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }
 func (c *counter) Err() error            { return errors.New("dead") }
 

@@ -245,11 +245,11 @@ func (s *supervisor) health() (healthy bool, failures int, lastErr error) {
 
 // mayNeedRecovery reports whether the files may hold work that was cut short, and that the app has yet to undo
 // or finish. last is the last run that became healthy, and unquiet says that the last cut was not quiet.
-func (s *supervisor) mayNeedRecovery(last *run, unquiet bool) bool {
+func (s *supervisor) mayNeedRecovery(last *run, lostSidecar, unquiet bool) bool {
 	if last == nil {
 		return unquiet
 	}
-	return notify.Closed(last.Done()) && (unquiet || s.wasStopped(last) == nil)
+	return (lostSidecar || notify.Closed(last.Done())) && (unquiet || s.wasStopped(last) == nil)
 }
 
 // withContainer calls f with the only container that can write until f returns.
