@@ -26,7 +26,7 @@ func (n *node) newQueue() *queue.Queue {
 		},
 		Service: func(name string) queue.Service {
 			record, _ := n.catalog.Service(name)
-			return queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, Ends: record.Ends, Spec: &record.Spec, LedgerAge: record.LedgerAge}
+			return queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, ShowsDeleted: record.ShowsDeleted, Spec: &record.Spec, LedgerAge: record.LedgerAge}
 		},
 		Deliver: func(ctx context.Context, req *exchange.Request, within time.Duration) (time.Duration, error) {
 			return n.gateway.DeliverQueued(ctx, req, within)

@@ -68,7 +68,7 @@ func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*c
 		}
 		c := &cluster{
 			t: t, began: time.Now(), machines: map[id.Node]*machine{}, ledger: map[string]ledgerRecord{}, runs: map[string]int{},
-			service: Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s},
+			service: Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s, ShowsDeleted: func(id.Service) bool { return false }},
 		}
 		for _, letter := range names {
 			name := id.Node(letter)

@@ -78,9 +78,9 @@ type Service struct {
 	ID      id.Service
 	Tenant  id.Tenant
 	Deleted bool
-	// Ends reports whether an incarnation of the name is known to be over. It is needed only with Deleted.
-	Ends func(id.Service) bool
-	Spec *spec.Spec
+	// ShowsDeleted reports whether an incarnation of the name is known to have been deleted, even if the name is in use again.
+	ShowsDeleted func(id.Service) bool
+	Spec         *spec.Spec
 	// LedgerAge is one that the service's ledger has committed.
 	LedgerAge time.Duration
 }
@@ -176,7 +176,7 @@ func (q *Queue) Run(ctx context.Context) {
 // tend erases the backlog of a service that was deleted, and otherwise does what is due in it.
 func (q *Queue) tend(b *backlog) {
 	svc := q.cfg.Service(b.service.Name)
-	if !svc.Deleted || !svc.Ends(b.service) {
+	if !svc.ShowsDeleted(b.service) {
 		b.tend(svc)
 		return
 	}

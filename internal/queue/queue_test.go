@@ -473,11 +473,10 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 		c.heal()
 		c.expectRuns("one", 0)
 		c.expectEnded("a", Expired, body)
-		unrelated := func(id.Service) bool { return false }
-		c.change(func() { c.service.Deleted, c.service.Ends = true, unrelated })
+		c.change(func() { c.service.Deleted = true }) // an unrelated service of that name
 		c.settle()
 		c.expectEnded("a", Expired, body)
-		c.change(func() { c.service.Ends = func(id.Service) bool { return true } })
+		c.change(func() { c.service.Deleted, c.service.ShowsDeleted = false, func(id.Service) bool { return true } }) // and deployed again
 		c.settle()
 		c.expectHolders("")
 		disk := c.machines["b"].disk

@@ -92,6 +92,9 @@ func TestLifeOfAName(t *testing.T) {
 	if check(t, err); second.LedgerAge != 0 {
 		t.Error("a new incarnation has the age of another's ledger")
 	}
+	if second.ShowsDeleted(first.ID) {
+		t.Error("a recovery counts as a deletion")
+	}
 	_, err = a.Reincarnate(ctx, first.ID, "a")
 	wantConflict(t, "reincarnating twice", err)
 	wantConflict(t, "publishing for an old incarnation", a.PublishMembers(ctx, first.ID, "a", nil, catalog.Voting{}))
@@ -106,7 +109,7 @@ func TestLifeOfAName(t *testing.T) {
 	if s, _ := b.Service("shop"); s.State != catalog.Deleted {
 		t.Errorf("a late record took the mirror back to %+v", s)
 	}
-	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.Ends(first.ID) || !third.Ends(second.ID) || !bytes.Equal(third.TokenKey, first.TokenKey) {
+	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.ShowsDeleted(first.ID) || !third.ShowsDeleted(second.ID) || !bytes.Equal(third.TokenKey, first.TokenKey) {
 		t.Errorf("the name was reused as %+v", third)
 	}
 }

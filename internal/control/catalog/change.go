@@ -63,6 +63,7 @@ func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spe
 		}
 		s.State, s.Tenant, s.Publication = Creating, owner, Publication{Release: 1, Spec: declared, ImageDigest: imageDigest}
 		s.refound(founder)
+		s.DeployedAs = s.ID.Incarnation
 		return nil
 	})
 }

@@ -35,3 +35,8 @@ func (s Service) Ends(service id.Service) bool {
 	countedPast := func(later id.Incarnation) bool { return service.Incarnation < later && later < countedBelow }
 	return slices.Contains(s.Ancestors, service.Incarnation) || countedPast(s.ID.Incarnation) || slices.ContainsFunc(s.Ancestors, countedPast)
 }
+
+// ShowsDeleted is [Service.Ends] for what a recovery must keep: it reports whether the incarnation's service was deleted.
+func (s Service) ShowsDeleted(service id.Service) bool {
+	return s.Ends(service) && (s.State == Deleted || service.Incarnation < s.DeployedAs)
+}

@@ -52,6 +52,8 @@ type Service struct {
 	ID id.Service `json:"id"`
 	// Ancestors are the last incarnations that were deleted or recovered to make way for this one, oldest first.
 	Ancestors []id.Incarnation `json:"ancestors,omitempty"`
+	// DeployedAs is the incarnation with which the service began. A recovery keeps it, so the ancestors below it were deleted.
+	DeployedAs id.Incarnation `json:"deployed_as,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
