@@ -12,23 +12,28 @@ import (
 
 // A holder whose machine has restarted has nothing else by which to show that a write is not too old.
 func TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue(t *testing.T) {
-	const runFor, keys = 40 * time.Second, "idempotency: {keys: 160s}\n" // a step is then 10 s
+	const queued = "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"
+	const longKeys, shortKeys = "idempotency: {keys: 160s}\n", "idempotency: {keys: 1s}\n" // a step is 10 s with either
 	for name, test := range map[string]struct {
-		routes string
-		want   time.Duration
-	}{"none": {}, "one": {"writes: [{match: POST /events, consistency: eventual, queue: always}]\n", runFor}} {
+		spec                    string
+		runFor, atLeast, atMost time.Duration
+	}{
+		"none":                 {longKeys, 40 * time.Second, 0, 0},
+		"one":                  {longKeys + queued, 40 * time.Second, 20 * time.Second, 40 * time.Second},
+		"forgetting in a step": {shortKeys + queued, 8 * time.Second, time.Second, 8 * time.Second},
+	} {
 		follow := func(t *testing.T) {
 			c := newCluster(t, 1, 2)
-			c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"+keys+test.routes))))
+			c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"+test.spec))))
 			m := c.machines[0]
 			run := testkit.Must(load.Start(t.Context(), load.Config{
 				Host: serviceName, Path: filepath.Join(t.TempDir(), "record"), Patience: time.Minute, Dial: port{c.net, "", t.Context()}.Dial,
 				Gateways: []load.Gateway{{Site: string(m.Site), URL: "http://" + m.Gateway}}, Demand: func(string, time.Duration) float64 { return 10 },
 			}))
-			time.Sleep(runFor)
+			time.Sleep(test.runFor)
 			record, _ := c.registry.Service(serviceName)
-			if age := record.LedgerAge; age > test.want || age < test.want/2 {
-				t.Errorf("the catalog has the age %v after %v", age, runFor)
+			if age := record.LedgerAge; age > test.atMost || age < test.atLeast {
+				t.Errorf("the catalog has the age %v after %v", age, test.runFor)
 			}
 			testkit.Check(t, run.Finish())
 		}

@@ -16,6 +16,15 @@ func Age(view *volume.View) (time.Duration, error) {
 	return h.age, nil
 }
 
+// Horizon returns the least age of acceptance that the ledger in a view [Ledger.Covers].
+func Horizon(view *volume.View) (time.Duration, error) {
+	var h header
+	if _, err := h.load(directory{view}); err != nil {
+		return 0, fmt.Errorf("read the ledger's horizon: %w", err)
+	}
+	return h.keyHorizon(), nil
+}
+
 // AgeStep is how far the age of a ledger with queued writes advances at once, and how far before all nodes are told of it.
 func AgeStep(queueLifetime time.Duration) time.Duration { return max(queueLifetime/8, 10*time.Second) }
 

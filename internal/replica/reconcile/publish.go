@@ -45,20 +45,24 @@ func (r *Reconciler) keepPublishing() {
 }
 
 // publishLedgerAge tells all nodes the ledger's age, by which they date queued writes (I13), if that has advanced
-// by a step. One that is out of date only makes writes expire sooner. It returns when to look again.
+// by a step, or the ledger would refuse the last, as it may once a deploy has lengthened the step.
+// One that is out of date only makes writes expire sooner. It returns when to look again.
 func (r *Reconciler) publishLedgerAge(step time.Duration) (again time.Duration) {
 	view := r.cfg.Store.Volume.View()
-	age, err := ledger.Age(view)
+	age, ageErr := ledger.Age(view)
+	horizon, horizonErr := ledger.Horizon(view)
 	view.Close()
-	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); err == nil && age-record.LedgerAge >= step {
+	again, err := step/4, errors.Join(ageErr, horizonErr)
+	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); err == nil && (age-record.LedgerAge >= step || record.LedgerAge < horizon) {
 		ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 		defer cancel()
-		err = r.cfg.Catalog.PublishLedgerAge(ctx, r.cfg.Service, age)
+		// However short its keys, no service writes to the catalog more often than the shortest step.
+		again, err = max(again, ledger.AgeStep(0)), r.cfg.Catalog.PublishLedgerAge(ctx, r.cfg.Service, age)
 	}
 	if err != nil {
 		return min(step/4, time.Minute)
 	}
-	return step / 4
+	return again
 }
 
 // hints returns the members and the voters, and whether the catalog has them or the primary wrong, or has lost them.
