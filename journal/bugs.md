@@ -763,3 +763,20 @@ A job that ran at start-up showed its own random store, in a file that had cease
 
 With f = 0, a leader published a removal and crashed before its disk knew that the removal had committed. The former member then returned on an empty disk, and the recovery waited for its log.
 One simulated seed in 22,000 found it. A pending configuration that an inquiry names as committed is now adopted. **Test:** `TestTheCatalogProvesThatAPendingRemovalHasCommitted`.
+
+## primary: a live reader showed a write in which a sidecar had died
+
+The app lived to answer 502, so the write had finished, and its cut was quiet before the sidecar's death was known. Live readers showed the half write until the next start rolled it back: 1,462 of 22,587 requests in
+[the independent check](independent-check.md#the-second-check), and none after the fix. Before each cut the primary now asks the kernel whether a sidecar has begun to exit, which is so before its connections break.
+**Tests:** `TestLiveReadersAreShownNoHalfWriteUntilTheAppHasRecovered`, `TestASidecarIsKnownToBeLostOnceItsConnectionsBreak`.
+
+## queue: a deleted service's writes were kept if its name was deployed again
+
+A holder that was away never saw the tombstone, and took the new service for a recovery. It kept the writes, and the new service listed them with their bodies. A name stays with its tenant, so no stranger saw them.
+A record now says with which incarnation its service began. **Test:** `TestAnotherIncarnationListsWritesAndADeletionErasesThem`.
+
+## reconcile: queued writes were refused as too late after a deploy had lengthened `idempotency.keys`
+
+The ledger's age was published only once it had advanced by a step, and the step had grown with the keys. Until then gateways dated writes before keys that the ledger had forgotten under the old spec.
+If the ledger stood still while a write waited, its gateway could not make up for that, so a write that had waited 6 s of its 30 minutes was held back, to expire at their end.
+The age is now also published whenever the ledger would refuse the last one. **Test:** `TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue`.

@@ -120,3 +120,33 @@ Rosters cannot prevent that, since a group that has given out more IDs looks lik
 The rest was only read. While a record survives, a name's incarnations grow whatever the clock says. A wrong clock matters only after the record is lost, when it can give the name to the older service.
 `recover` and queued writes showed nothing beyond what [open.md](open.md#former-members) lists. Mounts are aborted only if a thread with SIGKILL pending has them within the directory, each node has a mount namespace of its own,
 and a mount's number cannot be used again while it is listed there.
+
+## The second check
+
+This began from the code of f6a7cb2, with a third app, clients and checker, which use only the `driftwell` command and HTTP. The app keeps a hash-chained log, and an undo file that its next start rolls back.
+Every answer must show a prefix of the final log. Writes whose fate is open are sent again at the end, so an effect that was saved without its ID would run twice. Each run also plants eight breaches in its own record, and must find them.
+
+| Schedule | What happens |
+|---|---|
+| Live readers | Storms, with impatient clients, reads at four levels, WebSockets, events, queued writes, and an app that crashes in mid-write. |
+| f of 2 | The same with snapshot readers and no crashes, two nodes struck at once, and bodies of up to 20 MiB. |
+| Abuse | Storms, with floods, one address's abandoned polls on read and write routes, and hanging writes until their client is barred. |
+| Sidecars | Storms with snapshot readers. Apart from those, a sidecar dies in mid-write under live readers. |
+| Expiry | Keys last 10 s. Holders are paused, cut off and powered off for longer, the catalog is down, and deploys shorten and lengthen the keys. |
+| A full ledger; longer keys | Queued writes meet a ledger of 128 KiB. Or they wait briefly after a deploy has raised `keys` from 4 s to an hour. |
+| `recover`; a name used again | Two of three members lose power, and return after the recovery. A backup is restored. A service is deleted and deployed again while its holders are away. |
+
+A storm is a kill, a stop, a power loss, a pause, isolation, a cut link, an empty disk, a blackout or the loss of the catalog, often during a move or a deploy.
+
+**It found three defects,** which are fixed: [a live reader showed a write in which a sidecar had died](bugs.md#primary-a-live-reader-showed-a-write-in-which-a-sidecar-had-died),
+[a deleted service's queued writes were kept](bugs.md#queue-a-deleted-services-writes-were-kept-if-its-name-was-deployed-again), and
+[queued writes were refused as too late after a deploy had lengthened the keys](bugs.md#reconcile-queued-writes-were-refused-as-too-late-after-a-deploy-had-lengthened-idempotencykeys).
+
+With those fixes on top of f3fd74e, one run of all ten clusters broke no rule. It made 174,979 requests and saved 39,262 writes, through 138 faults of a node or a link, 23 moves and 16 deploys.
+Primaries started on a standby 25 times. Copies away from the primary answered 25,405 reads, of which 5,111 were linearizable. There were 8,678 answers of 202, and 659 writes expired, all under short keys.
+No write ran twice, none was dropped in silence, and none that got only 503s had an effect.
+
+Not tried: a machine whose boot clock starts again, former members, faulty disks, mixed versions, tenants, HTTPS and HTTP/2. A 503 is judged only for a key whose every attempt was refused.
+
+**The tests that 901dfba changed are no easier than its design warrants.** Three that it removed held mechanisms that are gone, and their replacements demand more. The full queue's count is still exact.
+But the queue's tests use a stand-in ledger whose age never stands still and whose keys never change, which is how the third defect passed them.

@@ -16,6 +16,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   ([tampering.md](tampering.md#why-a-live-readers-excuse-cannot-be-made-sound)).
 - **Such a file can also mislead a snapshot,** if a job stores into it before the app is healthy, and the start-up changes no other file or directory that earlier ones did not. No twin compares those stores.
   The sound rule is an experiment for every snapshot, which would take three starts each for SQLite.
+- A live reader could show half of a write in which a server died, if that server is not its container's first process and the app answers for it. Until the first process exits too, nothing tells the primary.
+  This was found by reading, beside [the case that was fixed](bugs.md#primary-a-live-reader-showed-a-write-in-which-a-sidecar-had-died). To try: after a 5xx answer to a write, call no cut quiet for a moment.
 - A live reader could show half of what a background job does, if the job holds no lock on a file under `state`. This was found by reading ([the attack](independent-check.md#read-and-not-reproduced)).
 - **Readers can show half of a write that was answered with a stream of events,** with no fault at all. If a move stops that write halfway, a retry gets `answer-gone` and not `in-doubt`.
 
