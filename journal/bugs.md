@@ -780,3 +780,11 @@ A record now says with which incarnation its service began. **Test:** `TestAnoth
 The ledger's age was published only once it had advanced by a step, and the step had grown with the keys. Until then gateways dated writes before keys that the ledger had forgotten under the old spec.
 If the ledger stood still while a write waited, its gateway could not make up for that, so a write that had waited 6 s of its 30 minutes was held back, to expire at their end.
 The age is now also published whenever the ledger would refuse the last one. **Test:** `TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue`.
+
+## app: one client could get a tenant's app stopped, by sending what it did not read
+
+A long poll with an unread body left 112 KiB in the app's socket, so about 2,300 passed a tenant's share on a node of 16 GiB. WebSockets that the app did not read did the same, with messages too short to block a write.
+To weigh each waiting poll by its body was rejected. The kernel keeps those bytes after a hang-up until the app closes its end, so a client that hung up would have had its share back. It would also have refused honest uploads that the app does read.
+Now nothing is counted until the kernel says that the tenant's sockets hold a quarter of its share, and from then on each client may add 4 MiB.
+The rule for descriptors now covers a client's `POST`s as well, since their answers may be streams.
+**Tests:** `TestOneClientCannotFillTheSocketsOfAnAppThatDoesNotRead`, `TestABodyThatIsKeptFromTheAppIsRefusedWithNoEffect`, `TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles`.

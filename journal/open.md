@@ -70,7 +70,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **With readers, one client's long polls at ever new paths keep a reader full and restarting.** Other reads there then wait for about a second and go to the primary, and some are refused in the first seconds. To try: let a reader's clients queue apart, as the primary's do.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
-  Streams that are opened by `POST` after a client's polls can still use up the app's descriptors.
+  Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
   By reading, a write that waits for a lock which a stranger's `GET` holds is blamed for the restart.
@@ -80,9 +80,10 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
-  By calculation, a thousand clients can get an app stopped on a node of 16 GiB, if it accepts their WebSockets and does not read them.
-- **Long polls with bodies that the app does not read fill its sockets.** Each of 100 left 112 KiB in the app's and the rest in the node's, which are reset past a share. By calculation, one client's 2,300 get a tenant's app
-  stopped on a node of 16 GiB: every 30 s with 80 Mbit/s, and with 250 Mbit/s so often that its restarts back off. To try: count such a poll by its body against its client's share.
+- **About fifty addresses can still get an app stopped by filling sockets that it does not read,** on a node of 16 GiB and by calculation: each may add 4 MiB [once they are crowded](../docs/streams.md#bounds).
+  While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
+  Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
+  A snapshot reader is restarted if the rule refuses a read while that is being compared with a second instance.
 - **An app can still pin cached pages that it did not pay for,** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). The node is charged for the pages of a state that it prefetches, warms, or passes to a live reader, and
   no share bounds their sum. Pages of an image that two tenants both have are charged to the first that reads them. Pinned pages look like any cached file, so several tenants can together fill the group of all, and the kernel then
   kills the largest process. All this is by reading. To try: store those pages from a process in the tenant's group.

@@ -58,7 +58,7 @@ func tenantRules() []specs.LinuxSyscall {
 			}
 		}
 	}
-	for _, option := range []uint64{unix.SO_RCVBUF, unix.SO_SNDBUF} { // see bufferBytes and netlinkSocketBytes
+	for _, option := range []uint64{unix.SO_RCVBUF, unix.SO_SNDBUF} { // see BufferBytes and netlinkSocketBytes
 		rules = append(rules, returning(0, []string{"setsockopt"}, argumentIs(1, math.MaxUint32, unix.SOL_SOCKET), argumentIs(2, math.MaxUint32, option)))
 	}
 	return rules

@@ -22,17 +22,17 @@ import (
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
-// bufferBytes is the most that a TCP socket in a tenant's network can hold in each direction, even one of the node's.
+// BufferBytes is the most that a TCP socket in a tenant's network can hold in each direction, even one of the node's.
 // It is ample for a loopback, which is all that a container has.
-const bufferBytes = 256 << 10
+const BufferBytes = 256 << 10
 
 // tenantBuffers is the tcp_rmem and tcp_wmem of such a container. Its filter keeps SO_RCVBUF and SO_SNDBUF from overriding that.
-var tenantBuffers = fmt.Sprint(4<<10, 128<<10, bufferBytes)
+var tenantBuffers = fmt.Sprint(4<<10, 128<<10, BufferBytes)
 
 // netlinkSocketBytes is the most that a tenant's netlink socket can hold: a full queue, and a last
 // error that quotes the longest request, in an allocation of up to twice its size.
 var netlinkSocketBytes = sync.OnceValue(func() int64 {
-	return cmp.Or(sysctl("net/core/rmem_default", 0), bufferBytes) + 2*cmp.Or(sysctl("net/core/wmem_default", 0), bufferBytes)
+	return cmp.Or(sysctl("net/core/rmem_default", 0), BufferBytes) + 2*cmp.Or(sysctl("net/core/wmem_default", 0), BufferBytes)
 })
 
 // uncharged finds the sockets of a tenant's container for which no control group is charged. It is safe for concurrent use.
@@ -121,14 +121,19 @@ func socketPoolBytes() (bytes int64) {
 	return bytes
 }
 
+// SocketsCrowded reports whether the sockets of the container's tenant hold over a quarter of what would get one of its containers stopped.
+func (c *Container) SocketsCrowded() bool {
+	return c.tenant != nil && c.tenant.cgroup.SocketBytes() > c.runtime.Shares.Sockets.Each/4
+}
+
 // unacceptedBytes returns the most that the container's listeners can hold, and stops counting once that is over enough.
 func (c *Container) unacceptedBytes(enough int64) int64 {
 	var waiting int64
 	_ = inNetwork(c.network, func() (err error) { // it may have been closed
-		waiting, err = countUnaccepted(enough / bufferBytes)
+		waiting, err = countUnaccepted(enough / BufferBytes)
 		return err
 	})
-	return waiting * bufferBytes
+	return waiting * BufferBytes
 }
 
 // CheckListeners returns an error if the kernel cannot say how many connections wait to be accepted.

@@ -301,7 +301,7 @@ func TestUnacceptedConnectionsCountAgainstATenant(t *testing.T) {
 
 func TestAnUnacceptedConnectionHoldsNoMoreThanItCountsAs(t *testing.T) {
 	output, _ := run(t, of("mallory", "unaccepted", "10"))
-	if sent, err := strconv.Atoi(output); err != nil || seccomp.Enabled && sent > 10*2*bufferBytes { // half is the sender's
+	if sent, err := strconv.Atoi(output); err != nil || seccomp.Enabled && sent > 10*2*BufferBytes { // half is the sender's
 		t.Errorf("ten connections took %s bytes", output)
 	}
 }
@@ -402,7 +402,7 @@ func TestWhatAnAppLeavesInTheNodesSocketsCostsItThoseConnections(t *testing.T) {
 		conn := socket.New(testkit.Must(c.Dial(t.Context(), 81)).(*net.TCPConn))
 		t.Cleanup(conn.Reset)
 		_ = conn.SetDeadline(time.Now().Add(5 * time.Millisecond)) // it may have been reset
-		if sent, _ := conn.Write(body); sent > 2*bufferBytes {
+		if sent, _ := conn.Write(body); sent > 2*BufferBytes {
 			t.Fatalf("one connection took %d bytes", sent)
 		}
 		return conn

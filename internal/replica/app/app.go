@@ -82,7 +82,9 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor}}, nil
+	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{
+		dial: dial, spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor, unread: unread{crowded: c.SocketsCrowded},
+	}}, nil
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,

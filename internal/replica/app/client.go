@@ -60,6 +60,7 @@ type client struct {
 
 	// unsent has the streams whose beginnings are still in the spool, weighed in bytes.
 	unsent fair.Crowd
+	unread unread
 
 	// misreadsBodies is set once the app seems to have taken a body that it left
 	// unread for the start of the next request.
@@ -87,12 +88,21 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	// A queued write's holder would pause at a refusal, and delivers only a few at a time.
+	var body deposit
+	if n := req.Body.Len(); n > 0 && !req.Queued && !c.unread.add(req.Client(), &body, n) {
+		c.put(cn)
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, ErrUnread)
+	}
 	cn.deadline = deadline
 	// An app may answer without reading the body, so a failed send proves nothing.
 	sent, last := make(chan error, 1), c.mustBeLast(req)
 	if req.Body.Len() <= maxInlineBytes {
 		sent <- cn.send(req, last)
 	} else {
+		if tcp, ok := cn.socket.(*socket.Conn); ok {
+			tcp.LimitUnsent(maxInlineBytes) // What the app does not read then waits in the spool, and not in the kernel.
+		}
 		own := *req // A stream may begin before the app has read the body.
 		own.Body = req.Body.Retain()
 		go func() {
@@ -108,6 +118,9 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 		}
 		answer.Close()
 		answer, err = nil, ErrEndless
+	}
+	if err == nil {
+		c.unread.refund(body)
 	}
 	if cn.hadBody && lostItsPlace(answer, reusable, err) {
 		c.misreadsBodies.Store(true)

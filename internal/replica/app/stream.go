@@ -103,6 +103,8 @@ type appStream struct {
 	closed    atomic.Bool
 	// crashed, if set, tells whether the end of the connection was the app's and not the answer's.
 	crashed func() bool
+	// maySend reports whether the client may send the app so many more bytes.
+	maySend func(bytes int) bool
 }
 
 type beginning struct {
@@ -118,15 +120,17 @@ func (c *client) newStream(cn *conn, req *exchange.Request, buffered *exchange.B
 	socket.LimitBuffers(cn.socket, stream.SocketBytes)
 	_ = cn.socket.SetDeadline(time.Time{}) // a broken connection fails the next read
 	s, mayEnd := &appStream{cn: cn, rest: rest, crashed: crashed}, !req.Write || req.Upgrades()
+	client, sent := req.Client(), new(deposit)
+	s.maySend = func(bytes int) bool { return c.unread.add(client, sent, int64(bytes)) }
 	if tcp, ok := cn.socket.(*socket.Conn); ok && mayEnd {
-		tcp.Charge(req.Client(), func() { _ = s.Close() })
+		tcp.Charge(client, func() { _ = s.Close() })
 	}
 	if buffered.Len() == 0 {
 		return s
 	}
 	b := &beginning{body: buffered, unread: buffered.NewReader()}
 	if mayEnd {
-		b.place = c.unsent.Join(req.Client(), func() { buffered.Close(); _ = cn.Close() })
+		b.place = c.unsent.Join(client, func() { buffered.Close(); _ = cn.Close() })
 		b.place.Weigh(buffered.Len())
 		c.unsent.ShedOver(max(c.spool.FreeBytes(), c.maxBodyBytes))
 	}
@@ -166,7 +170,12 @@ func (s *appStream) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *appStream) Write(p []byte) (int, error) { return s.cn.socket.Write(p) }
+func (s *appStream) Write(p []byte) (int, error) {
+	if !s.maySend(len(p)) {
+		return 0, errors.Join(ErrUnread, s.Close())
+	}
+	return s.cn.socket.Write(p)
+}
 
 func (s *appStream) CloseWrite() error {
 	if tcp, ok := s.cn.socket.(interface{ CloseWrite() error }); ok {

@@ -193,6 +193,9 @@ type counter struct {
 func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	c.inApp.Add(1)
 	defer c.inApp.Add(-1)
+	if req.URI == "/unread" {
+		return nil, errors.Join(app.ErrNotSent, app.ErrUnread)
+	}
 	count, err := c.count(req)
 	if err != nil {
 		return nil, err

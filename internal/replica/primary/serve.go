@@ -83,6 +83,9 @@ func (p *Primary) readFailed(current *run, err error) error {
 	if errors.Is(err, app.ErrTimeout) && !current.Responsive() {
 		current.kill(fmt.Errorf("the app hangs: %w", err))
 	}
+	if errors.Is(err, app.ErrUnread) {
+		return p.refuse(exchange.Full, err)
+	}
 	if errors.Is(err, app.ErrEndless) {
 		return p.refuse(exchange.Endless, err)
 	}

@@ -118,7 +118,16 @@ func TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles(t *testing.T) {
 			t.Errorf("the app has %d polls beside %d streams", polls, streams)
 		}
 		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/stream", ""), "refused full")
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/stream", "a"), "refused full")
 		r.expectService(time.Second)
+	})
+}
+
+func TestABodyThatIsKeptFromTheAppIsRefusedWithNoEffect(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/unread", ""), "refused full")
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/unread", "a"), "refused full")
+		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/", "a"), "1")
 	})
 }
 

@@ -176,6 +176,8 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
 			record.State, record.Answer = ledger.Answered, saved
 		}
+	case errors.Is(err, app.ErrUnread):
+		return p.turnBack(a, exchange.Full, err)
 	case errors.Is(err, app.ErrNotSent):
 		return p.turnBack(a, exchange.Starting, err)
 	case p.app.wasStopped(current) != nil: // The app has dropped a long poll as it stops in order, and keeps the rest of its grace.

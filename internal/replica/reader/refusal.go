@@ -83,6 +83,9 @@ func (r *Reader) refuseAnswer(cause error) error {
 	} else if errors.Is(cause, tamper.ErrUndecided) {
 		refusal.Code = exchange.Starting
 		return r.refuse(RefusedStarting, refusal)
+	} else if errors.Is(cause, app.ErrUnread) { // Other clients' reads must keep coming.
+		refusal.Code = exchange.Starting
+		return r.refuse(RefusedBusy, refusal)
 	} else if errors.Is(cause, app.ErrEndless) {
 		refusal.Code = exchange.Endless
 		return r.refuse(RefusedStream, refusal)

@@ -75,13 +75,14 @@ func (p *Pipeline) objection(now time.Duration, a *Attempt) error {
 		return ErrBarred
 	}
 	client := p.pollers[a.Key.Client]
-	if client == nil || !a.MayPoll || client.aside+client.unanswered < manyPolls {
+	if client == nil || !a.MayPoll && a.Unbarrable || client.aside+client.unanswered < manyPolls {
 		return nil
 	}
 	// Those that queue are counted too, since they take room at the gateways.
 	coming := 1 + p.writesApart.Waiting() + p.readsApart.Waiting()
 	files := p.aside + coming + len(p.writesApart.Running()) + len(p.readsApart.Running())
-	if int64(files) > a.SpareFiles || !fair.Allows(int64(client.aside+coming), int64(maxPolls-p.aside-coming)) {
+	// The answer to any write may be a stream, which would take a file too.
+	if int64(files) > a.SpareFiles || a.MayPoll && !fair.Allows(int64(client.aside+coming), int64(maxPolls-p.aside-coming)) {
 		return ErrManyPolls
 	}
 	return nil
