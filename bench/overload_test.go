@@ -20,6 +20,7 @@ import (
 var (
 	overloadExcess    = flag.Bool("overload-excess", true, "BenchmarkOverload offers more than the capacity, and then makes a move and a stall")
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
+	overloadCapacity  = flag.Float64("overload-capacity", 0, "requests/s that BenchmarkOverload takes for the capacity, so that two builds get the same load (default: it measures)")
 )
 
 const (
@@ -52,11 +53,13 @@ func BenchmarkOverload(b *testing.B) {
 			b.Run(app.name+"/"+level, func(b *testing.B) {
 				defer CollectRarely()()
 				o := newOverload(b, app.spec.With(rig.Spec{"consistency": level}))
-				o.findCapacity("capacity")
+				if o.capacity = *overloadCapacity; o.capacity == 0 {
+					o.findCapacity("capacity")
+				}
 				if *overloadExcess {
 					o.exceedCapacity()
 				}
-				if *overloadFailovers > 0 {
+				if *overloadFailovers > 0 && *overloadCapacity == 0 {
 					o.findLesserCapacity()
 				}
 				for range *overloadFailovers {

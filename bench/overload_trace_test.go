@@ -14,7 +14,11 @@ import (
 
 var overloadTrace = flag.Bool("overload-trace", false, "BenchmarkOverload lists the attempts and each node's CPU, twice a second")
 
-const traceInterval = 500 * time.Millisecond
+const (
+	traceInterval = 500 * time.Millisecond
+	// heldMillis tells a read that waited for a cut, as those in the primary's own container do, from one that only checked a lease.
+	heldMillis = 1
+)
 
 // trace prints what became of the attempts that ended between each two samples.
 func (o *overload) trace(samples []rig.Sample) {
@@ -44,6 +48,8 @@ func (o *overload) fatesIn(interval span) map[string]fate {
 		}
 		name := "lost"
 		switch {
+		case a.FromApp() && a.Kind == load.Read && a.Timing.CommitMillis >= heldMillis:
+			name = fmt.Sprintf("held read at %s", a.ServedBy)
 		case a.FromApp():
 			name = fmt.Sprintf("%v at %s", a.Kind, a.ServedBy)
 		case a.Fate == load.Answered:
