@@ -166,9 +166,9 @@ func (p *Pipeline) cutAt() time.Duration {
 	case running == 0 && p.drains > 0:
 		return 0
 	case running > 0 && p.writes.Waiting() > 0, p.unshipped > 1:
-		return max(p.dueAt, p.openedAt+busyInterval)
+		return max(p.dueAt, p.openedAt+max(busyInterval, p.slack()))
 	}
-	return max(p.dueAt, p.shutAt+cutInterval, p.openedAt+min(p.slack(), busyInterval))
+	return max(p.dueAt, p.shutAt+cutInterval, p.openedAt+p.slack())
 }
 
 // slack is added to the waits around a cut when seals are slow, as they are on a machine that
