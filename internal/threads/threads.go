@@ -6,6 +6,9 @@
 // each request in a few such steps. With processors to spare the wake-ups cost more than
 // the steps, above all in a virtual machine, and the app waits behind them.
 //
+// A small node under load has the opposite need. Its threads share their cores with the app, and one that waits
+// for a core, or for the kernel, keeps its goroutines waiting too, even while another core is idle.
+//
 // [Fit] starts the only goroutine.
 package threads
 
@@ -31,14 +34,16 @@ const (
 	patience, usualShare = 20, 0.5
 	// burstPerThread is how many goroutines of a burst one thread gets through in a few milliseconds.
 	burstPerThread = 256
+	// leastCeiling is how many threads a process may come to have, even with fewer cores than that.
+	leastCeiling = 6
 )
 
-// Most returns how many threads the process may have at work: GOMAXPROCS as it was at the start.
+// Most returns how many threads the process can run side by side: GOMAXPROCS as it was at the start.
 func Most() int { return most }
 
 var most = runtime.GOMAXPROCS(0)
 
-// RunQueue returns how many goroutines are waiting to run, for each thread that the process may have at work.
+// RunQueue returns how many goroutines are waiting to run, for each of [Most] threads.
 func RunQueue() int {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
@@ -54,16 +59,17 @@ func JoinBurst() (leave func()) {
 	return func() { burst.Add(-1) }
 }
 
-// Fit keeps GOMAXPROCS between least and [Most] until stop is called, unless the environment sets it.
+// Fit keeps GOMAXPROCS between least and [Most], or a few more on a small machine, until stop is called.
+// It does nothing if the environment sets GOMAXPROCS, or if [Most] is below least.
 func Fit(least int) (stop func()) {
-	if os.Getenv("GOMAXPROCS") != "" || most <= least {
+	if os.Getenv("GOMAXPROCS") != "" || most < least {
 		return func() {}
 	}
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
 		defer runtime.SetDefaultGOMAXPROCS()
-		g, at, used := governor{least: least, most: most, threads: most}, time.Now(), cpuTime()
+		g, at, used := newGovernor(least, most), time.Now(), cpuTime()
 		for timer := time.NewTimer(interval); ; timer.Reset(time.Until(at.Add(interval))) {
 			select {
 			case <-stopping:
@@ -97,6 +103,10 @@ type governor struct {
 	// calm counts the intervals since the last decision, and used adds up their cores.
 	calm int
 	used float64
+}
+
+func newGovernor(least, cores int) governor {
+	return governor{least: least, most: max(cores, leastCeiling), threads: cores}
 }
 
 // observe takes the cores that the last interval used and how late it ended, and returns the threads for the next.

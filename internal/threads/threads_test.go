@@ -36,3 +36,19 @@ func TestWaitingGoroutinesGetMoreThreads(t *testing.T) {
 		t.Fatalf("%d threads; want 4", got)
 	}
 }
+
+func TestASmallMachineHasMoreThreadsThanCoresOnlyWhileGoroutinesWait(t *testing.T) {
+	g := newGovernor(2, 2)
+	for range patience {
+		g.observe(1.1, 2*maxWait)
+	}
+	if g.threads != leastCeiling {
+		t.Fatalf("%d threads under load; want %d", g.threads, leastCeiling)
+	}
+	for range patience {
+		g.observe(0.3, 0)
+	}
+	if g.threads != 2 {
+		t.Fatalf("%d threads afterwards; want 2", g.threads)
+	}
+}
