@@ -144,7 +144,7 @@ func (r *run) redirect(req *exchange.Request) *exchange.Refused {
 // clients' writes to commit. The primary's own container takes what that refuses, unless it is overloaded.
 // It also takes the backlog of a new reader, which is colder than itself and has less of a busy machine.
 func (v *view) serveAsPrimary(ctx context.Context, p *primary.Primary, req *exchange.Request) (*exchange.Answer, error) {
-	if !req.Write && !req.Subscribes() && !exchange.SkipsReader.In(req.Header) {
+	if !req.Write && !req.Subscribes() && !exchange.SkipsReader.In(req.Header) && !v.store.Reader.Backlogged() {
 		// The gateway is told of a stream, so that it spares the reader the next.
 		if answer, err := v.readBesidePrimary(ctx, p, req); err == nil || exchange.IsOverloaded(err) || exchange.IsEndless(err) {
 			return answer, err
