@@ -129,6 +129,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
   ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
   **On two cores, three of fourteen had refusals, and four were not normal within 5 s.** The worst on one core left **6,744 requests unanswered** after 30 s of retries. [Three designs](overload.md#three-designs-that-did-not-end-it) did not end that.
+  With [more threads](overload.md#why-linearizable-fails-over-worse) on two cores, Quaystall at `linearizable` had refusals in **one failover of 14**, against 7 of 18. No gain was shown in the other apps' failovers, and the two-core table was not run again.
+  The reader that restarts at a failover is still very slow for seconds, so its reads wait for the primary's cuts. Nodes of three to five cores get those threads too, and were not measured.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.

@@ -272,10 +272,69 @@ The first row's capacity is low, which flatters it. The second is at about the l
 
 - **At four times the two quick apps' capacity, the clients were a limit too.** They had two cores to themselves, and also ran on the nodes' six. They were late, and in the runs that
   were traced they left a quarter to a half of their requests unsent. So those figures are not to be trusted in either direction, nor the mapped app's at `session` at twice the load. That needs a larger machine.
-- **Three failovers of fourteen had refusals,** all at `linearizable`, and ten were normal within 5 s. So a second core helps, and does not end the miss. Why that level is worse was not traced.
+- **Three failovers of fourteen had refusals,** all at `linearizable`, and ten were normal within 5 s. So a second core helps, and does not end the miss. That was [traced later](#why-linearizable-fails-over-worse), and this table is from before the change that followed.
 - Two runs from before reads made way for writes gave the mapped app 127, 94 and **62%** at `linearizable`, with **44,665** refusals in its failover, and **72, 55 and 44%** at `session`.
 - In an overload, gateways often send all reads to one copy, while the reader beside the primary is idle. That is part of the mapped app's miss.
 - Every move succeeded at its first attempt, the primary's node took at most 302 MiB, and no reader was started during an overload.
+
+## Why `linearizable` fails over worse
+
+`make bench-overload` with `-cores 2 -overload-excess=false -overload-capacity 4400 -overload-trace`, for Quaystall. That offers 3,520 requests/s, where three nodes had
+taken 4,387 and two 4,610. The cluster and its clients had ten cores of a busy 32-core virtual machine, which other work did not always keep off. This is a bad failover, by half seconds:
+
+| Seconds after the loss | Reads answered, of 1,400 offered | Their wait in a queue; for a commit, ms | Writes answered, of 350 | Attempts abandoned | The new primary's node and apps, % of a core |
+|---|---|---|---|---|---|
+| 0.5 | 268 | 0; 0 | 25 | 437 | 80 + 22 |
+| 1.5 | 2,204 | 253; 241 | 153 | 873 | 109 + 69 |
+| 3 | 1,268 | 57; 397 | 530 | 1,051 | 111 + 57 |
+| 4 | 1,097 | 189; 535 | 140 | 1,581 | 108 + 54 |
+| 6 | 983 | 234; 596 | 332 | 2,344 | 137 + 31 |
+| 7 | 120, and 4,616 refused | 119; 13 | 489 | 740 | 125 + 41 |
+
+- **Wrong guess: that gateways choose badly between the readers.** There is only one. The group had two full copies and a witness, and no new copy answered within the 15 s.
+  So no read index is asked for, and splitting the reads by delay could not help. It was not built.
+- **The reads wait for the election too.** They are four fifths of the requests, so the backlog is five times that of the writes alone. At `session` a copy may go on answering them.
+- **The reader is restarted just then,** as at any change of primary. The old one answered a read in about 10 ms on the busy node. The new one took 80 to 800 ms, and answered some 100 a second.
+  We take that for its cold mount, whose every miss waits for the node's process.
+- **So the reads go to the primary's own container, and wait for cuts,** for 200 to 800 ms. Clients begin to leave at 300 ms, after the app has done their work. When the four seconds of grace end,
+  all reads return to the reader, which is still slow, and the refusals begin.
+- **Meanwhile a fifth to a third of a core stood idle,** which is as much as the load leaves spare. The node had two threads for Go code. One that waits for a core behind the app, or encodes a cut
+  (22% of the process's time), keeps all the goroutines behind it waiting, those that serve the mounts included.
+
+Each of these was switched on and off between failovers of one cluster. The figures are the mean wait in seconds over the 8 to 10 s after the loss, in bold if requests were refused.
+
+| | Each failover |
+|---|---|
+| As it was | 0.13, 0.16, 0.21, 0.33, 0.35, 0.39, **2.3, 2.4, 2.8, 2.8** |
+| The primary takes none of the reader's backlog | **2.7** |
+| That, and reads wait up to a second for the reader, without and with the primary's weight | **4.2, 4.2** |
+| Cuts at least every 20 ms, however slow the seals | 0.15, 0.23, 0.28, 0.55, **3.9** |
+| That, and they wait less for running writes | 0.15, 0.21, **1.3, 2.6** |
+| One goroutine encodes a cut | 0.39 |
+| Up to four threads | 0.16, **0.76** |
+| Up to six threads (kept) | 0.14, 0.15, 0.23, 0.30, 0.34, **1.4** |
+
+The second row is in "member: try leaving a failover's reads to the new reader, for comparison", and the fourth in "pipeline: try cutting as often when seals are slow, for comparison". The next commit removes each.
+
+**A node of two to five cores may now have six threads,** while `internal/threads` finds that goroutines wait. Only two cores were measured. The two builds were then run in turn, on four fresh clusters each, with two failovers on each:
+
+| | Attempts refused | Normal after, s | Mean wait, s | Idle on the primary's node, % of a core |
+|---|---|---|---|---|
+| Two threads | **29,519; 23,620; 3,293;** and five times 0 | 3, 3, 3, 3, **7, 7, –, –** | 0.12 to 2.6 | 18 to 34 |
+| Up to six | Eight times 0 | 3, 3, 3, 4, 4, 4, 5, **6** | 0.13 to 0.35 | 4 to 18 |
+
+With the switched runs, **one failover in 14 had refusals, against 7 in 18.** The good failovers are no quicker. The cost elsewhere was measured by switching on one cluster, three times each way:
+
+| Two threads, then up to six | Useful answers at twice the capacity, % | p99 of admitted attempts, ms | p90 wait at 30% of capacity, ms |
+|---|---|---|---|
+| Quaystall, session (taken as 4,400, which is low) | 164–186, then 191–197 | 241–514, then **639–687** | 43.8–44.5, then 43.4–43.5 |
+| Mapped, linearizable (9,744) | 65–75, then 98–118 | 278–301, then 259–332 | 45.0–46.0, then 43.7–45.4 |
+| Reopening, linearizable (2,619) | 163–176, then 155–173 | 215–337, then 281–315 | 43.8–45.2, then **45.9–47.0** |
+
+- The clients could also run on the nodes' cores, and under cgroup v1 more threads have more weight. Some of the gain may have been taken from them.
+- **The other two apps' failovers were not shown to be mended.** They were offered 80% of what *three* nodes take. The mapped app had refusals in all four, two each way. The reopening app had them in one of two before,
+  and in neither of two after, and none of its four was normal within 5 s.
+- What is left to try is a warm mount for the new reader, as a standby has for the new primary.
 
 ## The commit pipeline
 
