@@ -84,9 +84,15 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   A snapshot reader is restarted if the rule refuses a read while that is being compared with a second instance.
-- **An app can still pin cached pages that it did not pay for,** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). The node is charged for the pages of a state that it prefetches, warms, or passes to a live reader, and
-  no share bounds their sum. Pages of an image that two tenants both have are charged to the first that reads them. Pinned pages look like any cached file, so several tenants can together fill the group of all, and the kernel then
-  kills the largest process. All this is by reading. To try: store those pages from a process in the tenant's group.
+- **One tenant can get a neighbour killed or stalled, by pinning cached pages** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). Pinned pages look like any cached file, so the node blames nobody.
+  Three ways were reproduced with real containers on cgroup v1, without a cluster. No attacker was stopped in any, and with nothing pinned the neighbour answered.
+  - *Pages of a state are charged to the node* if it prefetches them, and no share bounds their sum. In a control group of 384 MiB that stood for the machine, an app limited to 48 MiB pinned 200 MiB of small files.
+    A neighbour that then asked for 85 MiB was killed in one run of three, and had not answered after 8 s in the others. By reading, pages that the node warms or passes to a live reader would do as well.
+  - *Pages of an image that two tenants both have are charged to the first that reads them.* A neighbour limited to 128 MiB read 64 MiB of it, the attacker pinned those, and the neighbour was killed as it took 80 MiB, in four runs of four. The machine had memory to spare.
+  - *Three tenants can fill the group of all with their own pages.* With shares of 128 and 256 MiB, each pinned 105 MiB. A neighbour that asked for 85 MiB got 58, and had not answered after 8 s, in three runs of three.
+- **No limit on pipes or socket buffers bounds those pages.** A socket is charged for the bytes that are sent, and each byte can pin a page. Seven TCP connections, charged 1.8 MiB, pinned 128 MiB. So did 119 Unix ones, charged under 30 MiB.
+  To deny `sendfile` would break nginx, which by its source has no fallback. To fill no cache for tenants would make all their failovers cold, and close only the first way.
+  To try: deny `splice`, `vmsplice` and `tee`, and answer a tenant's `sendfile` with a copy, through seccomp's user notifications. That should close all three. An unpacked image for each tenant would close the second.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limits on terminals, inotify and POSIX message queues, and a few can use them up.
 - **A tenant's images are in no share of the disk.** They leave 384 MiB, which is too little for the writes of a neighbour with over 512 MiB of state. Two tenants that each have 13 GiB or more at a node give way at about the same time.
