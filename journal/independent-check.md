@@ -150,3 +150,20 @@ Not tried: a machine whose boot clock starts again, former members, faulty disks
 
 **The tests that 901dfba changed are no easier than its design warrants.** Three that it removed held mechanisms that are gone, and their replacements demand more. The full queue's count is still exact.
 But the queue's tests use a stand-in ledger whose age never stands still and whose keys never change, which is how the third defect passed them.
+
+## A review of the last fixes
+
+Somebody who wrote none of them read the fixes from f3fd74e to 3dff542, and the tests that they changed.
+
+**No defect was found in the adoption of a pending configuration, or in rosters that name their nodes.** An inquiry names only committed configurations, and any peer's report could already make a member adopt one.
+The simulation seldom gets there, so for this review it cut the power of the leader, and usually of all nodes, right after a third of the catalog's records.
+All 2,400 seeds passed, with 4,019 adoptions. Of those, 1,782 changed the voters, and 166 removed the member itself.
+
+The fixes for sidecars, deleted queues, the ledger's age, unread bodies, start-up stores and threads were only read, and showed no lost write or wrong answer.
+
+**One test had become easier:** with 120 connections, the attack on socket buffers [tests the bar and no longer the share](open.md#code-and-tests). The bound on an unaccepted connection rose because a sender can no longer shrink its buffer,
+and that test still fails if `SO_RCVBUF` is let through. The other changes are warranted.
+
+**A tenant can still [fill a disk with scratch](open.md#security).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,
+and a neighbour's writes got `503 full` for all of 70 s. It was the same when the tenant's members were shown the disk as one with 18 GiB there would be.
+An app that looked up missing names without end, beside a working set of 48 MiB in 128 MiB, was not taken to thrash.

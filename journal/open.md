@@ -83,6 +83,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **About fifty addresses can still get an app stopped by filling sockets that it does not read,** on a node of 16 GiB and by calculation: each may add 4 MiB [once they are crowded](../docs/streams.md#bounds).
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
+  Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
   A snapshot reader is restarted if the rule refuses a read while that is being compared with a second instance.
 - **One tenant can get a neighbour killed or stalled, by pinning cached pages** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). Pinned pages look like any cached file, so the node blames nobody.
   Three ways were reproduced with real containers on cgroup v1, without a cluster. No attacker was stopped in any, and with nothing pinned the neighbour answered.
@@ -95,6 +96,12 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   To try: deny `splice`, `vmsplice` and `tee`, and answer a tenant's `sendfile` with a copy, through seccomp's user notifications. That should close all three. An unpacked image for each tenant would close the second.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limits on terminals, inotify and POSIX message queues, and a few can use them up.
+- **One tenant can stop all writes at nodes whose disks its terms can nearly fill.** This is of high severity, and the default terms allow 280 GiB of state and 32 GiB of images. Those stop at their reserves, but scratch always keeps a sixteenth
+  of the disk, which is more than the reserves are. On disks of 16 GiB with 420 MiB free, 205 MiB of scratch at each node got [every write of a neighbour refused](independent-check.md#a-review-of-the-last-fixes), and the tenant was never stopped.
+  `TestScratchFilesCannotTakeTheDisksReserves` passes because a sixteenth of its disks is 48 MiB. Only terms that are well under the disks prevent it.
+  To try: let scratch keep what it has on a short disk, but stop the tenant whose scratch grows there. Without any least share, whoever filled the disk could get other tenants' apps stopped.
+- **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
+  For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
 - **A tenant's images are in no share of the disk.** They leave 384 MiB, which is too little for the writes of a neighbour with over 512 MiB of state. Two tenants that each have 13 GiB or more at a node give way at about the same time.
   A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
@@ -249,3 +256,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
 - Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
+- **No test of package `container` holds the stop at one share of socket buffers.** Its four tests of that share pass without the rule, since their attackers take over twice as much and are barred.
+  With 75 connections in place of 120, `TestATenantWhoseSocketsHoldTooMuchIsStopped` passed five times of five, and failed without the rule.
+- The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.
