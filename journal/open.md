@@ -256,6 +256,4 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
 - Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
-- **No test of package `container` holds the stop at one share of socket buffers.** Its four tests of that share pass without the rule, since their attackers take over twice as much and are barred.
-  With 75 connections in place of 120, `TestATenantWhoseSocketsHoldTooMuchIsStopped` passed five times of five, and failed without the rule.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

@@ -278,7 +278,7 @@ func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
 	s := newStreet(t, smallSocketShares)
 	neighbour := s.settle(holder("alice", 0))
 	var output bytes.Buffer
-	config := of("mallory", "unread", "120", "wait", "")
+	config := of("mallory", "unread", "75", "wait", "") // over one share, and under the two at which a tenant is barred
 	config.Output = &output
 	attacker, err := s.Start(config)
 	check(t, err)
