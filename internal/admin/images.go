@@ -35,6 +35,9 @@ func (s *Server) receiveImage(ctx context.Context, service catalog.Service, requ
 			}
 			return s.chargeImage(ctx, owner.Name, tenant.Image{Digest: request.ImageDigest, Bytes: diskBytes, Sent: time.Now()})
 		}}
+		if s.ImageHeadroom != nil {
+			terms.HeadroomBytes = s.ImageHeadroom(owner.Name)
+		}
 	}
 	if err := s.Images.PutWithin(request.ImageDigest, packed, terms); err != nil {
 		return fmt.Errorf("store the image: %w", err)

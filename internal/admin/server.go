@@ -69,6 +69,8 @@ type Config struct {
 	Traffic     *traffic.Meter
 	Queue       Queue
 	Metrics     prometheus.Gatherer
+	// ImageHeadroom returns how much more of the disk than the store's reserve a tenant's image must leave. It may be nil.
+	ImageHeadroom func(id.Tenant) int64
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain string
 	Logger *slog.Logger

@@ -4,6 +4,7 @@ package container
 // it cannot limit their sockets at all. Nor can it limit the sum of their scratch disks, which are sparse. So the runtime watches these, and stops the containers that are at fault.
 
 import (
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const (
 	leastRoomPart = 8
 	// A stopped container's scratch disk has been given back after freedWithin.
 	freedWithin = 10 * time.Second
+	// A tenant's scratch may grow by scratchGraceBytes on a disk that has no room for it, so that apps can still start and log there.
+	scratchGraceBytes = 32 << 20
 )
 
 // holdings are what running containers hold of one resource, by tenant.
@@ -51,14 +54,17 @@ func (ts *tenants) checkMemory() {
 
 func (ts *tenants) checkScratch() {
 	var takenBytes int64
+	sizes := map[*tenant]scratchSize{}
 	found := ts.measure(func(c *Container) int64 {
 		if c.scratch == nil {
 			return 0
 		}
 		taken, due := c.scratch.usage()
 		takenBytes += taken
+		sizes[c.tenant] = scratchSize{sizes[c.tenant].taken + taken, sizes[c.tenant].due + due}
 		return due
 	})
+	ts.checkScratchGrowth(found, sizes)
 	if takenBytes == 0 {
 		return
 	}
@@ -67,10 +73,37 @@ func (ts *tenants) checkScratch() {
 		ts.scratchRoom = min(all, max(takenBytes+ts.runtime.SpareDisk(), all/leastRoomPart))
 	}
 	for c, overdraft := range fair.Overdrawn(found, fair.Share{Each: ts.scratchRoom, All: ts.scratchRoom}) {
-		ts.stop(c, overdraft.Explain("scratch files"))
-		ts.watching.Go(c.scratch.abandon)
-		ts.scratchStoppedAt = time.Now()
+		ts.stopForScratch(c, overdraft.Explain("scratch files"))
 	}
+}
+
+// scratchSize is the sum of a tenant's [scratchDisk.usage]. Either part can grow alone, since an app can allocate a file long before it writes it.
+type scratchSize struct{ taken, due int64 }
+
+// checkScratchGrowth lets a tenant keep its scratch when the disk has no more room for it, since another may have filled
+// the disk, but stops its largest container if it adds to that. It deletes those containers from found.
+func (ts *tenants) checkScratchGrowth(found holdings, sizes map[*tenant]scratchSize) {
+	kept := ts.scratchKept
+	ts.scratchKept = sizes
+	for t, now := range sizes {
+		if ts.runtime.DiskRoomOf(t.name) >= now.due-now.taken {
+			continue
+		}
+		least := scratchSize{min(kept[t].taken, now.taken), min(kept[t].due, now.due)} // what it gives back is no longer its own
+		sizes[t] = least
+		if max(now.taken-least.taken, now.due-least.due) <= scratchGraceBytes {
+			continue
+		}
+		for c := range fair.Overdrawn(holdings{t: found[t]}, fair.Share{Each: now.due - 1, All: now.due - 1}) {
+			ts.stopForScratch(c, fmt.Sprintf("its tenant added over %s of scratch files at this node, whose disk is nearly full", mebibytes(scratchGraceBytes)))
+		}
+	}
+}
+
+func (ts *tenants) stopForScratch(c *Container, reason string) {
+	ts.stop(c, reason)
+	ts.watching.Go(c.scratch.abandon)
+	ts.scratchStoppedAt = time.Now()
 }
 
 func (ts *tenants) checkSockets() {

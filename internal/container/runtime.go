@@ -58,6 +58,8 @@ type Runtime struct {
 	// SpareDisk returns how much more of the disk scratch directories may take, which is negative if they
 	// should give some back. It may be replaced likewise, and at first allows all.
 	SpareDisk func() int64
+	// DiskRoomOf returns how much a tenant may add to the disk before others' writes are at risk. The same holds for it.
+	DiskRoomOf func(tenant string) int64
 
 	logger     *slog.Logger
 	tenants    *tenants
@@ -116,6 +118,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	}
 	diskBytes := int64(stat.Blocks) * stat.Bsize
 	rt.Shares.ScratchBytes, rt.SpareDisk = shareOf(diskBytes).All, func() int64 { return diskBytes }
+	rt.DiskRoomOf = func(string) int64 { return diskBytes }
 	if err := rt.sweep(); err != nil {
 		return nil, fmt.Errorf("remove leftover containers: %w", err)
 	}

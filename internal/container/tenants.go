@@ -38,6 +38,7 @@ type tenants struct {
 	// These belong to the watcher.
 	scratchRoom      int64
 	scratchStoppedAt time.Time
+	scratchKept      map[*tenant]scratchSize // the least that each has had since the disk last had room for it
 	squeezed         squeezed
 	squeezedAt       time.Time
 

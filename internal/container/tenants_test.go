@@ -272,6 +272,34 @@ func TestTheTenantWithTheMostScratchFilesPaysForThem(t *testing.T) {
 	}
 }
 
+func TestOnAShortDiskScratchFilesMayStayButNotGrow(t *testing.T) {
+	var short atomic.Bool
+	var looks atomic.Int64
+	s := newStreet(t, func(rt *Runtime) {
+		rt.DiskRoomOf = func(string) int64 {
+			if looks.Add(1); short.Load() {
+				return -1
+			}
+			return 1 << 40
+		}
+	})
+	filler := func(tenant, path string, scratchBytes int64) *Container {
+		config := of(tenant, "fill", path, "echo", ":80")
+		config.Scratch, config.Resources.ScratchBytes = []string{"/cache"}, scratchBytes
+		return s.settle(config)
+	}
+	neighbour := filler("alice", "/cache/file", 64*mib)
+	neighbour.scratch.withRoot(unix.Syncfs)
+	looks.Store(0)
+	eventually(t, "the watcher has seen the neighbour's files", func() bool { return looks.Load() > 2 })
+	short.Store(true)
+	newcomer, own := filler("bob", "/missing/file", 64*mib), filler("", "/cache/file", 64*mib)
+	for range 2 { // a restart earns it nothing
+		s.oneEnds("added over 32 MiB of scratch files", filler("mallory", "/cache/file", 64*mib))
+	}
+	s.wentOn(neighbour, newcomer, own)
+}
+
 func smallSocketShares(rt *Runtime) { rt.Shares.Sockets = fair.Share{Each: 16 * mib, All: 32 * mib} }
 
 func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {

@@ -221,14 +221,29 @@ func (n *node) openHost() error {
 	n.host, err = replica.NewHost(member.Config{
 		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
 		Spool: n.spool, Vault: vault, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
-		Heap: heapShare(runtime.Shares.Memory),
+		Heap: heapShare(runtime.Shares.Memory), ImageBytes: n.tenantsImageBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open the node's services: %w", err)
 	}
 	runtime.SpareDisk = n.host.SpareBytes
+	runtime.DiskRoomOf = func(tenant string) int64 { return n.host.FileRoomOf(id.Tenant(tenant)) }
 	exchange.Register(n.peers, n.spool, n.host)
 	return nil
+}
+
+// tenantsImageBytes counts an image that several tenants have sent against each of them.
+func (n *node) tenantsImageBytes() map[id.Tenant]int64 {
+	held := map[id.Tenant]int64{}
+	for _, t := range n.catalog.Tenants() {
+		held[t.Name] = 0
+		for _, sent := range t.Images {
+			if n.images.TakesSpace(sent.Digest) {
+				held[t.Name] += sent.Bytes
+			}
+		}
+	}
+	return held
 }
 
 func (n *node) openServers() {
@@ -264,6 +279,7 @@ func (n *node) openServers() {
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Registrar: n.registrar, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Queue: n.queue, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
+		ImageHeadroom: n.host.FileHeadroomOf,
 	})
 }
 

@@ -206,6 +206,43 @@ func TestScratchFilesCannotTakeTheDisksReserves(t *testing.T) {
 	s.wentOn()
 }
 
+// A sixteenth of this disk is more than the room that is left for the neighbour's writes.
+func TestScratchFilesAndImagesLeaveALargeNeighbourItsRoom(t *testing.T) {
+	t.Parallel()
+	const stateBytes, freeBytes = 400 * mebibyte, 470 * mebibyte // its writes need 356 MiB, so tenants' files must leave 484
+	topology := rig.Sites(4*time.Millisecond, "london")
+	topology.Sites[0].Disk = "4GiB"
+	c := rig.Up(t, topology)
+	mallory, state := c.Tenant("mallory"), t.TempDir()
+	c.Must(os.WriteFile(filepath.Join(state, "large"), bytes.Repeat([]byte("x"), stateBytes), 0o644))
+	blobs := c.Deploy(rig.Hostile("blobs").With(rig.Spec{"f": 0}), "--import", state)
+	spec := rig.Hostile(apps.Neighbour).With(rig.Spec{"f": 0, "sleep": "never", "scratch": []string{"cache"}, "resources": rig.Spec{"disk": "224MiB"}})
+	hog := mallory.Deploy(spec)
+	another := c.WriteSpec(spec.With(rig.Spec{"name": "another", "image": imageWith(c, nil, tar.Header{Name: "new"})}))
+
+	ballast, err := os.Create(filepath.Join(c.Nodes()[0].Dir, "ballast")) // it stands for the tenant's volumes
+	c.Must(err)
+	var disk syscall.Statfs_t
+	c.Must(syscall.Statfs(ballast.Name(), &disk))
+	c.Must(errors.Join(syscall.Fallocate(int(ballast.Fd()), 0, 0, int64(disk.Bavail)*disk.Bsize-freeBytes), ballast.Close()))
+
+	time.Sleep(2 * time.Second) // a node measures its members once a second
+	refused(mallory, "no room for the image", "deploy", another)
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	filling.Go(func() { hog.Send(streetNode, "POST /fill?keep&path=/data/cache/x", "") })
+	c.Eventually("mallory to be told, and the neighbour to write", func() error {
+		if told := mallory.Run("events", hog.Name); !bytes.Contains(told, []byte("of scratch files at this node, whose disk is nearly full")) {
+			return fmt.Errorf("its events are %s", told)
+		}
+		if answer := blobs.Send(streetNode, "PUT /blobs/a", "x"); answer.Outcome()[0] != '2' {
+			return fmt.Errorf("a neighbour's write got %s", answer.Outcome())
+		}
+		return nil
+	})
+	street{Cluster: c}.expectUndisturbed(blobs)
+}
+
 // imageWith returns the path of the test apps' image with one more layer.
 func imageWith(c *rig.Cluster, content []byte, headers ...tar.Header) string {
 	var layer bytes.Buffer

@@ -44,9 +44,9 @@ type platform struct {
 func (*platform) Get(digest string) (*image.Image, error) {
 	return &image.Image{Root: "/nonexistent"}, nil
 }
-func (*platform) Put(string, io.Reader) error   { return errors.ErrUnsupported }
-func (*platform) Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }
-func (*platform) Doubt(string) bool             { return false }
+func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrUnsupported }
+func (*platform) Open(string) (*os.File, error)             { return nil, errors.ErrUnsupported }
+func (*platform) Doubt(string) bool                         { return false }
 
 func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {
 	p.mu.Lock()

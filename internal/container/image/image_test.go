@@ -345,6 +345,20 @@ func TestImagesPassBetweenStoresAndArePruned(t *testing.T) {
 	}
 }
 
+func TestATenantsImageLeavesItsHeadroomWhetherItIsSentOrFetched(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "honest"))))
+	store, terms := openStore(t, t.TempDir(), Limits{}), within(1<<30)
+	terms.HeadroomBytes = 1 << 60
+	for _, err := range []error{store.PutWithin(digest, bytes.NewReader(pack), terms), store.PutLeaving(digest, bytes.NewReader(pack), 1<<60)} {
+		if err == nil || !strings.Contains(err.Error(), "no room") || store.TakesSpace(digest) {
+			t.Errorf("it gave %v", err)
+		}
+	}
+	if check(t, store.PutLeaving(digest, bytes.NewReader(pack), 0)); !store.TakesSpace(digest) {
+		t.Error("a stored image takes no space")
+	}
+}
+
 func TestAnImageLeavesTheDisksReserveAlone(t *testing.T) {
 	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "honest"))))
 	store := openStore(t, t.TempDir(), Limits{ReserveBytes: 1 << 60})

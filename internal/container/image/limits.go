@@ -33,6 +33,8 @@ type Limits struct {
 type Terms struct {
 	// MaxBytes is the most that it may unpack to.
 	MaxBytes int64
+	// HeadroomBytes of the disk are left free, beyond the store's reserve.
+	HeadroomBytes int64
 	// Charge is told how much disk the whole image takes. If it returns an error, the image is not stored.
 	Charge func(diskBytes int64) error
 }

@@ -51,7 +51,7 @@ func TestAnImageIsChargedWhetherOrNotItIsStoredAlready(t *testing.T) {
 	const fileBytes = 1 << 20
 	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("a", strings.Repeat("x", fileBytes)), hardlink("b", "a"))))
 	store, errNoRoom := openStore(t, t.TempDir(), Limits{}), errors.New("no room")
-	terms := &Terms{1 << 30, func(diskBytes int64) error {
+	terms := &Terms{MaxBytes: 1 << 30, Charge: func(diskBytes int64) error {
 		if diskBytes >= 2*fileBytes || diskBytes < fileBytes {
 			t.Errorf("it was charged as %d bytes", diskBytes)
 		}
@@ -65,4 +65,6 @@ func TestAnImageIsChargedWhetherOrNotItIsStoredAlready(t *testing.T) {
 	}
 }
 
-func within(maxBytes int64) *Terms { return &Terms{maxBytes, func(int64) error { return nil }} }
+func within(maxBytes int64) *Terms {
+	return &Terms{MaxBytes: maxBytes, Charge: func(int64) error { return nil }}
+}

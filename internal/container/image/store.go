@@ -101,12 +101,24 @@ func (s *Store) withSlot(digest string, work func(*slot) error) error {
 // Put verifies and unpacks the pack in r. The image is durable when it returns.
 func (s *Store) Put(digest string, r io.Reader) error { return s.PutWithin(digest, r, nil) }
 
+// PutLeaving is [Store.Put] that leaves headroomBytes of the disk free, beyond the store's reserve.
+func (s *Store) PutLeaving(digest string, r io.Reader, headroomBytes int64) error {
+	limits := s.limits
+	limits.ReserveBytes += headroomBytes
+	return s.put(digest, r, limits, nil)
+}
+
 // PutWithin is [Store.Put] for a tenant, unless terms is nil. It also limits the time and memory that unpacking takes.
 func (s *Store) PutWithin(digest string, r io.Reader, terms *Terms) error {
 	limits := s.limits
 	if terms != nil {
 		limits.MaxBytes, limits.strict = min(limits.MaxBytes, terms.MaxBytes), true
+		limits.ReserveBytes += terms.HeadroomBytes
 	}
+	return s.put(digest, r, limits, terms)
+}
+
+func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) error {
 	slot, err := s.slot(digest)
 	if err != nil {
 		return err
@@ -181,6 +193,12 @@ func (s *Store) Doubt(digest string) (damaged bool) {
 func (s *Store) Has(digest string) bool {
 	_, err := s.Get(digest)
 	return err == nil
+}
+
+// TakesSpace reports whether an image is on the disk, sound or not. It reads none of its files.
+func (s *Store) TakesSpace(digest string) bool {
+	hash, err := v1.NewHash(digest)
+	return err == nil && disk.Exists(filepath.Join(s.dir, hash.Hex))
 }
 
 // Open returns the image's pack, for another store's [Store.Put].

@@ -12,12 +12,17 @@ import (
 type headrooms struct {
 	byTenant map[id.Tenant]int64
 	largest  int64
+	// ofState is how much earlier than a small service the node's largest is refused writes.
+	ofState int64
 }
 
 // ShareDisk makes the disk look fuller to the members of tenants that have much of it, so that those give way first, however
 // small each of their services is. It must be called about once a second, by one goroutine, with all of the node's members.
 func (n *Node) ShareDisk(members []*Member) {
 	held := map[id.Tenant]int64{}
+	if n.ImageBytes != nil {
+		held = n.ImageBytes()
+	}
 	for _, m := range members {
 		if tenant := m.Sandbox.Tenant; tenant != "" {
 			held[tenant] += m.measureDisk()
@@ -28,7 +33,27 @@ func (n *Node) ShareDisk(members []*Member) {
 		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
 		next.largest = max(next.largest, next.byTenant[tenant])
 	}
+	for _, m := range members {
+		if m.Sandbox.Tenant == "" && len(held) > 0 { // only tenants have to leave room for it
+			m.measureDisk()
+		}
+		next.ofState = max(next.ofState, diskspace.HeadroomBytes(m.volumeBytes))
+	}
 	n.headrooms.Store(next)
+}
+
+// FileHeadroomOf returns how much more than [diskspace.ImageReserveBytes] a tenant's images and scratch
+// files must leave free, so that they stop before the writes of any tenant that has less of the disk.
+func (n *Node) FileHeadroomOf(tenant id.Tenant) int64 {
+	if tenant == "" {
+		return 0
+	}
+	return n.HeadroomOf(tenant) + cmp.Or(n.headrooms.Load(), &headrooms{}).ofState
+}
+
+// FileRoomOf returns how much a tenant's scratch files may still grow. It may be negative.
+func (n *Node) FileRoomOf(tenant id.Tenant) int64 {
+	return n.FreeBytes() - diskspace.ImageReserveBytes - n.FileHeadroomOf(tenant)
 }
 
 // HeadroomOf returns how much of the free disk a tenant's members must do without.

@@ -44,3 +44,31 @@ func TestATenantThatFillsADiskWithSmallServicesGivesWayFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantsImagesAndSmallServicesLeaveALargeNeighbourItsRoom(t *testing.T) {
+	const gib, stepBytes = 1 << 30, 16 << 20
+	space, imageBytes := &diskWith{freeBytes: 12 * gib}, int64(0)
+	node := &Node{Config: Config{Logger: slog.Default(), Disk: space}}
+	node.ImageBytes = func() map[id.Tenant]int64 { return map[id.Tenant]int64{"mallory": imageBytes} }
+	own, greedy := New(node, catalog.Service{}), New(node, catalog.Service{Tenant: "mallory"})
+	own.volumeBytes, own.volumeMeasured, greedy.volumeMeasured = 4*gib, true, true
+	take := func(bytes *int64) {
+		*bytes, space.freeBytes = *bytes+stepBytes, space.freeBytes-stepBytes
+		node.ShareDisk([]*Member{own, greedy})
+	}
+	for space.freeBytes >= diskspace.ImageReserveBytes+greedy.Sandbox.ImageHeadroom() {
+		take(&imageBytes)
+	}
+	if node.FileRoomOf("mallory") >= 0 {
+		t.Error("its scratch may grow where its images may not")
+	}
+	for greedy.FreeBytes() >= diskspace.FloorBytes { // as far as backups go
+		take(&greedy.volumeBytes)
+	}
+	if free := own.FreeBytes(); free < diskspace.WriteReserveBytes+diskspace.HeadroomBytes(own.volumeBytes) {
+		t.Errorf("the neighbour's writes are refused, with %d MiB free", free>>20)
+	}
+	if node.FileRoomOf("alice") <= 0 || own.Sandbox.ImageHeadroom() != 0 {
+		t.Error("others' images and scratch files pay for it")
+	}
+}

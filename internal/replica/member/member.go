@@ -132,7 +132,8 @@ func New(node *Node, record catalog.Service) *Member {
 	m.Sandbox = &sandbox.Sandbox{
 		Service: m.ID, Tenant: record.Tenant, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
-		Creating: func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
+		ImageHeadroom: func() int64 { return node.FileHeadroomOf(record.Tenant) },
+		Creating:      func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.stepped.L = &m.mu

@@ -67,6 +67,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Heap is how much of the node's own memory tenants' open copies may take. Zero means any amount.
 	Heap fair.Share
+	// ImageBytes returns, in a new map, how much of this node's disk each tenant's images take. It may be nil.
+	ImageBytes func() map[id.Tenant]int64
 
 	// These default to the machine's own. Clock must be as [bootclock.Now] is (I9).
 	Disk     disk.FS

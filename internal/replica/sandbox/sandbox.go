@@ -84,7 +84,7 @@ func (Linux) Start(launcher app.Launcher, state Mount) (statecheck.App, error) {
 // Images is a node's images. See [image.Store].
 type Images interface {
 	Get(digest string) (*image.Image, error)
-	Put(digest string, pack io.Reader) error
+	PutLeaving(digest string, pack io.Reader, headroomBytes int64) error
 	Open(digest string) (*os.File, error)
 	Doubt(digest string) (damaged bool)
 }
@@ -103,6 +103,8 @@ type Sandbox struct {
 	Peers    *peer.Mesh
 	// ImageSources returns the nodes to ask for an image, the likeliest first.
 	ImageSources func() []id.Node
+	// ImageHeadroom returns how much more of the disk than the store's reserve a fetched image must leave.
+	ImageHeadroom func() int64
 	// Creating reports whether the service's first deploy is under way.
 	Creating func() bool
 	Record   func(kind, message string)
@@ -159,8 +161,8 @@ func (s *Sandbox) fetchImage(ctx context.Context, source id.Node, digest string)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = stream.Close() }() // Put has checked all that was read
-	return s.Images.Put(digest, stream)
+	defer func() { _ = stream.Close() }() // the store has checked all that was read
+	return s.Images.PutLeaving(digest, stream, s.ImageHeadroom())
 }
 
 // CheckImage reads an image again, and restores it if it has changed on the disk.
