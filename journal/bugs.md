@@ -788,3 +788,13 @@ To weigh each waiting poll by its body was rejected. The kernel keeps those byte
 Now nothing is counted until the kernel says that the tenant's sockets hold a quarter of its share, and from then on each client may add 4 MiB.
 The rule for descriptors now covers a client's `POST`s as well, since their answers may be streams.
 **Tests:** `TestOneClientCannotFillTheSocketsOfAnAppThatDoesNotRead`, `TestABodyThatIsKeptFromTheAppIsRefusedWithNoEffect`, `TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles`.
+
+## container: a tenant's scratch files and images took the room for its neighbours' writes
+
+Scratch always kept a sixteenth of the disk, which is more than the reserves, so a tenant that had nearly filled a disk could [stop all writes there](independent-check.md#a-review-of-the-last-fixes).
+Images left 384 MiB, where a large neighbour needs up to 768 MiB, and did not count towards their tenant's earlier limit. Now they count, and both leave 384 MiB, their tenant's earlier limit and that of the largest service.
+Past that line an image is refused, and a tenant whose scratch grows by 32 MiB loses a container. What it gives back it may not take again, or it could fill that room with volumes first.
+
+One line for all tenants was rejected on paper, since whoever filled the disk up to it would get others' apps stopped. So was a fixed reserve of 896 MiB, which would refuse every tenant's image on a small disk.
+[Small disks](open.md#security) are still not safe.
+**Tests:** `TestScratchFilesAndImagesLeaveALargeNeighbourItsRoom`, `TestOnAShortDiskScratchFilesMayStayButNotGrow`, `TestATenantsImagesAndSmallServicesLeaveALargeNeighbourItsRoom`, `TestATenantsImageLeavesItsHeadroomWhetherItIsSentOrFetched`.

@@ -164,6 +164,6 @@ The fixes for sidecars, deleted queues, the ledger's age, unread bodies, start-u
 **One test had become easier:** with 120 connections, the attack on socket buffers [tests the bar and no longer the share](open.md#code-and-tests). The bound on an unaccepted connection rose because a sender can no longer shrink its buffer,
 and that test still fails if `SO_RCVBUF` is let through. The other changes are warranted.
 
-**A tenant can still [fill a disk with scratch](open.md#security).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,
+**A tenant could still [fill a disk with scratch](bugs.md#container-a-tenants-scratch-files-and-images-took-the-room-for-its-neighbours-writes).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,
 and a neighbour's writes got `503 full` for all of 70 s. It was the same when the tenant's members were shown the disk as one with 18 GiB there would be.
 An app that looked up missing names without end, beside a working set of 48 MiB in 128 MiB, was not taken to thrash.

@@ -96,13 +96,13 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   To try: deny `splice`, `vmsplice` and `tee`, and answer a tenant's `sendfile` with a copy, through seccomp's user notifications. That should close all three. An unpacked image for each tenant would close the second.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limits on terminals, inotify and POSIX message queues, and a few can use them up.
-- **One tenant can stop all writes at nodes whose disks its terms can nearly fill.** This is of high severity, and the default terms allow 280 GiB of state and 32 GiB of images. Those stop at their reserves, but scratch always keeps a sixteenth
-  of the disk, which is more than the reserves are. On disks of 16 GiB with 420 MiB free, 205 MiB of scratch at each node got [every write of a neighbour refused](independent-check.md#a-review-of-the-last-fixes), and the tenant was never stopped.
-  `TestScratchFilesCannotTakeTheDisksReserves` passes because a sixteenth of its disks is 48 MiB. Only terms that are well under the disks prevent it.
-  To try: let scratch keep what it has on a short disk, but stop the tenant whose scratch grows there. Without any least share, whoever filled the disk could get other tenants' apps stopped.
+- **A tenant with under 8 GiB of volumes and images at a node can still take the last of its disk,** by calculation, since its [earlier limit](../docs/security.md#fair-shares) is then too small. That needs a disk of about that size, or one that others have nearly filled.
+  Its small services stop at 256 MiB and its backups at 128 MiB, each plus that limit, where a neighbour with 2 GiB of state needs 768 MiB. Other tenants' images are then refused, and their apps are stopped if they add 32 MiB of scratch.
+  Scratch does not count towards that limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
 - **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
-- **A tenant's images are in no share of the disk.** They leave 384 MiB, which is too little for the writes of a neighbour with over 512 MiB of state. Two tenants that each have 13 GiB or more at a node give way at about the same time.
+- **Two tenants that each have 13 GiB or more at a node give way at about the same time,** and a smaller tenant can take the room of a larger one. An image counts only once it is stored. Placement does not know how much room a tenant's image must leave.
+  Scratch is looked at ten times a second, so a fast writer can pass its limit for a moment at each start, and a neighbour's writes may be refused until that is given back.
   A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
