@@ -126,7 +126,9 @@ func (d *day) until(at time.Duration) { Hold(d.b, at-d.clients.Elapsed()) }
 // gather adds the events that it has not seen.
 func (d *day) gather() {
 	var events []event.Event
-	d.Cluster.Must(d.Cluster.TryJSON(&events, "events", d.Name, "--limit", "5000"))
+	if err := d.Cluster.TryJSON(&events, "events", d.Name, "--limit", "5000"); err != nil {
+		d.b.Error(err) // and go on, since the clients' record is still worth judging
+	}
 	for _, e := range events {
 		if !e.Time.Before(d.began) && !slices.Contains(d.events, e) {
 			d.events = append(d.events, e)
