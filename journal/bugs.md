@@ -798,3 +798,9 @@ Past that line an image is refused, and a tenant whose scratch grows by 32 MiB l
 One line for all tenants was rejected on paper, since whoever filled the disk up to it would get others' apps stopped. So was a fixed reserve of 896 MiB, which would refuse every tenant's image on a small disk.
 [Small disks](open.md#security) are still not safe.
 **Tests:** `TestScratchFilesAndImagesLeaveALargeNeighbourItsRoom`, `TestOnAShortDiskScratchFilesMayStayButNotGrow`, `TestATenantsImagesAndSmallServicesLeaveALargeNeighbourItsRoom`, `TestATenantsImageLeavesItsHeadroomWhetherItIsSentOrFetched`.
+
+## container: a tenant's group was dropped while it still had cached files
+
+For up to 2 s after a container's control group is removed, its parent's statistics can lack what it left behind: 2 MiB where there were 35, in about one try in twenty on a busy machine.
+The tenant's group then looked empty and was removed, so its next container could pin those pages for nothing. The group is now kept for 3 s before it is judged.
+**Test:** `TestCachedFilesStayChargedToATenantThatHasNoContainer`, which found it.

@@ -28,6 +28,8 @@ const (
 	// so that they still count against its next. Such a group is looked at again after lingerFor.
 	lingeringBytes = 1 << 20
 	lingerFor      = time.Minute
+	// For statisticsLag after a group is removed, its parent's statistics can lack what it left behind.
+	statisticsLag = 3 * time.Second
 )
 
 // tenants keeps the control groups of a runtime's tenants. One goroutine watches them while there are any.
@@ -155,6 +157,7 @@ func (ts *tenants) leave(c *Container) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	delete(c.tenant.containers, c)
+	c.tenant.keptUntil = time.Now().Add(statisticsLag)
 	_ = ts.weigh(c.tenant) // the next to start tries again and reports
 }
 

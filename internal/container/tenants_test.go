@@ -245,7 +245,12 @@ func TestCachedFilesStayChargedToATenantThatHasNoContainer(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
 	config := withBigFile(t, of("mallory", "pin", "/big", "echo", ":80"), 32)
 	check(t, s.settle(config).Close())
-	s.tenants.dropUnused()
+	eventually(t, "its group is dropped, or kept for what it holds", func() bool {
+		s.tenants.mu.Lock()
+		defer s.tenants.mu.Unlock()
+		kept := s.tenants.byName["mallory"]
+		return kept == nil || time.Until(kept.keptUntil) > statisticsLag
+	})
 	if cached := s.settle(config).tenant.cgroup.CachedBytes(); cached < 32*mib-uncountedBytes {
 		t.Errorf("its next container pins 32 MiB, and the tenant is charged %s", mebibytes(cached))
 	}
@@ -345,6 +350,7 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 	for _, c := range []*Container{attacker, sibling} {
 		check(t, s.oneEnds("of socket buffers", c).Close())
 	}
+	attacker.tenant.keptUntil = time.Time{} // so that only the bar keeps its group
 	s.tenants.dropUnused()
 	if _, err := s.Start(holder("mallory", 0)); err == nil || !strings.Contains(err.Error(), "may start nothing at this node") {
 		t.Errorf("a further start gave %v", err)
