@@ -256,4 +256,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
 - Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
+- Twelve meshes that start together in one process, under the race detector on a machine with a load of 50 or more, often take one another down once during their handshakes.
+  `TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds` blamed its alarm for that, and now counts from the cut. No test holds that a cluster starts without such a false alarm.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

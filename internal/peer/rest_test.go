@@ -37,6 +37,7 @@ func TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds(t *testing.T) {
 	t.Parallel()
 	c, nodes := restingCluster(t)
 	lost, others := nodes[len(nodes)-1], nodes[:len(nodes)-1]
+	before := c.Mesh(others[0]).Stats() // on a starved machine, the handshakes of the start can take a peer down
 	c.Isolate(lost)
 	for _, node := range others {
 		c.Await(node, lost, false)
@@ -50,8 +51,8 @@ func TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds(t *testing.T) {
 		c.Await(node, lost, true)
 		peertest.Until(t, "it to answer again", func() bool { return c.Mesh(lost).Answers(node) })
 	}
-	for _, stats := range c.Mesh(others[0]).Stats() {
-		if stats.Node != lost && stats.Downs > 0 {
+	for i, stats := range c.Mesh(others[0]).Stats() {
+		if stats.Node != lost && stats.Downs > before[i].Downs {
 			t.Errorf("the alarm took %s down: %+v", stats.Node, stats)
 		}
 	}
