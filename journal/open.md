@@ -257,5 +257,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
 - Twelve meshes that start together in one process, under the race detector on a machine with a load of 50 or more, often take one another down once during their handshakes.
-  `TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds` blamed its alarm for that, and now counts from the cut. No test holds that a cluster starts without such a false alarm.
+  `TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds` blamed its alarm for that, and now counts from when all are connected. No test holds that a cluster starts without such a false alarm.
+  `TestAStalledHeartbeatIsMadeUpForByThePeersOwn` also failed once at such a load. That was not traced. Its two losses must be noticed within the 5 s for which a stall is made up for.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

@@ -350,8 +350,13 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 	for _, c := range []*Container{attacker, sibling} {
 		check(t, s.oneEnds("of socket buffers", c).Close())
 	}
-	attacker.tenant.keptUntil = time.Time{} // so that only the bar keeps its group
-	s.tenants.dropUnused()
+	if attacker.tenant.keptUntil.IsZero() {
+		t.Error("its group would be judged before the kernel's statistics had caught up")
+	}
+	attacker.tenant.keptUntil = time.Time{}
+	if s.tenants.dropUnused(); !attacker.tenant.keptUntil.IsZero() {
+		t.Error("its group was kept for what it holds, and not for the bar")
+	}
 	if _, err := s.Start(holder("mallory", 0)); err == nil || !strings.Contains(err.Error(), "may start nothing at this node") {
 		t.Errorf("a further start gave %v", err)
 	}

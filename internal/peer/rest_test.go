@@ -17,6 +17,7 @@ func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
 	}
 	c := peertest.New(t, nodes...)
 	self := c.Mesh(nodes[0])
+	connected := self.Stats()
 	sent := func(peerIndex int) uint64 { return self.Stats()[peerIndex].SentBytes }
 	// Heartbeats to a peer that is monitored are the clock by which those to another are counted.
 	var monitored, other uint64
@@ -30,6 +31,11 @@ func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
 		monitored, other = sent(0), sent(1)
 		return rested
 	})
+	for i, stats := range self.Stats() {
+		if stats.Downs > connected[i].Downs {
+			t.Errorf("going to rest took %s down: %+v", stats.Node, stats)
+		}
+	}
 	return c, nodes
 }
 
