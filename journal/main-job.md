@@ -86,12 +86,15 @@ At `linearizable` the primary stayed on a machine whose host withheld about 30% 
 **The planner does not move a primary off a machine that has become too slow for it,** though its site had another.
 The day also showed that a gateway's first report could look like a swing in demand, which delayed a copy. That is fixed, but the day has not been played again.
 
-## A day whose record was lost
+## Two days whose records were lost
 
 The reference day was played once more on twelve 8-core machines at 8 GiB, at 3dff542 and `linearizable`, in 23 minutes. **It has no score, and its answers were not checked.** The machines were shut down
 40 s after the day's end, while the clients were still reading everything back, and the benchmark then stopped without judging or keeping its record. It now goes on to judge it.
 The nodes' logs remain. They show no overload all day, although one primary's host withheld up to 26% of its processors. Each primary's machine was at most 65% busy over a minute. There were three
 planned moves, and after both faults a new primary's app was ready within 0.6 s.
+
+A day of 9 minutes at 6edd4f3, on one 32-core machine, filled its disk 4 s before the end, and with it the record. It had had 70 GB for the seed and all nodes. In so short a day the planner
+exchanged two copies, and the nodes retained those that they had dropped, since each saw room on a disk of its own. **So a short day at 8 GiB needs more disk than a whole one.**
 
 ## A short day that seemed slower
 

@@ -29,6 +29,10 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. [Six power losses](independent-check.md#an-attack-on-second-groups) in the second were enough, with a sound catalog. And a group with the shorter log and no leader is taken for removed members, whose
   copies are retained for a day at most. A node that is in both groups under one ID can take entries from the wrong leader just before that stops, and its copy may then have to be rebuilt. The simulation never forms a second group.
   To try: a list of its recoveries in each configuration, which needs a new format of the log. Or let the catalog decide, since a true successor of its record keeps f+1 of that record's voting nodes.
+- **A former member on an old disk can resume under its old ID,** if a node that held the proof of its clean stop is on an old disk too. That breaks I8, and such a member makes no inquiry. One seed of the simulation shows it, and stops there,
+  so whether it can go on to serve or to lose a write is not known: `go test ./test/sim -run TestFormerMembers -seed 562018327075 -seeds 1 -events`. To try: have a member that resumes with no leader in sight inquire first, as one that recovers does.
+- **A group can wait for `recover` with only one member's disk lost.** In one seed of 100,000, all members crashed soon after a witness had been promoted and removed, one came back empty, and the former witness was counted as a second lost log:
+  `go test ./test/sim -run TestServiceKeepsItsPromises -seed 39121659469 -seeds 1 -events`. It has not been traced further. Until these two are fixed, `make soak` fails now and then.
 - A member that is paused while all its group's voters are replaced, or restart without a clean stop, may set its copy aside, and `status` then warns of a second group that never was.
   If the member has been running since its whole group restarted, being cut off is enough.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
@@ -196,6 +200,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
+- **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](../docs/performance.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
 - **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,

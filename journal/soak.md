@@ -94,6 +94,20 @@ run under the race detector, still failed. With the rest of what that page descr
 At 0e2f892, forty rounds with new seeds passed, four at a time on each of ten 8-core machines. So did four rounds each with former members, stalled disks and impatient clients.
 Seed 2386459530 last passed at 4e6c2bb.
 
+## Before version 0.2.0
+
+All ran with new seeds on one busy 32-core machine.
+
+| | Commit | Result |
+|---|---|---|
+| `make soak`: 40 rounds, and 16 with impatient clients | 3dff542 | All passed. |
+| Its 100,000 seeds of the service's simulation, run apart | 3dff542 | **One failed:** the group waited for an operator. |
+| Its seeds with former members, stopped somewhere past 26,000 | 3dff542 | **One failed:** a former member resumed under its old ID. |
+| `make soak-streams`, `soak-queue` and `soak-former`, 16 rounds each | bf51d55 | All passed. |
+| `make upgrade`, and the ten scenarios of [the independent check](independent-check.md) again | bf51d55 | All passed. |
+
+[open.md](open.md#former-members) has both seeds.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
