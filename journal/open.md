@@ -205,7 +205,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
 - **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
   with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.
-- **Not run on this code:** the fleet benchmark, `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
+- **The fleet benchmark has not been finished on this code, and deployed only two services a second.** That was on one nearly idle machine, with ten nodes and the relay's delays, twenty deploys at a time. It was stopped at about 900 of 5,000.
+  [The 19 a second on record](../docs/fleet.md#what-it-costs) had no delay to the catalog, so it is not known whether deploys have become slower. Next: look for a step that they take in turn, across the ocean.
+- **Not run on this code:** `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
 - **The worst of 200 generated days at session level is 1.75 to 2.0 times the best plan with hindsight,** against a target of 1.4, and the worst of 1,600 was 3.9 times ([placement.md](placement.md#the-worst-days)).
   One day in 50 is over it, and 9 of the last 200 were. They have few writes and more busy sites than copies. About half are due to the rule for swings, which delays the correction of a wrong guess.
   Each way of relaxing that rule that helped these days also broke the limit on copies under swings more often.
