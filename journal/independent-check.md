@@ -161,7 +161,7 @@ All 2,400 seeds passed, with 4,019 adoptions. Of those, 1,782 changed the voters
 
 The fixes for sidecars, deleted queues, the ledger's age, unread bodies, start-up stores and threads were only read, and showed no lost write or wrong answer.
 
-**One test had become easier:** with 120 connections, the attack on socket buffers [tests the bar and no longer the share](open.md#code-and-tests). The bound on an unaccepted connection rose because a sender can no longer shrink its buffer,
+**One test had become easier:** with 120 connections, the attack on socket buffers tested the bar and no longer the share. It now uses 75, and fails without the share. The bound on an unaccepted connection rose because a sender can no longer shrink its buffer,
 and that test still fails if `SO_RCVBUF` is let through. The other changes are warranted.
 
 **A tenant could still [fill a disk with scratch](bugs.md#container-a-tenants-scratch-files-and-images-took-the-room-for-its-neighbours-writes).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,

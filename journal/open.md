@@ -266,4 +266,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - Twelve meshes that start together in one process, under the race detector on a machine with a load of 50 or more, often take one another down once during their handshakes.
   `TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds` blamed its alarm for that, and now counts from when all are connected. No test holds that a cluster starts without such a false alarm.
   `TestAStalledHeartbeatIsMadeUpForByThePeersOwn` also failed once at such a load. That was not traced. Its two losses must be noticed within the 5 s for which a stall is made up for.
+- **Two fault tests excuse a little more than they need to.** For a spec without `reads`, `test/examples` repeats a `GET` that is in doubt at any time, and not only around a power loss. Next: excuse it only then.
+  The simulation excuses a member that gives way to another group and leaves its disk intact, which no seed has been seen to do.
+- The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.
