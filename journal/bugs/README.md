@@ -1,0 +1,5 @@
+# Bugs
+
+One file for each bug that has been found since 5eba9b2: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+[bugs.md](../bugs.md) has the earlier ones, and [open.md](../open.md) those that remain.
+

@@ -1,0 +1,41 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/test/browser"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// Each answer at a new version sets a cookie of a new name, and a browser keeps 180 for a host. It drops the oldest, which are the app's.
+func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	others, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 4 {
+		writers.Go(func() {
+			for ; others.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
+				s.Send("london-1", "POST /order?name=other", "")
+			}
+		})
+	}
+	tab := browser.Open(t, strings.Replace(c.Gateway("paris-1"), "127.0.0.1", "till.localhost", 1)+"/login?name=alice")
+	for _, requests := range []int{10, 150, 200, 250, 300, 400, 800} {
+		tab.Eval(fmt.Sprintf(`Promise.all(Array.from({length: %d}, (_, i) => fetch("/whoami?wait=" + i * 37 %% 100 + "ms&picture=" + i).then(r => r.text())))
+			.then(() => fetch("/whoami")).then(r => r.text()).then(who => document.body.textContent = "after %[1]d: [" + who + "]")`, requests))
+		tab.Await("body", fmt.Sprintf("after %d:", requests))
+		if got := tab.Eval("document.body.textContent"); !strings.Contains(got, "[alice]") {
+			t.Fatalf("the app's login cookie is gone %s", got)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package inprocess
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// With f = 0, the end of the log is lost at rest, and the copy's checkpoint is sound and holds every write.
+// The service must go on from that copy, by itself or through `driftwell recover`.
+func TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered(t *testing.T) {
+	for name, lostBytes := range map[string]int64{"4 KiB of the log are lost": 4096, "control, none are": 0} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				m := c.machines[0]
+				c.create(consensusSpec("f: 0\n"))
+				for i := range 20 {
+					c.consensusBook(m, fmt.Sprint("saved ", i))
+				}
+				m.stop()
+				<-m.stopped
+				for _, path := range m.disk.Files() {
+					if strings.HasSuffix(path, ".wal") {
+						file, content := testkit.Must(m.disk.Open(path)), make([]byte, 1<<20)
+						_, _ = file.ReadAt(content, 0) // it may be shorter
+						end := int64(len(strings.TrimRight(string(content), "\x00")))
+						testkit.Must(file.WriteAt(make([]byte, lostBytes), end-lostBytes))
+						testkit.Check(t, file.Sync())
+					}
+				}
+				c.boot(m)
+				time.Sleep(10 * time.Minute)
+				c.consensusRecover(m)
+				if customers := c.consensusCustomers(m); len(customers) != 20 {
+					t.Errorf("%d of 20 acknowledged writes are left", len(customers))
+				}
+			})
+		})
+	}
+}

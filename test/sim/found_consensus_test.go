@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func consensusLoseForGood(seed uint64) error {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	f := []int{1, 1, 2}[rng.IntN(3)]
+	w := newWorld(Config{Seed: seed, Migrates: rng.IntN(2) == 0}, rng, f) // which only gives it more sites
+	w.Migrates, w.faults = false, []func(*node){func(*node) {}}
+	w.reconciler = &reconciler{w: w, maxCopies: f + 1 + rng.IntN(3)}
+	w.form()
+	for episode := 0; episode < 3 && w.err == nil; episode++ {
+		w.storm = true
+		if w.runFor(time.Second + w.upTo(8*time.Second)); w.oneIn(2) {
+			w.consensusAwaitAChange()
+		}
+		if w.consensusLoseMembers(); w.oneIn(2) {
+			w.runFor(w.upTo(5 * time.Second))
+		}
+		w.storm = false
+		committed := w.checker.commit()
+		w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.consensusHasPrimary() })
+		w.clients = false
+		for end := w.now + 150*time.Second; w.now < end && w.err == nil && !w.consensusRepaired(); {
+			w.runFor(time.Second)
+		}
+		w.runUntil("replace its lost members", w.consensusRepaired)
+		if w.clients = true; w.err == nil {
+			w.heal()
+			w.runUntil("take them back", w.staffed)
+		}
+	}
+	if last := w.reconciler.last; w.err != nil {
+		return fmt.Errorf("seed %d, f = %d: %w; it keeps trying action %d for %s %v", seed, f, w.err, last.Action, last.Node.Name, w.checker.configuration)
+	}
+	return nil
+}
+
+func (w *world) consensusAwaitAChange() {
+	for end := w.now + 10*time.Second; w.now < end && w.err == nil && w.leader() != nil; w.runFor(10 * time.Millisecond) {
+		if voters, fullSites := countVoters(w.leader().group.Summary().Configuration); voters != 2*w.f+1 || fullSites <= w.f {
+			w.runFor(w.upTo(500 * time.Millisecond))
+			return
+		}
+	}
+}
+
+// consensusLoseMembers lets each victim restart a few times first, as a failing machine does.
+func (w *world) consensusLoseMembers() {
+	var lost []*node
+	for range w.f {
+		n := w.byName[pick(w, w.checker.configuration.Members...).Node]
+		if leader := w.leader(); leader != nil && w.oneIn(2) {
+			n = leader
+		}
+		if slices.Contains(lost, n) {
+			continue
+		}
+		for lost = append(lost, n); w.oneIn(2); w.runFor(w.outage() / 2) {
+			n.powerOff()
+			w.runFor(w.outage())
+			n.boot()
+		}
+		if n.powerOff(); w.oneIn(2) {
+			w.runFor(w.outage())
+		}
+	}
+}
+
+func (w *world) consensusHasPrimary() bool { return w.leader() != nil && w.leader().leading != 0 }
+
+func (w *world) consensusRepaired() bool {
+	if !w.consensusHasPrimary() {
+		return false
+	}
+	voters, sites, copies := 0, map[id.Site]bool{}, map[id.Site]bool{}
+	for _, n := range w.nodes {
+		if n.up {
+			sites[n.site] = true
+		}
+	}
+	for _, m := range w.leader().group.Status().Members {
+		if m.Up && m.CaughtUp && m.Voter {
+			voters++
+		}
+		if m.Up && m.CaughtUp && m.Kind == group.Full && m.HasCopy {
+			copies[m.Site] = true
+		}
+	}
+	return voters >= min(len(sites), 2*w.f+1) && len(copies) > w.f
+}
