@@ -168,7 +168,7 @@ func (n *node) join() (err error) {
 	n.catalog = catalog.Open(catalog.Config{
 		Self: catalog.Node{
 			Name: n.name, Site: n.Site, Location: n.Location, Capacity: n.Capacity, Addr: n.Advertise,
-			Version: n.Version, Signer: n.Credentials.Signer != nil,
+			Version: n.Version, Protocol: peer.Protocol, Signer: n.Credentials.Signer != nil,
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.front.plain), PublicIPv4: ipv4, PublicIPv6: ipv6, NameServer: n.DNS.Listen != "",
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
@@ -176,7 +176,7 @@ func (n *node) join() (err error) {
 	})
 	n.peers, err = peer.New(peer.Config{
 		Credentials: n.Credentials.Credentials, Listen: n.Peer, SourceIP: n.SourceIP,
-		DownAfter: n.PeerTimeout, Logger: n.Logger,
+		DownAfter: n.PeerTimeout, Mixed: !datadir.Upgraded(n.Dir, peer.Protocol), Logger: n.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the peer port: %w", err)
@@ -296,6 +296,7 @@ func (n *node) serve(stop context.Context) error {
 
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
+	parts.Go(func() error { n.followUpgrade(cluster); return nil })
 	parts.Go(func() error { n.watchDisk(cluster); return nil })
 	parts.Go(func() error { n.registrar.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })

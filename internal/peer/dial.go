@@ -34,6 +34,9 @@ type dialer struct {
 	network Network
 	tls     *tls.Config
 	traffic traffic
+	speech  *speech
+	// heard is the newest version in the greeting of the last connection that was made.
+	heard atomic.Int64
 }
 
 // handshake is the result of one attempt to connect.
@@ -142,8 +145,9 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 	if tcp, ok := raw.(*socket.Conn); ok && protocol != grpcProtocol {
 		tcp.PreferSteadyDelay()
 	}
-	greeted := &greetedConn{countedConn: counted, first: func() error {
-		if err := spoken.hear(counted); err != nil {
+	var theirs versions
+	greeted := &greetedConn{countedConn: counted, first: func() (err error) {
+		if theirs, err = d.speech.versions().hear(counted); err != nil {
 			return err
 		}
 		if silence.Stop(); !r.takeTurn() && !eager {
@@ -162,5 +166,6 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 	if err := conn.Handshake(); err != nil || !keep() {
 		return failed(err)
 	}
+	d.heard.Store(int64(theirs.newest))
 	return handshake{conn: conn, took: time.Since(start)}
 }

@@ -30,7 +30,7 @@ func TestABusyPeerIsNotFloodedWithHandshakes(t *testing.T) {
 		}
 		attempts <- n
 	}()
-	d := &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
+	d := &dialer{network: tcpNetwork{}, speech: &speech{}, addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
 	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err == nil {
 		t.Error("a silent peer was connected to")
 	}
@@ -58,7 +58,7 @@ func serve(t *testing.T, handle func(conn net.Conn, secure *tls.Config)) *dialer
 			go handle(conn, creds.ServerTLS(pki.Node))
 		}
 	}()
-	return &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
+	return &dialer{network: tcpNetwork{}, speech: &speech{}, addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
 }
 
 func TestAPeerThatIsSlowerThanTheTimeoutIsReached(t *testing.T) {
@@ -96,7 +96,8 @@ func TestPeersNeedAVersionInCommon(t *testing.T) {
 	t.Parallel()
 	for theirs, want := range map[versions]string{
 		{spoken.newest, spoken.newest + 1}:     "<nil>",
-		{spoken.oldest - 1, spoken.oldest}:     "<nil>",
+		{Protocol - 1, Protocol}:               "<nil>",
+		{spoken.oldest, Protocol - 1}:          "upgrade that one",
 		{spoken.newest + 1, spoken.newest + 2}: "upgrade this one",
 		{0, spoken.oldest - 1}:                 "upgrade that one",
 		{1e9, 1e9}:                             "not the peer port",
@@ -115,7 +116,7 @@ func TestPeersNeedAVersionInCommon(t *testing.T) {
 func FuzzGreeting(f *testing.F) {
 	f.Add([]byte("driftwell peer 0001-0002\n"))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if spoken.hear(bytes.NewReader(line)) == nil && !bytes.HasPrefix(line, []byte("driftwell")) {
+		if _, err := spoken.hear(bytes.NewReader(line)); err == nil && !bytes.HasPrefix(line, []byte("driftwell")) {
 			t.Errorf("%q was taken for a greeting", line)
 		}
 	})
@@ -124,5 +125,22 @@ func FuzzGreeting(f *testing.F) {
 func TestAnIdleConnectionOutlastsSeveralLostProbes(t *testing.T) {
 	if probes := (stalledAfter - keepAlive.Idle) / keepAlive.Interval; probes < 4 {
 		t.Errorf("%d probes fit before the kernel gives up", probes)
+	}
+}
+
+func TestAnOlderNodeIsRefusedOnlyOnceTheUpgradeHasFinished(t *testing.T) {
+	t.Parallel()
+	d := serve(t, func(conn net.Conn, secure *tls.Config) {
+		if (versions{1, 1}).greet(conn) == nil {
+			_ = tls.Server(conn, secure).Handshake()
+		}
+	})
+	d.speech.mixed.Store(true)
+	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err != nil || d.heard.Load() != 1 {
+		t.Errorf("during the upgrade: heard version %d, and %v", d.heard.Load(), h.err)
+	}
+	d.speech.mixed.Store(false)
+	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); !strings.Contains(fmt.Sprint(h.err), "upgrade that one") {
+		t.Errorf("after the upgrade: %v", h.err)
 	}
 }

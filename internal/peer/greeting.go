@@ -4,16 +4,47 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // versions is a range of versions of all that nodes say to each other: this
 // package's protocols, and the messages and calls that others send through it.
 type versions struct{ oldest, newest int }
 
-// spoken is this program's range. A change that an older node would misread
-// raises newest, and oldest follows only in a later release, so that a cluster
-// can always be upgraded one node at a time.
-var spoken = versions{oldest: 1, newest: 1}
+// Protocol is the newest version that this program speaks. A change that an older node would misread raises it.
+const Protocol = 2
+
+// spoken is this program's range while its cluster is being upgraded, one node at a time.
+var spoken = versions{oldest: 1, newest: Protocol}
+
+// speech is what one node speaks. The zero value speaks only the newest version.
+type speech struct{ mixed atomic.Bool }
+
+func (s *speech) versions() versions {
+	if s.mixed.Load() {
+		return spoken
+	}
+	return versions{oldest: Protocol, newest: Protocol}
+}
+
+// Upgraded reports whether every node of the cluster speaks [Protocol]. Until then, write and send
+// nothing that an older program would misread. Once it is true it stays so, and older nodes are refused.
+//
+// Nodes find this out at different times, so each must read the new forms from the start.
+func (m *Mesh) Upgraded() bool { return !m.speech.mixed.Load() }
+
+// FinishUpgrade makes [Mesh.Upgraded] true.
+func (m *Mesh) FinishUpgrade() { m.speech.mixed.Store(false) }
+
+// Speaks returns the newest version that node spoke when it was last reached, or zero if it never was.
+func (m *Mesh) Speaks(node id.Node) int {
+	if r := m.remote(node); r != nil {
+		return int(r.dialer.heard.Load())
+	}
+	return 0
+}
 
 // A greeting is the line that a server sends, in the clear, before TLS. It shows
 // that a process is there, at no cost in cryptography, and lets nodes that cannot
@@ -29,23 +60,22 @@ func (v versions) greet(w io.Writer) error {
 }
 
 // hear reads a greeting, and fails unless it has a version in common with v.
-func (v versions) hear(r io.Reader) error {
+func (v versions) hear(r io.Reader) (theirs versions, err error) {
 	line := make([]byte, greetingBytes)
 	if _, err := io.ReadFull(r, line); err != nil {
-		return err
+		return theirs, err
 	}
-	var theirs versions
 	if _, err := fmt.Sscanf(string(line), greetingFormat, &theirs.oldest, &theirs.newest); err != nil {
-		return errors.New("that is not the peer port of a Driftwell node")
+		return theirs, errors.New("that is not the peer port of a Driftwell node")
 	}
 	if theirs.oldest <= v.newest && v.oldest <= theirs.newest {
-		return nil
+		return theirs, nil
 	}
 	older := "that one"
 	if v.newest < theirs.oldest {
 		older = "this one"
 	}
-	return fmt.Errorf("that node speaks versions %d to %d of the peer protocol, and this one %d to %d: upgrade %s",
+	return theirs, fmt.Errorf("that node speaks versions %d to %d of the peer protocol, and this one %d to %d: upgrade %s",
 		theirs.oldest, theirs.newest, v.oldest, v.newest, older)
 }
 

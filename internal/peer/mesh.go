@@ -57,6 +57,8 @@ type Config struct {
 	// a lost packet or a busy peer for a failure. It need not cover the round trip.
 	// Default 600 ms.
 	DownAfter time.Duration
+	// Mixed says that some nodes may still run an older program ([Mesh.Upgraded]).
+	Mixed bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Network defaults to TCP.
@@ -78,6 +80,7 @@ type Mesh struct {
 	downAfter   time.Duration
 	log         *slog.Logger
 	server      *server
+	speech      speech
 
 	started   time.Time
 	presence  atomic.Pointer[presence]
@@ -120,8 +123,9 @@ func New(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
+	m.speech.mixed.Store(cfg.Mixed)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.server = newServer(listener, cfg.Credentials, m.answerHeartbeats, m.log)
+	m.server = newServer(listener, cfg.Credentials, &m.speech, m.answerHeartbeats, m.log)
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
 	m.running.Go(m.server.serve)

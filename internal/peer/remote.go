@@ -51,7 +51,7 @@ func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	ctx, stop := context.WithCancel(m.ctx)
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
 	r.interest.hurry = make(chan struct{}, 1)
-	r.dialer.addr, r.dialer.network = addr, m.network
+	r.dialer.addr, r.dialer.network, r.dialer.speech = addr, m.network, &m.speech
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
 	return ctx, r
 }

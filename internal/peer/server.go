@@ -49,7 +49,7 @@ type server struct {
 	senders      map[id.Node]*sender
 }
 
-func newServer(listener net.Listener, creds *pki.Credentials, heartbeats func(id.Node, net.Conn), log *slog.Logger) *server {
+func newServer(listener net.Listener, creds *pki.Credentials, speech *speech, heartbeats func(id.Node, net.Conn), log *slog.Logger) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
 	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
@@ -62,6 +62,7 @@ func newServer(listener net.Listener, creds *pki.Credentials, heartbeats func(id
 		},
 		conns:   map[net.Conn]id.Node{},
 		refuses: creds.Refuses,
+		speech:  speech,
 	}
 	creds.OnRevoke(func(name string) { s.inbound.closeFrom(id.Node(name)) })
 	s.handlers = map[string]handler{}
@@ -140,6 +141,7 @@ type inbound struct {
 	credentials.TransportCredentials
 	bare      map[string]func(from id.Node, conn net.Conn)
 	refuses   func(name string) error
+	speech    *speech
 	strangers fair.Crowd
 
 	mu     sync.Mutex
@@ -154,7 +156,7 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	address, _, _ := net.SplitHostPort(raw.RemoteAddr().String()) // all that are malformed count as one
 	stranger := in.strangers.Join(address, func() { _ = raw.Close() })
 	defer stranger.Leave()
-	if err := spoken.greet(raw); err != nil {
+	if err := in.speech.versions().greet(raw); err != nil {
 		return nil, nil, err
 	}
 	in.track(raw, "")

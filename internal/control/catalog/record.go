@@ -145,6 +145,8 @@ type Node struct {
 	NameServer bool `json:"name_server,omitempty"`
 	// Version is that of its program.
 	Version string `json:"version,omitempty"`
+	// Protocol is the newest version of the peer protocol that it speaks. Programs that speak only the first leave it out.
+	Protocol int `json:"protocol,omitempty"`
 	// Signer marks a node that can certify those that join or renew.
 	Signer bool `json:"signer,omitempty"`
 	// Capacity is its share of its site's services, against its neighbours'.

@@ -16,13 +16,16 @@ import (
 // images and caches. A change that an older program would misread raises
 // Format; oldestFormat follows once the code to read the old one is gone.
 const (
-	Format       = 1
+	Format       = 2
 	oldestFormat = 1
 )
 
 // FormatPrefix is followed by the format in the name of an empty file, which needs
 // no room on a full disk, and has no content to be damaged.
 const FormatPrefix = "format-"
+
+// upgradedPrefix is followed by a version of the peer protocol, in the name of another such file.
+const upgradedPrefix = "protocol-"
 
 // CheckFormat returns an error if this program must not use dir. A member takes
 // what it cannot read for damage, and erases it, so this comes before all else.
@@ -53,12 +56,30 @@ func StampFormat(dir string) error {
 	if err := CheckFormat(dir); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, FormatPrefix+strconv.Itoa(Format))
-	if _, err := os.Stat(path); err == nil {
+	return mark(dir, FormatPrefix+strconv.Itoa(Format))
+}
+
+// Upgraded reports whether [MarkUpgraded] was called for this version of the peer protocol.
+func Upgraded(dir string, protocol int) bool {
+	return marked(dir, upgradedPrefix+strconv.Itoa(protocol))
+}
+
+// MarkUpgraded records that all the cluster's nodes speak a version of the peer protocol.
+func MarkUpgraded(dir string, protocol int) error {
+	return mark(dir, upgradedPrefix+strconv.Itoa(protocol))
+}
+
+func marked(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+func mark(dir, name string) error {
+	if marked(dir, name) {
 		return nil
 	}
-	if err := errors.Join(os.WriteFile(path, nil, 0o600), disk.OS{}.SyncDir(dir)); err != nil {
-		return fmt.Errorf("mark the format of %s: %w", dir, err)
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, name), nil, 0o600), disk.OS{}.SyncDir(dir)); err != nil {
+		return fmt.Errorf("mark %s with %s: %w", dir, name, err)
 	}
 	return nil
 }
