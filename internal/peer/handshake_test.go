@@ -10,7 +10,7 @@ import (
 
 func TestStalledHandshakesAreBounded(t *testing.T) {
 	const excess = 10
-	var in inbound
+	in := inbound{speech: &speech{}}
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	ended := make(chan struct{}, maxHandshakes+excess)
