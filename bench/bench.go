@@ -120,7 +120,7 @@ func withRoom(topology devcluster.Topology, stateBytes int64) devcluster.Topolog
 
 // Quaystall is the example app as it is meant to be deployed.
 func Quaystall() rig.Spec {
-	return rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live"})
+	return rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live", "keep_alive": true})
 }
 
 // Deploy deploys spec on the state in seed, with its primary at that site.

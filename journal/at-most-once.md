@@ -59,7 +59,7 @@ more of it will appear".
 
 For the same reason a connection that breaks without a whole answer ends the container: only its death proves that the
 write has stopped. Other writes get a second to finish first. This makes an idle connection dangerous, since a write could
-cross the app's closing of it. So connections are reused only within 500 ms, after a peek at the socket, by a client of our
+cross the app's closing of it. So connections are reused only with `keep_alive`, within 500 ms, after a peek at the socket, by a client of our
 own. net/http's would resend any request that carries `Idempotency-Key` (`TestAWriteIsNeverSentTwice`).
 
 ## A gateway's own keys

@@ -125,9 +125,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
 - The catalog's ports do not limit strangers' handshakes.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
-- An app that answers a POST, PUT or PATCH with success and leaves its body unread can fail the next request on that connection, or leave it in
-  doubt, once for each connection that is open when its container first does so. It goes on if the app answers the garbled method with 404 or 405.
-  A hidden request runs only if the app ignores `Connection: close`. An app that drops one request after a body gets a connection for each write until it restarts.
 - Routes match case and a final slash exactly. If the app does not, as in Express, `GET /BUMP/` passes by `writes: [GET /bump]` and runs as a read.
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.

@@ -5,6 +5,7 @@ state: /data
 health: /healthz
 consistency: session
 readers: live # SQLite in WAL mode, and no cache of the app's own
+keep_alive: true # Go's server reads every body and frames every answer
 reads:
   - GET /
   - match: GET /search

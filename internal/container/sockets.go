@@ -26,6 +26,10 @@ import (
 // It is ample for a loopback, which is all that a container has.
 const BufferBytes = 256 << 10
 
+// maxTimeWaits is how many closed connections a container's network remembers. Each keeps a port for a minute, and with a
+// connection for each request they would soon have them all. They guard against late packets, which a loopback does not have.
+const maxTimeWaits = "4096"
+
 // tenantBuffers is the tcp_rmem and tcp_wmem of such a container. Its filter keeps SO_RCVBUF and SO_SNDBUF from overriding that.
 var tenantBuffers = fmt.Sprint(4<<10, 128<<10, BufferBytes)
 

@@ -103,6 +103,7 @@ func (s *Spec) read(root value) {
 		"sidecars":    later,
 		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
 		"health":      scalar(&s.Health, parseHealth),
+		"keep_alive":  scalar(&s.KeepAlive, parseBool),
 		"outbound":    scalar(&s.Outbound, parseBool),
 		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
 		"sites":       set(&s.Sites, parseSite),

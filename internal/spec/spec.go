@@ -54,6 +54,8 @@ type Spec struct {
 	// Health is a path that answers once the app is ready. If it is empty, the
 	// app is ready when its port accepts connections.
 	Health string `json:"health,omitempty"`
+	// KeepAlive lets a connection to the app carry the requests of one client after another.
+	KeepAlive bool `json:"keep_alive,omitempty"`
 	// Outbound lets the primary, and never a reader, connect to the outside network.
 	Outbound bool `json:"outbound,omitempty"`
 	// Hosts holds lower-case host names without ports.

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -33,7 +32,6 @@ var (
 	ErrTimeout = errors.New("the app did not answer in time")
 
 	errDied     = errors.New("the app died before it finished its answer")
-	errNoHead   = errors.New("read the head of the app's answer")
 	errLongHead = fmt.Errorf("the head of the app's answer has more than %d KiB or %d fields", exchange.MaxHeadBytes>>10, exchange.MaxHeadFields)
 )
 
@@ -52,6 +50,8 @@ type client struct {
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
+	// keepAlive lets a connection carry more than one request.
+	keepAlive bool
 
 	mu       sync.Mutex
 	idle     []*conn // the most recently used last
@@ -61,10 +61,6 @@ type client struct {
 	// unsent has the streams whose beginnings are still in the spool, weighed in bytes.
 	unsent fair.Crowd
 	unread unread
-
-	// misreadsBodies is set once the app seems to have taken a body that it left
-	// unread for the start of the next request.
-	misreadsBodies atomic.Bool
 }
 
 type conn struct {
@@ -75,7 +71,6 @@ type conn struct {
 	w         *bufio.Writer
 	deadline  time.Time // of the present request
 	idleSince time.Time
-	hadBody   bool // whether the last request on it had one
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
@@ -96,7 +91,7 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 	}
 	cn.deadline = deadline
 	// An app may answer without reading the body, so a failed send proves nothing.
-	sent, last := make(chan error, 1), c.mustBeLast(req)
+	sent, last := make(chan error, 1), c.announcesClose(req)
 	if req.Body.Len() <= maxInlineBytes {
 		sent <- cn.send(req, last)
 	} else {
@@ -122,13 +117,9 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 	if err == nil {
 		c.unread.refund(body)
 	}
-	if cn.hadBody && lostItsPlace(answer, reusable, err) {
-		c.misreadsBodies.Store(true)
-	}
 	select {
 	case sendErr := <-sent:
-		if reusable && sendErr == nil && !last && leavesInStep(req, answer) {
-			cn.hadBody = req.Body.Len() > 0
+		if reusable && sendErr == nil && c.mayReuse(req, answer) {
 			c.put(cn)
 		} else {
 			_ = cn.Close()
@@ -229,7 +220,7 @@ func (cn *conn) receiveHead(req *exchange.Request) (resp *http.Response, err err
 	case cn.limit.exceeded || err == nil && exchange.Fields(resp.Header)+len(resp.Trailer) > exchange.MaxHeadFields:
 		return nil, errLongHead
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", errNoHead, err)
+		return nil, fmt.Errorf("read the head of the app's answer: %w", err)
 	}
 	return resp, nil
 }
@@ -355,7 +346,7 @@ func (c *client) put(cn *conn) {
 	cn.idleSince = time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || len(c.idle) >= maxIdleConns {
+	if !c.keepAlive || c.closed || len(c.idle) >= maxIdleConns {
 		_ = cn.Close()
 		return
 	}

@@ -80,6 +80,7 @@ func TestAWriteIsNeverSentTwice(t *testing.T) {
 		}
 		return "", true
 	})
+	c.keepAlive = true
 	if got, err := post(c, nil); got != "200 ok" {
 		t.Fatal(got, err)
 	}
@@ -138,15 +139,15 @@ func TestARejectedRequestDoesNotSpoilTheNext(t *testing.T) {
 		http.StatusBadRequest: "",                      // the app's parser has given up
 		http.StatusForbidden:  "GET / HTTP/1.1\r\nX: ", // left unread, it would swallow the next request's first line
 	} {
-		var requests, dials atomic.Int32
+		var requests atomic.Int32
 		c := serve(t, func(*http.Request) (string, bool) {
 			if requests.Add(1) == 1 {
 				return fmt.Sprintf("HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n", status), false
 			}
 			return ok, false
 		})
-		dial := c.dial
-		c.dial = func(ctx context.Context) (net.Conn, error) { dials.Add(1); return dial(ctx) }
+		c.keepAlive = true
+		dials := countDials(c)
 		_, first := post(c, []byte(body))
 		if got, err := post(c, nil); first != nil || got != "200 ok" || dials.Load() != 2 {
 			t.Errorf("after a %d: got %q on connection %d, with errors %v and %v", status, got, dials.Load(), first, err)

@@ -1,11 +1,15 @@
 package app
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,7 +48,7 @@ func TestAnUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 	}
 }
 
-func TestAnAppThatMisreadsABodyDoesSoOnlyOnce(t *testing.T) {
+func TestAnUnreadBodyFailsNoRequest(t *testing.T) {
 	c := serve(t, func(*http.Request) (string, bool) { return ok, false })
 	failures := 0
 	for range 10 {
@@ -52,9 +56,16 @@ func TestAnAppThatMisreadsABodyDoesSoOnlyOnce(t *testing.T) {
 			failures++
 		}
 	}
-	if failures > 1 {
+	if failures > 0 {
 		t.Errorf("%d of 10 requests failed", failures)
 	}
+}
+
+// countDials returns the count of the connections that c makes from now on.
+func countDials(c *client) *atomic.Int32 {
+	dials, dial := new(atomic.Int32), c.dial
+	c.dial = func(ctx context.Context) (net.Conn, error) { dials.Add(1); return dial(ctx) }
+	return dials
 }
 
 func TestOrdinaryWritesKeepTheirConnection(t *testing.T) {
@@ -64,9 +75,65 @@ func TestOrdinaryWritesKeepTheirConnection(t *testing.T) {
 		}
 		return ok, false
 	})
-	for _, body := range []string{`{"link": "http://example.com/a"}`, "a=1&b=2", "two lines\nof text"} {
+	c.keepAlive = true
+	for _, body := range []string{`{"link": "http://example.com/a"}`, "a=1&b=2", "two lines\nof text", "GET / HTTP/1.1"} {
 		if got, err := post(c, []byte(body)); got != "200 ok" {
 			t.Errorf("%q: got %q, %v", body, got, err)
 		}
+	}
+}
+
+func TestWhichExchangesEndTheirConnection(t *testing.T) {
+	for _, tc := range []struct {
+		method            string
+		status            int
+		keepAlive, reused bool
+	}{
+		{http.MethodGet, http.StatusOK, false, false},
+		{http.MethodGet, http.StatusOK, true, true},
+		{http.MethodHead, http.StatusOK, true, false},
+		{http.MethodDelete, http.StatusNoContent, true, false},
+		{http.MethodGet, http.StatusNotModified, true, false},
+	} {
+		c := serve(t, func(r *http.Request) (string, bool) {
+			if r.Close {
+				t.Error("a request without a body asks for a close, after which some servers send no chunks")
+			}
+			return fmt.Sprintf("HTTP/1.1 %d Yes\r\nContent-Length: 0\r\n\r\n", tc.status), false
+		})
+		c.keepAlive = tc.keepAlive
+		dials := countDials(c)
+		const requests = 10 // Not all need come soon enough after the last.
+		for range requests {
+			testkit.Must(c.do(&exchange.Request{Method: tc.method, URI: "/", Host: "app"}, time.Now().Add(time.Minute))).Close()
+		}
+		if reused := dials.Load() < requests; reused != tc.reused {
+			t.Errorf("%+v: %d requests took %d connections", tc, requests, dials.Load())
+		}
+	}
+}
+
+// A container's network has 28,000 ports, and the kernel would keep each for a minute after its use.
+func TestAConnectionForEachRequestUsesUpNoPorts(t *testing.T) {
+	a := startDeaf(t, 1<<30)
+	const clients, requests, mostKept = 8, 1500, 5000
+	var all sync.WaitGroup
+	for range clients {
+		all.Go(func() {
+			for range requests {
+				answer, err := a.Do(&exchange.Request{Method: http.MethodGet, URI: "/reads", Host: "deaf"})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				answer.Close()
+			}
+		})
+	}
+	all.Wait()
+	answer := testkit.Must(a.Do(&exchange.Request{Method: http.MethodGet, URI: "/sockets", Host: "deaf"}))
+	defer answer.Close()
+	if kept := bytes.Count(testkit.Must(answer.Body.Bytes()), []byte("\n")); kept > mostKept {
+		t.Errorf("the kernel keeps %d sockets after %d requests", kept, clients*requests)
 	}
 }

@@ -159,7 +159,7 @@ func TestTheAppIsHungUpOnWhenAnAnswerIsNoLongerWanted(t *testing.T) {
 	})
 	testkit.Must(post(c, []byte("body")))
 	_, err := c.open(ctx, &exchange.Request{Method: http.MethodGet, URI: "/"}, time.Now().Add(time.Minute), true)
-	if !errors.Is(err, context.Canceled) || c.misreadsBodies.Load() {
-		t.Errorf("got %v, and the app is blamed: %v", err, c.misreadsBodies.Load())
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,19 @@
+# Clients got each other's answers and passwords
+
+**How it showed.** With Python's `http.server`, 511 of 1,987 answers were another client's, and with gunicorn 45 of 6,746. A login's unread body came back in the next
+client's error page. One HEAD of an event stream got the app restarted, and a server with one worker starved all connections but one.
+
+**Cause.** All clients shared a pool of connections to the app, guarded by guesses about which bodies were dangerous. A body after HEAD or 204 can wait
+behind Nagle's algorithm until the next request, so no look at the socket finds it.
+
+**Fix.** A connection carries one request, unless the spec says `keep_alive: true`. Even then none follows HEAD, 204 or 304. The guesses are gone.
+
+- `Connection: close` is sent only with a body, which a server might otherwise run as a request. Without one Driftwell just hangs up, because some servers
+  answer that header by leaving out the chunks, which alone show that an answer is whole.
+- Whichever end closes first, its socket would keep a port for a minute. A container's network now remembers 4,096 such sockets.
+- A node that is not upgraded ignores the key in a stored spec. If it rewrites the release history, the key is dropped, which is safe.
+
+**Cost.** Quaystall's reads fell from 12-15,000 a second to 7,000 without `keep_alive`. A server that leaves out chunks after `Connection: close` does so for requests with bodies.
+
+**Tests.** `TestABodyAfterHeadOr204IsNotTheNextClientsAnswer`, `TestABodyThatTheAppLeftUnreadIsNotShownToTheNextClient`, `TestAPooledConnectionStarvesNoOther`,
+`TestAHeadRequestForAStreamCostsNobodyElseAnything`, `TestWhichExchangesEndTheirConnection`, `TestAConnectionForEachRequestUsesUpNoPorts`.
