@@ -29,10 +29,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. [Six power losses](independent-check.md#an-attack-on-second-groups) in the second were enough, with a sound catalog. And a group with the shorter log and no leader is taken for removed members, whose
   copies are retained for a day at most. A node that is in both groups under one ID can take entries from the wrong leader just before that stops, and its copy may then have to be rebuilt. The simulation never forms a second group.
   To try: a list of its recoveries in each configuration, which needs a new format of the log. Or let the catalog decide, since a true successor of its record keeps f+1 of that record's voting nodes.
-- **A former member on an old disk can resume under its old ID,** if a node that held the proof of its clean stop is on an old disk too. That breaks I8, and such a member makes no inquiry. One seed of the simulation shows it, and stops there,
-  so whether it can go on to serve or to lose a write is not known: `go test ./test/sim -run TestFormerMembers -seed 562018327075 -seeds 1 -events`. To try: have a member that resumes with no leader in sight inquire first, as one that recovers does.
-- **A group can wait for `recover` with only one member's disk lost.** In one seed of 100,000, all members crashed soon after a witness had been promoted and removed, one came back empty, and the former witness was counted as a second lost log:
-  `go test ./test/sim -run TestServiceKeepsItsPromises -seed 39121659469 -seeds 1 -events`. It has not been traced further. Until these two are fixed, `make soak` fails now and then.
 - A member that is paused while all its group's voters are replaced, or restart without a clean stop, may set its copy aside, and `status` then warns of a second group that never was.
   If the member has been running since its whole group restarted, being cut off is enough.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.

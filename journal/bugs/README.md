@@ -4,3 +4,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 [bugs.md](../bugs.md) has the earlier ones, and [open.md](../open.md) those that remain.
 
 - [Clients got each other's answers and passwords](clients-got-each-others-answers.md)
+- [An old disk voted on a former member's word](an-old-disk-voted-on-a-former-members-word.md)
+- [A clean restart on a slow network stopped a service](a-clean-restart-on-a-slow-network-stopped-a-service.md)
+- [A recovery waited for ever](a-recovery-waited-for-ever.md)

@@ -83,6 +83,9 @@ func (g *Group) Inquired(now time.Duration, findings Findings) {
 		}
 		if g.configuration != nil && g.isLater(findings.Latest, findings.Roster) {
 			g.rejoin.resend.reset() // to greet the new contacts
+			if !slices.Equal(findings.Roster.Voters, g.configuration.Roster().Voters) {
+				g.rejoin.claim = claim{}
+			}
 		}
 	})
 }

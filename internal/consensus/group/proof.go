@@ -10,6 +10,8 @@ package group
 // A holder that goes back to an old disk has the unused proof again. It must lose it before
 // that disk counts as sound. A new ID changes the voters, which drops all proofs. A recovery
 // needs a report from every voter's present run, and each report uses up its node's proof.
+//
+// A holder that has left the group may be on any disk. So a claim, too, is good only while the voters are the same.
 
 import (
 	"slices"
@@ -150,7 +152,7 @@ func (g *Group) votersSettled() bool {
 // voters, so it could leave unused the proof of a holder that is no longer one.
 func (g *Group) dropProofs(next *Configuration) {
 	if g.configuration != nil && !g.configuration.sameVoters(next) {
-		g.proofs = nil
+		g.proofs, g.rejoin.claim = nil, claim{}
 	}
 }
 
@@ -181,8 +183,9 @@ func (g *Group) advanceClaim() {
 	}
 	silent := anyHolder(func(r *report) bool { return r == nil })
 	denied := anyHolder(func(r *report) bool { return r != nil && !r.vouches })
-	// With a leader about, a new ID is quicker than a slow inquiry.
-	overdue := g.due(s.began+claimTimeout) && (silent || s.leaderSeen > s.began)
+	// With a leader about, a new ID is quicker than a silent holder or a slow inquiry. Without one
+	// there is nothing to gain by giving up, since a recovery would need the holders too.
+	overdue := g.due(s.began+claimTimeout) && s.leaderSeen > s.began
 	switch {
 	case m == nil || m.ID != s.claim.member || denied || overdue:
 		s.claim = claim{}

@@ -157,7 +157,11 @@ func (g *Group) knownConfigurations() []*Configuration {
 			}
 		}
 	}
-	all = slices.DeleteFunc(all, func(r *Configuration) bool { return r != g.configuration && r.At.Index <= g.configuration.At.Index })
+	// Terms never fall along a log, so an entry of an earlier term cannot follow the committed one, whatever its index.
+	committed := g.configuration.At
+	all = slices.DeleteFunc(all, func(r *Configuration) bool {
+		return r != g.configuration && (r.At.Index <= committed.Index || r.At.Term < committed.Term)
+	})
 	slices.SortFunc(all[1:], func(a, b *Configuration) int { return a.At.compare(b.At) })
 	return slices.CompactFunc(all, func(a, b *Configuration) bool { return a.At == b.At })
 }

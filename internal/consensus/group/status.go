@@ -95,6 +95,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return "a leader is being elected", false
 	case g.lead != nil && g.blocked():
 		return "a change of voters is waiting for " + g.missingVoters(), false
+	case g.lead != nil && g.copy.applied.Index > g.log.Last():
+		return "the logs have lost entries that the leader's copy holds", true
 	case g.lead != nil && !g.copy.present:
 		if _, sites := g.checkpointedThrough(0); sites == 0 {
 			return "no member that can be reached has a full copy", true

@@ -1,0 +1,13 @@
+# A recovery waited for ever
+
+**How it showed.** In two ways. After all members had crashed, they waited for a node that was no longer a member. And with f = 0, a service whose log had lost its end had
+a leader that never served, so that `driftwell recover` refused to help.
+
+**Cause.** A deposed leader's log held a promotion that could never commit, and the recovery counted its voters because of its high index. In the second case the
+copy was ahead of the only log, and the leader waited for entries that nobody had, without reporting a problem.
+
+**Fix.** A change from an earlier term than the committed configuration's is ignored, since terms never fall along a log. A leader whose copy is ahead of its log says that it is stuck, and `recover` goes on from the copy.
+
+**Cost.** None.
+
+**Tests.** `TestARecoveryIgnoresAChangeThatCanNeverCommit`, `TestTheSeedsThatOnceFailed`, `TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered`.
