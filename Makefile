@@ -67,7 +67,12 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: test-examples upgrade moves soak soak-deploys soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade moves soak soak-deploys soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+
+## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour in series; SCENARIOS chooses some)
+JOBS ?= $(AT_ONCE)
+promises: can-run build
+	test/promises/run -jobs $(JOBS) bin/driftwell $(SCENARIOS)
 
 ## test-examples: other people's apps through a power loss and a move (about 10 minutes, and 5 more to build their images)
 test-examples: example-images

@@ -45,6 +45,19 @@ var rules = []struct {
 	{"test/check", "the checker sees only HTTP", []string{"internal/gateway", "internal/replica", "internal/exchange"}},
 }
 
+func TestTheCheckOfThePromisesSharesNoCode(t *testing.T) {
+	const check = module + "test/promises"
+	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", check+"/...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, dep := range strings.Fields(string(out)) {
+		if !strings.HasPrefix(dep, check) {
+			t.Errorf("test/promises depends on %s, but it must not share the blind spots of what it checks", dep)
+		}
+	}
+}
+
 func parts(names ...string) (packages []string) {
 	for _, name := range names {
 		packages = append(packages, "internal/replica/"+name)

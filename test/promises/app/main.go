@@ -1,0 +1,107 @@
+// The app is the tenant of every scenario. It keeps to the terms of the promises: it speaks HTTP,
+// recovers from kill -9, gives the kernel its data before it answers, and keeps no cache.
+//
+//	app serve PORT       the server
+//	app script           starts the server again whenever it dies, as a shell loop would
+//	app supervisor       does that too, and answers for it as a reverse proxy
+//	app prefork          does that too, and keeps the listening socket open meanwhile
+//	app proxy            only the proxy, for a server that is a sidecar
+//	app call ATTEMPT ORDER   makes a write through the server, and prints the view
+//
+// RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
+// that spoils the data and exits.
+package main
+
+import (
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+)
+
+const (
+	frontPort    = "8080"
+	backPort     = "8081"
+	inherited    = "inherited" // in place of a port: the first of the files that the server is given
+	restartDelay = 500 * time.Millisecond
+)
+
+func main() {
+	switch os.Args[1] {
+	case "serve":
+		log.Fatal(serve(os.Args[2]))
+	case "script":
+		keepRunning(frontPort)
+	case "prefork":
+		listener := must(net.Listen("tcp", ":"+frontPort))
+		keepRunning(inherited, must(listener.(*net.TCPListener).File()))
+	case "supervisor":
+		go keepRunning(backPort)
+		log.Fatal(proxy())
+	case "proxy":
+		log.Fatal(proxy())
+	case "call":
+		if err := call(os.Args[2], os.Args[3]); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func serve(port string) error {
+	release, _ := strconv.Atoi(os.Getenv("RELEASE"))
+	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != ""}
+	if err := s.recover(); err != nil {
+		return err
+	}
+	if os.Getenv("BAD") != "" {
+		s.add(chain.BadRelease, chain.BadRelease, func() {})
+		time.Sleep(100 * time.Millisecond) // long enough for a cut
+		return errors.New("the migration failed")
+	}
+	if port == inherited {
+		return http.Serve(must(net.FileListener(os.NewFile(3, port))), routes(s))
+	}
+	return http.ListenAndServe(":"+port, routes(s))
+}
+
+func keepRunning(port string, files ...*os.File) {
+	for {
+		server := exec.Command(os.Args[0], "serve", port)
+		server.Stderr, server.ExtraFiles = os.Stderr, files
+		log.Print("the server ended: ", server.Run())
+		time.Sleep(restartDelay)
+	}
+}
+
+func proxy() error {
+	return http.ListenAndServe(":"+frontPort, &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(&url.URL{Scheme: "http", Host: "127.0.0.1:" + backPort})
+		},
+		Transport: &http.Transport{DisableKeepAlives: true}, // so that it never sends a request twice
+	})
+}
+
+func call(attempt, order string) error {
+	req, err := http.NewRequest("POST", "http://127.0.0.1:"+frontPort+"/write", strings.NewReader(order))
+	if err != nil {
+		return err
+	}
+	req.Header.Set(chain.HeaderAttempt, attempt)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(os.Stdout, resp.Body)
+	return err
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/socket"
+)
+
+func routes(s *store) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /read/{level}", s.serveRead)
+	mux.HandleFunc("GET /log", s.serveLog)
+	mux.HandleFunc("GET /watch", s.serveWatch)
+	mux.HandleFunc("GET /socket", s.serveSocket)
+	mux.HandleFunc("GET /pose", servePose)
+	mux.HandleFunc("POST /write", s.serveWrite)
+	mux.HandleFunc("POST /queue/{when}", s.serveWrite)
+	return mux
+}
+
+// serveRead also refreshes a cookie, as analytics and sliding sessions do. On request it has a
+// side effect, in whichever container it runs: at once, or a moment after its answer.
+func (s *store) serveRead(w http.ResponseWriter, r *http.Request) {
+	sideEffect := func() { s.add(rand.Text(), chain.SideEffect, func() {}) }
+	switch r.URL.Query().Get("effect") {
+	case "now":
+		sideEffect()
+	case "later":
+		time.AfterFunc(20*time.Millisecond, sideEffect)
+	}
+	view := s.view()
+	http.SetCookie(w, &http.Cookie{Name: "seen", Value: strconv.Itoa(view.Length), Path: "/"})
+	_ = json.NewEncoder(w).Encode(view)
+}
+
+func (s *store) serveLog(w http.ResponseWriter, _ *http.Request) {
+	var data []byte
+	s.read(func() { data = must(os.ReadFile(s.path("log"))) })
+	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	_, _ = w.Write(data)
+}
+
+// servePose tries to pass for one of Driftwell's own answers.
+func servePose(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Driftwell-Error", "unavailable")
+	w.Header().Set("Idempotent-Replayed", "true")
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
+	var order chain.Order
+	if body, err := io.ReadAll(r.Body); err != nil || json.Unmarshal(body, &order) != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	attempt := r.Header.Get(chain.HeaderAttempt)
+	pause := func() { time.Sleep(time.Duration(order.PauseMillis) * time.Millisecond) }
+	w.Header().Set(chain.HeaderRanAs, attempt)
+	if order.Padding != "" { // in one of a few files, which only `verify` compares
+		check(os.WriteFile(s.path("padding-"+order.Padding[:1]), []byte(order.Padding), 0o644))
+	}
+
+	switch order.Shape {
+	case chain.Plain:
+		_ = json.NewEncoder(w).Encode(s.add(order.Write, attempt, pause))
+	case chain.Failing:
+		w.WriteHeader(http.StatusInternalServerError)
+		_ = json.NewEncoder(w).Encode(s.add(order.Write, attempt, pause))
+	case chain.Events, chain.Chunked:
+		if order.Shape == chain.Events {
+			w.Header().Set("Content-Type", "text/event-stream")
+		}
+		sendEvent(w, "working")
+		sendEvent(w, s.add(order.Write, attempt, pause))
+	case chain.Crash:
+		s.add(order.Write, attempt, func() { pause(); os.Exit(1) })
+	case chain.Drop:
+		conn, _, err := http.NewResponseController(w).Hijack()
+		check(err)
+		_ = conn.Close()
+		pause()
+		s.add(order.Write, attempt, pause)
+	case chain.Job:
+		go func() { pause(); s.add(order.Write, attempt, pause) }()
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func sendEvent(w http.ResponseWriter, value any) {
+	_, _ = fmt.Fprintf(w, "data: %s\n\n", must(json.Marshal(value)))
+	_ = http.NewResponseController(w).Flush()
+}
+
+// serveWatch sends an event for each entry from now on.
+func (s *store) serveWatch(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	for sent := s.view().Length; r.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+		var views []chain.View
+		s.read(func() {
+			for length := s.logLength(); sent < length; sent++ {
+				views = append(views, chain.View{Length: sent + 1, Hash: s.hashAt(sent + 1)})
+			}
+		})
+		for _, view := range views {
+			sendEvent(w, view)
+		}
+	}
+}
+
+// serveSocket makes a write of each message, which is "WRITE ATTEMPT", and replies with the view.
+func (s *store) serveSocket(w http.ResponseWriter, r *http.Request) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	check(err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: %s\r\n\r\n",
+		socket.Accept(r.Header.Get("Sec-WebSocket-Key")))
+	for err == nil {
+		kind, message, failed := socket.Read(buffered.Reader)
+		if failed != nil || kind != socket.Text {
+			return
+		}
+		var write, attempt string
+		must(fmt.Sscan(string(message), &write, &attempt))
+		err = socket.Write(conn, must(json.Marshal(s.add(write, attempt, func() {}))), false)
+	}
+}

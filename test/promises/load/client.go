@@ -1,0 +1,201 @@
+// Package load plays clients, and records every attempt that they make.
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+// Patience is how long a client waits for an answer.
+const (
+	Hasty     = 30 * time.Millisecond
+	Impatient = 1500 * time.Millisecond
+	// Patient is more than a gateway's deadline and the spec's request_timeout together.
+	Patient = 36 * time.Second
+)
+
+const ordinaryPath = "/write"
+
+// Client is one caller with one session. It makes one request at a time.
+type Client struct {
+	crowd *Crowd
+	name  string
+	// Nodes are those whose gateways it uses.
+	Nodes []string
+	// Patience applies to its next attempts.
+	Patience time.Duration
+
+	http     http.Client
+	token    string
+	attempts int
+}
+
+// Request is a write, as it is sent in every attempt.
+type Request struct {
+	chain.Order
+	Path    string
+	Keyless bool
+
+	caller string
+	made   time.Duration
+}
+
+func (c *Client) node() string { return c.Nodes[rand.N(len(c.Nodes))] }
+
+// Begin starts an attempt at one of the client's gateways.
+func (c *Client) Begin(kind record.Kind) *record.Attempt {
+	c.attempts++
+	return &record.Attempt{ID: fmt.Sprintf("%s.%d", c.name, c.attempts), Kind: kind, Client: c.name, Node: c.node(), Start: c.crowd.recorder.Now()}
+}
+
+// NewRequest makes up a write that has not been sent.
+func (c *Client) NewRequest(order chain.Order) *Request {
+	order.Write = c.crowd.newName("w")
+	return &Request{Order: order, Path: ordinaryPath, caller: c.name, made: c.crowd.recorder.Now()}
+}
+
+// Send makes one attempt at a write.
+func (c *Client) Send(r *Request) *record.Attempt { return c.send(record.Write, r, r.caller) }
+
+func (c *Client) send(kind record.Kind, r *Request, caller string) *record.Attempt {
+	a := c.Begin(kind)
+	a.Write, a.Shape = r.Write, r.Shape
+	body, _ := json.Marshal(r.Order)
+	req := c.Request(a, "POST", r.Path, body)
+	req.Header.Set("Authorization", "Bearer "+caller)
+	if !r.Keyless {
+		req.Header.Set("Idempotency-Key", r.Write)
+	}
+	a.Cookies = c.appCookies(req)
+	c.Do(a, req)
+	if kind == record.Write {
+		c.crowd.note(r, a)
+	}
+	return a
+}
+
+func (c *Client) appCookies(req *http.Request) (cookies string) {
+	if c.http.Jar == nil {
+		return ""
+	}
+	for _, cookie := range c.http.Jar.Cookies(&url.URL{Scheme: req.URL.Scheme, Host: req.Host, Path: req.URL.Path}) {
+		if !strings.HasPrefix(cookie.Name, "Driftwell-") {
+			cookies += cookie.String() + ";"
+		}
+	}
+	return cookies
+}
+
+// Write sends a write up to four times, until its fate is known.
+func (c *Client) Write(r *Request) *record.Attempt {
+	for tries := 1; ; tries++ {
+		a := c.Send(r)
+		if isSettled(a) || r.Keyless || tries == 4 {
+			return a
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func isSettled(a *record.Attempt) bool {
+	return a.Failure == "" && (a.Code == "" || a.Status < http.StatusInternalServerError)
+}
+
+// Read makes one read.
+func (c *Client) Read(level string) *record.Attempt { return c.read(level, "") }
+
+func (c *Client) read(level, query string) *record.Attempt {
+	a := c.Begin(record.Read)
+	a.Level = level
+	return c.Do(a, c.Request(a, "GET", "/read/"+level+query, nil))
+}
+
+func (c *Client) lookUp(kind record.Kind, r *Request, location, caller string) *record.Attempt {
+	a := c.Begin(kind)
+	a.Write = r.Write
+	req := c.Request(a, "GET", location, nil)
+	req.Header.Set("Authorization", "Bearer "+caller)
+	return c.Do(a, req)
+}
+
+// Request returns an attempt's HTTP request, with the session's token.
+func (c *Client) Request(a *record.Attempt, method, path string, body []byte) *http.Request {
+	req, err := http.NewRequest(method, c.crowd.gateways[a.Node]+path, bytes.NewReader(body))
+	if err != nil {
+		panic(err)
+	}
+	req.Host = c.crowd.host
+	req.GetBody = nil // or net/http would send a keyed request again by itself
+	req.Header.Set(chain.HeaderAttempt, a.ID)
+	if c.token != "" && c.http.Jar == nil {
+		req.Header.Set("Driftwell-Session", c.token)
+	}
+	return req
+}
+
+// Do sends a request, and records the attempt with its answer.
+func (c *Client) Do(a *record.Attempt, req *http.Request) *record.Attempt {
+	if body := c.Fetch(a, req); a.Status != 0 {
+		a.Body = string(body[:min(len(body), 1024)])
+		if a.Code == "" && !a.Queued {
+			a.View = lastView(a.Body)
+		}
+	}
+	return c.crowd.recorder.Add(a)
+}
+
+// Fetch sends a request, fills in the attempt from the answer's head, and returns the body. It records nothing.
+func (c *Client) Fetch(a *record.Attempt, req *http.Request) (body []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.Patience)
+	defer cancel()
+	resp, err := c.http.Do(req.WithContext(ctx))
+	if err == nil {
+		defer resp.Body.Close()
+		c.noteHead(a, resp)
+		body, err = io.ReadAll(resp.Body)
+	}
+	if err != nil {
+		a.Failure = lastClause(err)
+		a.Overdue = c.Patience >= Patient && errors.Is(err, context.DeadlineExceeded)
+	}
+	return body
+}
+
+func lastClause(err error) string {
+	clauses := strings.Split(err.Error(), ": ")
+	return clauses[len(clauses)-1]
+}
+
+func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
+	h := resp.Header
+	a.Status, a.Code, a.Token = resp.StatusCode, h.Get("Driftwell-Error"), h.Get("Driftwell-Session")
+	a.RetryAfter, a.Key, a.Location = h.Get("Retry-After"), h.Get("Idempotency-Key"), h.Get("Location")
+	a.Replayed, a.Queued = h.Get("Idempotent-Replayed") == "true", h.Get("Driftwell-Queued") == "true"
+	a.ServedBy, a.Primary, a.RanAs = h.Get("Driftwell-Served-By"), h.Get("Driftwell-Primary"), h.Get(chain.HeaderRanAs)
+	if a.Token != "" {
+		c.token = a.Token
+	}
+}
+
+// lastView returns the view on the last line of a body or an event, if there is one.
+func lastView(body string) *chain.View {
+	body = strings.TrimSpace(body)
+	line := strings.TrimPrefix(body[strings.LastIndexByte(body, '\n')+1:], "data: ")
+	var view chain.View
+	if json.Unmarshal([]byte(line), &view) != nil || view.Hash == "" {
+		return nil
+	}
+	return &view
+}

@@ -1,0 +1,66 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+// soundRecord has one client make each kind of attempt in turn, three times, at a service that keeps every promise.
+func soundRecord() *record.Record {
+	r := &record.Record{HasLog: true, Staleness: time.Second, KeyLife: time.Hour}
+	view := chain.View{Hash: chain.Origin}
+	add := func(a attempt) {
+		n := len(r.Attempts) + 1
+		a.ID, a.Client, a.Token, a.ServedBy, a.Primary = fmt.Sprint("c.", n), "c", "token", "a", "a"
+		a.Start, a.End = time.Duration(2*n)*time.Second, time.Duration(2*n+1)*time.Second
+		if a.Kind == record.Write || a.Kind == record.Message {
+			entry := chain.Entry{Write: a.Write, Attempt: a.ID}.After(view.Hash)
+			r.Log, view = append(r.Log, entry), chain.View{Length: view.Length + 1, Hash: entry.Hash}
+		}
+		if shown := view; a.Code == "" && !a.Queued {
+			a.View = &shown
+		}
+		r.Attempts = append(r.Attempts, &a)
+	}
+	for i := range 3 {
+		plain, queued := fmt.Sprint("plain", i), fmt.Sprint("queued", i)
+		add(attempt{Kind: record.Write, Write: plain, Status: 200})
+		add(attempt{Kind: record.Event, Stream: plain})
+		add(attempt{Kind: record.Theft, Write: plain, Status: 422, Code: "key-reused", Body: `{"code": "key-reused"}`})
+		add(attempt{Kind: record.Write, Write: queued, Status: 202, Queued: true, Key: queued, Location: "/there"})
+		add(attempt{Kind: record.Lookup, Write: queued, Status: 200, Replayed: true})
+		add(attempt{Kind: record.Message, Write: fmt.Sprint("message", i)})
+		add(attempt{Kind: record.Backup})
+		for _, level := range []string{record.Linearizable, record.Session, record.Bounded} {
+			add(attempt{Kind: record.Read, Level: level, Status: 200})
+		}
+	}
+	return r
+}
+
+func TestASoundRecordBreaksNoRule(t *testing.T) {
+	for _, v := range Judge(soundRecord()) {
+		if v.Breaches > 0 {
+			t.Errorf("%s: %v", v.Name, v.Examples)
+		}
+	}
+}
+
+func TestEveryRuleFindsItsPlantedBreach(t *testing.T) {
+	if planted, blind := Doubt(soundRecord()); planted != len(All) || len(blind) > 0 {
+		t.Errorf("planted %d breaches for %d rules, and these found nothing: %q", planted, len(All), blind)
+	}
+}
+
+func TestAClaimThatFailedIsABreach(t *testing.T) {
+	r := soundRecord()
+	r.Claims = []record.Claim{{What: "it recovers", Held: true}, {What: "it recovers"}}
+	verdicts := Judge(r)
+	if last := verdicts[len(verdicts)-1]; last.Judged != 2 || last.Breaches != 1 {
+		t.Errorf("got %+v", last)
+	}
+}

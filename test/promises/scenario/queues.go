@@ -1,0 +1,108 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/cluster"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+var (
+	holders = []string{"d-1", "e-1"}
+
+	outlivesAHolder = Promise{"a fresh queued write is delivered, though one holder is lost", 42}
+	holdersAccept   = Promise{"two sites that are cut off take queued writes", 46}
+)
+
+func queueScenarios() []Scenario {
+	service := Service{F: 1, Level: record.Linearizable}
+	brief := Service{F: 1, Level: record.Linearizable, KeyLife: 30 * time.Second}
+	return []Scenario{
+		{Name: "queue-holders", About: "writes wait at two distant sites, of which one is lost in each way", Nodes: 5, Service: service, Play: func(s *Stage) {
+			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
+			s.Do("save-disk", holders...)
+			for _, lose := range []func(){
+				func() { s.Strike("wipe", "d-1") },
+				func() { s.Strike("restore-disk", "e-1"); s.Do("start", "e-1") },
+				func() { s.Strike("power-off", holders...); s.Do("wipe", "e-1"); s.Do("start", holders...) },
+				func() { // One is paused as it delivers, and wakes after a failover.
+					s.mendLinks()
+					s.Wait(s.Between(300*ms, 900*ms))
+					s.Strike("pause", "d-1")
+					s.Wait(4 * time.Second)
+					s.Strike("power-off", s.Primary())
+				},
+			} {
+				s.cutOffHolders()
+				stop := s.Play(6, 40*ms, load.Queuer(chain.Order{}, "always", "always", "fallback"), holders...)
+				s.Wait(3 * time.Second)
+				lose()
+				stop()
+				s.mendLinks()
+				s.Wait(5 * time.Second)
+				s.Recover()
+				s.Await(everythingEnds, recoveryBound, s.readQueue)
+			}
+		}},
+		{Name: "queue-events", About: "queued writes that the app answers with events, with moves and no fault", Nodes: 3, Service: service, Play: func(s *Stage) {
+			s.Play(1, 600*ms, load.Queuer(chain.Order{Shape: chain.Events, PauseMillis: 300}, "always"))
+			s.keepMoving()
+		}},
+		{Name: "queue-crashes", About: "queued writes, among them some at which the app dies, with moves", Nodes: 3, Service: service, Play: func(s *Stage) {
+			s.begin("the app fails", nil, func() {})
+			s.Play(2, 50*ms, load.Queuer(chain.Order{PauseMillis: 5}, "always", "fallback"))
+			s.Play(1, 500*ms, load.Queuer(chain.Order{Shape: chain.Failing}, "always"))
+			s.Play(1, 5*time.Second, load.Queuer(chain.Order{Shape: chain.Crash}, "always"))
+			s.Play(2, 20*ms, load.Reader(record.Linearizable))
+			for range 8 {
+				s.Wait(3 * time.Second)
+				_ = s.Move(s.Shuffled(s.Names())[0])
+			}
+		}},
+		{Name: "queue-expiry", About: "two sites are long cut off, take writes at the last moment, and one is lost", Nodes: 5, Service: brief, Play: func(s *Stage) {
+			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
+			s.Wait(3 * time.Second)
+			s.cutOffHolders()
+			s.Wait(70 * time.Second)
+			since := s.recorder.Now()
+			stop := s.Play(4, 50*ms, load.Queuer(chain.Order{}, "always"), holders...)
+			s.Wait(2 * time.Second)
+			stop()
+			s.Strike("wipe", "d-1")
+			s.mendLinks()
+			s.Wait(25 * time.Second)
+			s.Must(s.Poll(failoverBound, func() error { _, err := s.listQueue(); return err }))
+			s.claimDelivered(since)
+		}},
+	}
+}
+
+func (s *Stage) cutOffHolders() {
+	s.Cut(holders, append(s.Others(holders...), cluster.Catalog))
+	s.Await(holdersAccept, failoverBound, func() error {
+		c := s.NewClient(holders...)
+		r := c.NewRequest(chain.Order{})
+		r.Path = "/queue/always"
+		if a := c.Send(r); !a.Queued {
+			return fmt.Errorf("%v", a)
+		}
+		return nil
+	})
+}
+
+// claimDelivered claims that no write which was queued since then still waits, or has ended without running.
+func (s *Stage) claimDelivered(since time.Duration) {
+	var queued []*record.Attempt
+	var listed map[string]string
+	s.recorder.With(func(r *record.Record) {
+		listed = r.Listed
+		queued = slices.DeleteFunc(slices.Clone(r.Attempts), func(a *record.Attempt) bool { return a.Kind != record.Write || !a.Queued || a.Start < since })
+	})
+	for _, a := range queued {
+		s.Claim(outlivesAHolder, listed[a.Write] == "", "(%v) is listed as %s", a, listed[a.Write])
+	}
+}

@@ -1,0 +1,140 @@
+// Package scenario has the scenarios, and the stage on which they are played.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/cluster"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+// Scenario is one run on a cluster of its own.
+type Scenario struct {
+	Name, About string
+	Nodes       int
+	Service     Service
+	// Play starts the clients and strikes the faults. The service has been deployed, with its
+	// primary at a. Afterwards every fault is healed, and the service must recover.
+	Play func(*Stage)
+	// MustBreak lists promises that the scenario breaks on purpose, to show that the check sees it.
+	MustBreak []int
+}
+
+// All lists the scenarios.
+func All() []Scenario {
+	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), otherScenarios())
+}
+
+// Setting is what a run needs.
+type Setting struct {
+	Driftwell, App string // programs
+	Dir            string
+	Seed           uint64
+	Logf           func(format string, args ...any)
+}
+
+// Stage is a scenario's cluster, service and clients. Its methods end the scenario if they fail.
+type Stage struct {
+	*cluster.Cluster
+	*load.Crowd
+	Service Service
+	// Rand draws the faults. Clients' choices and timing are not repeatable.
+	Rand *rand.Rand
+
+	ctx      context.Context
+	setting  Setting
+	recorder *record.Recorder
+	release  int
+	down     map[string]bool // nodes that the scenario has taken down
+	faults   []*fault
+}
+
+// ended is the panic that ends a scenario early. It has no error if a claim has failed.
+type ended struct{ err error }
+
+// Must ends the scenario, with no verdict, if the check itself has failed.
+func (s *Stage) Must(err error) {
+	if err != nil {
+		panic(ended{err})
+	}
+}
+
+func try(f func()) (err error) {
+	defer func() {
+		if thrown := recover(); thrown != nil {
+			end, ok := thrown.(ended)
+			if !ok {
+				panic(thrown)
+			}
+			err = end.err
+		}
+	}()
+	f()
+	return nil
+}
+
+// Run plays a scenario, and returns its record, even with an error.
+func Run(ctx context.Context, scenario Scenario, setting Setting) (result *record.Record, err error) {
+	s := &Stage{Service: scenario.Service, Rand: rand.New(rand.NewPCG(setting.Seed, 0)),
+		ctx: ctx, setting: setting, recorder: record.NewRecorder(), down: map[string]bool{}}
+	s.recorder.With(func(r *record.Record) { r.Staleness, r.KeyLife, result = staleness, s.Service.keyLife(), r })
+
+	s.Cluster, err = cluster.Up(setting.Driftwell, setting.Dir, scenario.Nodes)
+	defer func() { err = errors.Join(err, s.Down()) }()
+	if err != nil {
+		return result, err
+	}
+	gateways := map[string]string{}
+	for _, node := range s.Nodes {
+		gateways[node.Name] = node.Gateway
+	}
+	s.Crowd = load.NewCrowd(serviceName, gateways, s.recorder)
+	err = try(func() {
+		s.Must(cluster.WriteImage(s.path(imageFile), setting.App))
+		s.deployFirst()
+		scenario.Play(s)
+		s.finish()
+	})
+	s.Stop()
+	return result, errors.Join(err, try(s.checkNodes), try(s.checkLogs))
+}
+
+func (s *Stage) path(name string) string { return filepath.Join(s.setting.Dir, name) }
+
+// Logf tells the story of the run.
+func (s *Stage) Logf(format string, args ...any) {
+	s.setting.Logf("%6.1fs %s", s.recorder.Now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// Wait lets the clients play for a while.
+func (s *Stage) Wait(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-s.ctx.Done():
+		s.Must(s.ctx.Err())
+	}
+}
+
+// Between draws a time.
+func (s *Stage) Between(least, most time.Duration) time.Duration {
+	return least + time.Duration(s.Rand.Int64N(int64(most-least)))
+}
+
+// Shuffled returns the nodes in a drawn order.
+func (s *Stage) Shuffled(nodes []string) []string {
+	nodes = slices.Clone(nodes)
+	s.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// Others lists the nodes that are not among these.
+func (s *Stage) Others(nodes ...string) []string {
+	return slices.DeleteFunc(s.Names(), func(node string) bool { return slices.Contains(nodes, node) })
+}
