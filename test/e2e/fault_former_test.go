@@ -270,33 +270,41 @@ func TestASecondGroupGivesWayToThePresentOne(t *testing.T) {
 	testkit.Await(t, "the deletion erases that copy too", func() bool { return len(testkit.Must(filepath.Glob(copies))) == 0 })
 }
 
-// Making sure that it has not moved must not keep a group from coming back by itself. With neither the
-// catalog nor d, it cannot tell itself from former members whose group has moved to d, and waits for d.
-func TestAWholeGroupRestartsWithEitherTheCatalogOrAllNodes(t *testing.T) {
+// Making sure that it has not moved must not keep a group from coming back by itself. Without the catalog,
+// or without most nodes, it cannot tell itself from former members. It then says what it is waiting for.
+func TestAWholeGroupRestartsWithTheCatalogAndMostNodes(t *testing.T) {
 	t.Parallel()
-	for name, gone := range map[string][]string{
-		"without the catalog":              {devcluster.Catalog},
-		"without the catalog and one node": {devcluster.Catalog, "d-1"},
-		"without any other node":           {"d-1", "e-1"},
+	for name, test := range map[string]struct {
+		gone           []string
+		waitsFor, says string
+		emptyCatalog   bool
+	}{
+		"without the catalog":                  {gone: []string{devcluster.Catalog}, waitsFor: devcluster.Catalog, says: "waiting for the catalog"},
+		"with an empty catalog and most nodes": {gone: []string{devcluster.Catalog, "d-1", "e-1"}, waitsFor: devcluster.Catalog, says: "waiting for the catalog", emptyCatalog: true},
+		"with most nodes":                      {gone: []string{"d-1", "e-1"}},
+		"with half of the nodes":               {gone: []string{"d-1", "e-1", "f-1"}, waitsFor: "d-1", says: "3 of 6 have answered, and not d-1, e-1, f-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d", "e"))
+			c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d", "e", "f"))
 			s := c.Deploy(rig.Quaystall().With(rig.Spec{"sites": []string{"a", "b", "c"}}), "--primary", "a")
 			members := []string{"a-1", "b-1", "c-1"}
 			clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight, Gateways: c.Gateways()[:3]})
 			for _, halt := range []func(context.Context, string) error{c.Stop, c.PowerOff} {
-				faults.Together(c, c.PowerOff, gone...)
+				faults.Together(c, c.PowerOff, test.gone...)
+				for _, member := range testkit.Must(c.Status(t.Context())).Catalog {
+					if test.emptyCatalog {
+						c.Must(os.RemoveAll(member.Dir))
+					}
+				}
 				clients.Writes(20)
 				faults.Together(c, halt, members...)
 				faults.Together(c, c.Start, members...)
-				if slices.Contains(gone, devcluster.Catalog) && slices.Contains(gone, "d-1") {
-					s.Await("the group to wait for d", func(reported status.Service) bool {
-						return strings.Contains(reported.Problem, "the word of the catalog or of d-1")
-					})
-					faults.Together(c, c.Start, "d-1")
-					s.AwaitRedundant()
+				if test.waitsFor != "" {
+					s.Await("the group to say why it waits", func(reported status.Service) bool { return strings.Contains(reported.Problem, test.says) })
+					faults.Together(c, c.Start, test.waitsFor)
 				}
+				s.AwaitRedundant()
 			}
 			clients.Writes(50)
 			clients.Check(check.Options{})
@@ -326,5 +334,55 @@ func TestACleanRestartOutlastsAShortOutageWhileOneSiteIsDown(t *testing.T) {
 				t.Errorf("one member has failed, and there is no primary: %s", reported.Problem)
 			}
 		})
+	}
+}
+
+// The service leaves a, b and c for d, e and f. The first three are restored from disks that were saved before the others
+// joined, while the catalog is down, and are killed a few times. No disk of the catalog or of the present group is touched.
+func TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup(t *testing.T) {
+	t.Parallel()
+	topology := rig.Sites(30*time.Millisecond, "a", "b", "c", "d", "e", "f")
+	rtt := topology.RTTMillis
+	rtt["a"]["b"], rtt["a"]["c"], rtt["b"]["c"], rtt["d"]["e"], rtt["d"]["f"], rtt["e"]["f"] = 5, 9, 9, 5, 9, 9
+	c, ctx := rig.Up(t, topology), t.Context()
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"placement": "manual"}), "--primary", "a")
+	former, present := []string{"c-1", "b-1", "a-1"}, []string{"d-1", "e-1", "f-1"}
+	s.Await("members at a, b and c", func(reported status.Service) bool {
+		return len(reported.Members) == 3 && reported.Member("b-1").Voter && reported.Member("c-1").Voter && reported.Redundant
+	})
+	faults.Together(c, c.SaveDisk, former...)
+	faults.Abandon(s, former...)
+	for _, node := range former {
+		c.Run("node", "drain", "--undo", node)
+	}
+	book(s, "d-1", 1, "saved")
+
+	faults.Together(c, c.RestoreDisk, former...)
+	for _, node := range c.Nodes() {
+		if slices.Contains(former, node.Name) {
+			consensusForgetNodes(c, node, present)
+			for _, other := range present {
+				c.Must(c.Cut(ctx, node.Name, other, false))
+			}
+		}
+	}
+	c.Must(c.Stop(ctx, devcluster.Catalog))
+	faults.Together(c, c.Start, former...)
+	redundant := func(reported status.Service) bool { return reported.Redundant && reported.Problem == "" }
+	for i := range 10 {
+		if _, formed := consensusSoon(s, former[i%3], 20*time.Second, redundant); !formed {
+			break
+		}
+		c.Must(c.Kill(ctx, former[i%3]))
+		c.Must(c.Start(ctx, former[i%3]))
+		time.Sleep(time.Second)
+	}
+
+	c.Must(c.Heal(ctx))
+	c.Must(c.Start(ctx, devcluster.Catalog))
+	time.Sleep(15 * time.Second)
+	reported, _ := consensusSoon(s, "d-1", 20*time.Second, redundant)
+	if bookings := countBookings(s, "d-1", 1); bookings != 1 {
+		t.Errorf("an acknowledged write is lost: there are %d bookings, and the primary is %s", bookings, reported.Primary.Node)
 	}
 }

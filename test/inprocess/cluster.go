@@ -9,6 +9,7 @@
 package inprocess
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -70,6 +71,8 @@ type machine struct {
 	oldRecord atomic.Pointer[catalog.Service]
 	// oldNodes, if set, is the list of nodes in the mirror of its next process.
 	oldNodes []catalog.Node
+	// restored, if set, is the catalog that its next process finds in place of the real one.
+	restored *registry
 	// heap is the [member.Config.Heap] of its next process.
 	heap fair.Share
 
@@ -145,7 +148,7 @@ func (c *cluster) boot(m *machine) {
 	clock := func() time.Duration { return time.Hour + time.Since(c.began) }
 	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port}))
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
-	mirror := mirror{c.registry, func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord, m.oldNodes}
+	mirror := mirror{cmp.Or(m.restored, c.registry), func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord, m.oldNodes}
 	platform := &platform{}
 	host := testkit.Must(replica.NewHost(member.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),
@@ -153,7 +156,7 @@ func (c *cluster) boot(m *machine) {
 	}))
 	exchange.Register(mesh, spool, host)
 	front := gateway.New(gateway.Config{
-		Self: m.Name, Directory: c.registry, Peers: mesh, Local: host, Spool: spool, Clock: clock,
+		Self: m.Name, Directory: mirror.registry, Peers: mesh, Local: host, Spool: spool, Clock: clock,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, mesh, spool, to, request)
 		},

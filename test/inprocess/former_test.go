@@ -131,6 +131,19 @@ func (c *cluster) leaveOldDisksBehind() {
 	}
 }
 
+// restoreWithTheCatalog starts former members out of the present ones' reach, with a catalog of their own. It is as
+// old as their disks, and lists no other nodes.
+func (c *cluster) restoreWithTheCatalog(former, present []*machine) *registry {
+	restored := &registry{nodes: c.registry.nodes[:len(former)], record: *former[0].oldRecord.Load()}
+	for _, m := range former {
+		m.restored = restored
+		m.oldRecord.Store(nil)
+		c.separate(m, present...)
+		c.boot(m)
+	}
+	return restored
+}
+
 func (c *cluster) awaitRecord(what string, wanted func(voters []id.Node) bool) (record catalog.Service) {
 	c.t.Helper()
 	testkit.Polling{Every: time.Second, For: patience}.Await(c.t, "the catalog lists "+what, func() bool {
@@ -213,4 +226,57 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The catalog and the present group are never harmed. The former members are restored with the old list of nodes,
+// and lose power a few times before they are connected again. The present group must be the one that goes on.
+func TestASecondGroupDoesNotDisplaceThePresentOne(t *testing.T) {
+	for name, powerLosses := range map[string]int{"after eight power losses": 8, "control, after none": 0} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 6)
+				c.leaveOldDisksBehind()
+				former, present := c.machines[:3], c.machines[3:]
+				c.consensusBook(present[0], "saved")
+				for _, m := range former {
+					m.oldNodes = c.registry.nodes[:3]
+					c.separate(m, present...)
+					c.boot(m)
+				}
+				for i := range powerLosses {
+					time.Sleep(15 * time.Second)
+					c.powerOff(former[i%3])
+					c.boot(former[i%3])
+				}
+				time.Sleep(15 * time.Second)
+
+				c.consensusMend()
+				for _, m := range former {
+					m.oldRecord.Store(nil)
+				}
+				time.Sleep(time.Minute)
+				if customers := c.consensusCustomers(present[0]); !slices.Contains(customers, "saved") {
+					record, _ := c.registry.Service(serviceName)
+					t.Errorf("an acknowledged write is lost: the bookings are %q, and the catalog lists the voters %v", customers, record.Voting.Voters)
+				}
+			})
+		})
+	}
+}
+
+// Former members that can reach neither the catalog nor a node that knows of the move must not acknowledge a write.
+func TestFormerMembersAcknowledgeNothingWithoutTheCatalog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		c.leaveOldDisksBehind()
+		for _, m := range c.machines[:3] {
+			m.oldNodes = c.registry.nodes[:3]
+			c.separate(m, c.machines[3:]...)
+			c.boot(m)
+		}
+		time.Sleep(30 * time.Second)
+		if s, _ := c.machines[0].operator.Status(t.Context(), serviceName); s.Primary.Node != "" {
+			t.Errorf("the former members have elected %s", s.Primary.Node)
+		}
+	})
 }

@@ -83,11 +83,7 @@ func TestASecondGroupGivesWayAndKeepsItsCopies(t *testing.T) {
 					})
 					return s
 				}
-				for _, m := range former {
-					m.oldNodes = c.registry.nodes[:3]
-					c.separate(m, present...)
-					c.boot(m)
-				}
+				c.restoreWithTheCatalog(former, present)
 				busy := c.machines[test.longerLog]
 				redundantAt(busy)
 				for range 100 {

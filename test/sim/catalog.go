@@ -118,8 +118,9 @@ func (n *node) inquire() {
 		})
 	}
 	n.later(took, func() {
+		f.Answered = len(w.nodes) - len(f.Silent)
 		if w.Counts["inquiry"]++; w.Bug == SkipsInquiries {
-			f = group.Findings{}
+			f = group.Findings{CatalogRead: true, Answered: 1}
 		}
 		n.step(func(g *group.Group) { g.Inquired(n.now(), f) })
 	})

@@ -153,7 +153,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 		Service: service, Self: n.name, Site: id.Site(n.name), F: f, WAL: w, Network: n,
 		Machine: &n.machine, Mark: n.machine.reopen(), RetainBytes: n.c.retain,
 		Contacts: func() []id.Node { return []id.Node{"n0", "n1"}[:min(2, len(n.c.nodes))] },
-		Inquire:  func(done func(Findings)) { go done(Findings{CatalogRead: true}) },
+		Inquire:  func(done func(Findings)) { go done(Findings{CatalogRead: true, Answered: 1}) },
 		OnChange: n.changed.Broadcast,
 		OnEvent: func(kind, _ string) {
 			n.c.mu.Lock()

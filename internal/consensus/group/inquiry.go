@@ -7,12 +7,13 @@ package group
 //
 // An inquiry asks the catalog, and every node of the cluster, for the latest configuration
 // that they know of. If anyone names a later one than this member knows, it may not go on.
-// If nobody does, that settles the matter in either of two cases:
+// If nobody does, it goes on once all of these have answered:
 //
-//   - The catalog answered, and so did the voters that it lists. A leader always keeps f+1
-//     of those as voters (see record.go), so one with a sound disk has answered.
-//   - Every node answered. All but f would not do, because the group may have moved to the
-//     silent ones and to nodes that joined after these disks were copied.
+//   - The catalog itself. There is no way round it, because any list of whom else to ask is
+//     on the same old disks.
+//   - The voters that it lists. A leader always keeps f+1 of those as voters (see record.go),
+//     so one with a sound disk has answered. That settles it, unless the catalog has gone back too.
+//   - More than half of the cluster's nodes, in case it has. Each of them mirrors every record.
 //
 // docs/guarantees.md says where this ends.
 
@@ -33,6 +34,10 @@ const (
 	// idleInquiryInterval separates the inquiries of a member that could not go on
 	// anyway. They only serve to find a group that has left it behind.
 	idleInquiryInterval = 30 * time.Second
+
+	mustMakeSure = "after a restart it must make sure that the group has not moved, and "
+	// catalogYoung is the one objection that passes by itself.
+	catalogYoung = mustMakeSure + "is giving the other nodes a few seconds to find the catalog"
 )
 
 // Findings are the result of an inquiry.
@@ -44,14 +49,19 @@ type Findings struct {
 	Contacts []id.Node
 	// Ended says that somebody knows the service to be deleted, or recovered as a new incarnation.
 	Ended bool
-	// Silent lists the cluster's nodes, and the recorded voters, that did not answer.
-	Silent []id.Node
-	// NodesUnknown says that nobody had a whole list of the cluster's nodes, so any number may be missing from Silent.
+	// Silent lists the cluster's nodes, and the recorded voters, that did not answer. Answered counts those that did.
+	Silent   []id.Node
+	Answered int
+	// NodesUnknown says that the catalog has lost the record, and that nobody had a whole list
+	// of the cluster's nodes, so any number may be missing from Silent.
 	NodesUnknown bool
-	// CatalogRead says that the catalog itself answered, and not a node's mirror of it, and that it had
-	// been up long enough for leaders to correct a restored record. RecordedVoters are those that it lists.
+	// CatalogRead says that the catalog itself answered, and not a node's mirror of it. RecordedVoters
+	// are those that it lists, or that the asker's mirror does if it has lost the record.
 	CatalogRead    bool
 	RecordedVoters []id.Node
+	// CatalogYoung says that it may only just have been restored or rebuilt. Nodes that
+	// joined later, and leaders that would correct its records, may not have found it yet.
+	CatalogYoung bool
 }
 
 type inquiry struct {
@@ -109,20 +119,24 @@ func (g *Group) confirmCurrent() bool {
 // objection says why findings do not let this member go on, or is empty if they do.
 func (g *Group) objection(f *Findings) string {
 	known := !g.isLater(f.Latest, f.Roster) || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool { return r.At == f.Latest })
-	recordedVoterSilent := slices.ContainsFunc(f.RecordedVoters, func(node id.Node) bool { return slices.Contains(f.Silent, node) })
+	silentVoters := slices.DeleteFunc(slices.Clone(f.RecordedVoters), func(node id.Node) bool { return !slices.Contains(f.Silent, node) })
 	switch {
 	case f.Ended:
 		return "the service has been deleted or recovered"
 	case !known:
 		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
-	case f.CatalogRead && !recordedVoterSilent, len(f.Silent) == 0 && !f.NodesUnknown:
-		return ""
-	case f.CatalogRead:
-		return "after a restart it must make sure that the group has not moved, and has not heard from " + listNodes(f.Silent)
+	case !f.CatalogRead:
+		return mustMakeSure + "is waiting for the catalog"
+	case len(silentVoters) > 0:
+		return mustMakeSure + "is waiting for voters that the catalog lists: " + listNodes(silentVoters)
 	case f.NodesUnknown:
-		return "after a restart it must make sure that the group has not moved, and needs the catalog because its list of the nodes is not whole"
+		return mustMakeSure + "cannot count the cluster's nodes, because the catalog has lost its record and no node has a whole list of them"
+	case f.Answered <= len(f.Silent):
+		return mustMakeSure + fmt.Sprintf("is waiting for most nodes: %d of %d have answered, and not %s", f.Answered, f.Answered+len(f.Silent), listNodes(f.Silent))
+	case f.CatalogYoung:
+		return catalogYoung
 	}
-	return "after a restart it must make sure that the group has not moved, and needs the word of the catalog or of " + listNodes(f.Silent)
+	return ""
 }
 
 // lookForGroup keeps a former member from waiting for ever for others that have left too.

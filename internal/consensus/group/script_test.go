@@ -72,11 +72,11 @@ var commands = map[string]func(*cluster, arguments){
 	"record": eachNode(func(n *node, a arguments) {
 		n.step(func(g *Group) { g.Recorded(n.cluster.now, g.configuration.At.Index, a.list("voters")) })
 	}),
-	// answer-inquiry NODES [catalog=(VOTERS)] [silent=(NODES)] [nodes-unknown] [known-to=NODE] ends the inquiries
+	// answer-inquiry NODES [catalog=(VOTERS)] [silent=(NODES)] [nodes-unknown] [young] [known-to=NODE] ends the inquiries
 	// that those nodes have begun. Without catalog, the catalog was silent. known-to names the node that knew most.
 	"answer-inquiry": eachNode(func(n *node, a arguments) {
 		f := Findings{CatalogRead: a.HasArg("catalog"), RecordedVoters: a.list("catalog"), Silent: a.list("silent"), Contacts: a.list("known-to")}
-		f.NodesUnknown = a.HasArg("nodes-unknown")
+		f.NodesUnknown, f.CatalogYoung, f.Answered = a.HasArg("nodes-unknown"), a.HasArg("young"), len(n.cluster.nodes)-len(f.Silent)
 		for _, name := range f.Contacts {
 			f.Latest = SavedConfiguration(n.cluster.node(name).wal.State(logName)).At
 		}

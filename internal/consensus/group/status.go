@@ -75,7 +75,7 @@ func (g *Group) Summary() Summary {
 }
 
 func (g *Group) problem() (problem string, stuck bool) {
-	lasting := g.now-g.election.since >= stuckAfter
+	lasting := g.now-g.election.since >= stuckAfter && g.rejoin.problem != catalogYoung
 	switch {
 	case g.err != nil:
 		return "it has failed: " + g.err.Error(), false

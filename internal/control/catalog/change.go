@@ -28,6 +28,9 @@ func (conflict) Is(target error) bool { return target == ErrConflict }
 
 func conflictf(format string, args ...any) error { return conflict(fmt.Sprintf(format, args...)) }
 
+// ErrUnstored is an [ErrConflict] which says that etcd answered, with less than the mirror holds.
+var ErrUnstored error = conflict("the catalog has an older record than this node has")
+
 // errRaced means that another writer got in between, so [Catalog.do] tries again.
 var errRaced = errors.New("raced")
 
@@ -41,7 +44,7 @@ func (c *Catalog) Fetch(ctx context.Context, name string) (Service, error) {
 }
 
 // FetchStored is [Catalog.Fetch] for a caller that must not be told what it knew already. It
-// fails if etcd has less than the mirror, as it may after it has been rebuilt or restored.
+// fails with [ErrUnstored] if etcd has less than the mirror, as it may after it has been rebuilt or restored.
 func (c *Catalog) FetchStored(ctx context.Context, name string) (Service, error) {
 	return c.apply(ctx, change{name: name, storedOnly: true, edit: func(*Service) error { return errUnchanged }})
 }
@@ -238,7 +241,7 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	// on from the later record keeps it from going back.
 	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
 		if c.storedOnly {
-			return conflictf("the catalog has an older record of %s than this node has", c.name)
+			return ErrUnstored
 		}
 		before = known
 	}

@@ -20,8 +20,13 @@ type longConnected struct{ *catalog.Catalog }
 
 func (longConnected) ConnectedFor() time.Duration { return time.Hour }
 
-// A catalog that was rebuilt knows nothing of the group. If the asker's own mirror
-// stood in for it, a former member on an old disk would vouch for itself.
+// listless is a mirror whose list of the nodes is not whole.
+type listless struct{ longConnected }
+
+func (listless) ListsNodesFor(id.Service) bool { return false }
+
+// A catalog that was rebuilt knows nothing of the group, so all rests on counting the nodes. If the
+// asker's own mirror stood in for it, a former member on an old disk would vouch for itself.
 func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T) {
 	t.Parallel()
 	members, ctx := controltest.NewCluster(t, 1), t.Context()
@@ -36,12 +41,13 @@ func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T)
 			return c.PublishMembers(ctx, shop, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}) == nil
 		})
 	}
-	s := inquiry.New(peertest.New(t, "a").Mesh("a"), longConnected{c}, node{}.log)
+	s := inquiry.New(peertest.New(t, "a").Mesh("a"), listless{longConnected{c}}, node{}.log)
 	t.Cleanup(s.Stop)
 	catalogRead := func() bool {
 		found := make(chan group.Findings, 1)
 		s.Inquire(shop, func(f group.Findings) { found <- f })
-		return (<-found).CatalogRead
+		f := <-found
+		return f.CatalogRead && !f.NodesUnknown
 	}
 	publish()
 	testkit.Await(t, "the catalog vouches", catalogRead)

@@ -9,6 +9,7 @@ package inquiry
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -31,7 +32,7 @@ const (
 	// node that has just started also gives its peers that long to connect.
 	timeout = 2 * time.Second
 	// correctionTime is how long the catalog must have been up before it is believed. It may have been restored
-	// from old disks, and the leaders that can reach it need that long to find it and write their records back.
+	// from old disks, and the nodes and leaders that can reach it need that long to find it and write their records back.
 	correctionTime = 8 * time.Second
 	// maxRoundServices keeps a call and its reply small.
 	maxRoundServices = 1000
@@ -224,7 +225,7 @@ func (s *Service) runRound() {
 	catalogUpFor = min(catalogUpFor, s.catalog.ConnectedFor()) // the connection may have been replaced meanwhile
 	var q question
 	for i, r := range requests {
-		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead
+		q.Services, q.WantNodes = append(q.Services, r.service), q.WantNodes || !findings[i].CatalogRead || findings[i].NodesUnknown
 		recorded = append(recorded, findings[i].RecordedVoters...)
 	}
 	whole := s.wholeFor(q.Services)
@@ -234,6 +235,7 @@ func (s *Service) runRound() {
 		maps.Copy(whole, a.Whole)
 		catalogUpFor = max(catalogUpFor, a.CatalogUpFor-time.Since(began))
 	}
+	listed := len(nodes)
 	silent := slices.DeleteFunc(nodes, func(node id.Node) bool { return answers[node].Latest != nil })
 	for i, r := range requests {
 		s.mu.Lock()
@@ -245,12 +247,13 @@ func (s *Service) runRound() {
 		}
 		f := findings[i]
 		f.Latest, f.Roster, f.Contacts, f.Ended, f.Silent = seen.At, seen.Roster, seen.Nodes, seen.Ended, silent
-		f.NodesUnknown, f.CatalogRead = !whole[i], f.CatalogRead && catalogUpFor >= correctionTime
+		f.Answered, f.NodesUnknown, f.CatalogYoung = listed-len(silent), f.NodesUnknown && !whole[i], f.CatalogRead && catalogUpFor < correctionTime
 		r.done(f)
 	}
 }
 
-// readCatalog also brings the mirror's records of the services up to date.
+// readCatalog also brings the mirror's records of the services up to date. A catalog
+// that has lost a record may have lost nodes too, so it sets NodesUnknown for that.
 func (s *Service) readCatalog(requests []request) []group.Findings {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
@@ -259,8 +262,11 @@ func (s *Service) readCatalog(requests []request) []group.Findings {
 	reads.SetLimit(maxCatalogReads)
 	for i, r := range requests {
 		reads.Go(func() error {
-			if record, err := s.catalog.FetchStored(ctx, r.service.Name); err == nil && record.ID == r.service {
+			switch record, err := s.catalog.FetchStored(ctx, r.service.Name); {
+			case err == nil && record.ID == r.service:
 				findings[i] = group.Findings{CatalogRead: true, RecordedVoters: record.Voting.Voters}
+			case err == nil, errors.Is(err, catalog.ErrUnstored):
+				findings[i] = group.Findings{CatalogRead: true, RecordedVoters: s.mirrored(r.service).voters, NodesUnknown: true}
 			}
 			return nil
 		})

@@ -26,6 +26,8 @@ type node struct {
 	catalog      bool
 	connectedFor time.Duration
 	brokenLog    bool
+	// rebuilt says that the catalog has lost the record.
+	rebuilt bool
 	// damagedCache has left its mirror without some records.
 	damagedCache bool
 }
@@ -38,6 +40,9 @@ func (n node) Revoked(name id.Node) bool              { return name == "revoked"
 func (n node) FetchStored(context.Context, string) (catalog.Service, error) {
 	if !n.catalog {
 		return catalog.Service{}, catalog.ErrUnavailable
+	}
+	if n.rebuilt {
+		return catalog.Service{}, catalog.ErrUnstored
 	}
 	return n.mirror, nil
 }
@@ -59,39 +64,40 @@ func (n node) log() (*wal.WAL, error) {
 func TestWhatAnInquiryFinds(t *testing.T) {
 	moved := catalog.Service{ID: shop, Members: []id.Node{"x"}, Voting: catalog.Voting{Voters: []id.Node{"x"}, Index: 9, Term: 2}}
 	latest := group.Position{Index: 9, Term: 2}
-	damaged := node{damagedCache: true}
+	damaged, bereft := node{damagedCache: true}, node{damagedCache: true, catalog: true, rebuilt: true, connectedFor: time.Hour}
 	// Node a asks. Node c is connected to it, and on nobody's list.
 	for name, test := range map[string]struct {
 		a, b, c node
 		want    group.Findings
 	}{
 		"a node that is not listed is asked too": {
-			c: node{mirror: moved}, want: group.Findings{Latest: latest, Contacts: moved.Members},
+			c: node{mirror: moved}, want: group.Findings{Latest: latest, Contacts: moved.Members, Answered: 3},
 		},
 		"a node that only another lists is silent, unless it is revoked": {
-			b: node{lists: []id.Node{"d", "revoked"}}, want: group.Findings{Silent: []id.Node{"d"}},
+			b: node{lists: []id.Node{"d", "revoked"}}, want: group.Findings{Silent: []id.Node{"d"}, Answered: 3},
 		},
 		"a node that cannot read its log is silent": {
-			b: node{brokenLog: true}, want: group.Findings{Silent: []id.Node{"b"}},
+			b: node{brokenLog: true}, want: group.Findings{Silent: []id.Node{"b"}, Answered: 2},
 		},
 		"a recorded voter that is not listed is silent": {
 			a:    node{mirror: moved, catalog: true, connectedFor: time.Hour},
-			want: group.Findings{Latest: latest, Contacts: moved.Members, Silent: moved.Members, CatalogRead: true, RecordedVoters: moved.Members},
+			want: group.Findings{Latest: latest, Contacts: moved.Members, Silent: moved.Members, Answered: 3, CatalogRead: true, RecordedVoters: moved.Members},
 		},
 		"a catalog that has just started is not believed": {
 			a: node{mirror: catalog.Service{ID: shop}, catalog: true, connectedFor: time.Second}, b: node{connectedFor: time.Second},
+			want: group.Findings{CatalogRead: true, CatalogYoung: true, Answered: 3},
 		},
 		"another node may know that the catalog has been up for longer": {
-			a: node{mirror: catalog.Service{ID: shop}, catalog: true}, b: node{connectedFor: time.Hour}, want: group.Findings{CatalogRead: true},
+			a: node{mirror: catalog.Service{ID: shop}, catalog: true}, b: node{connectedFor: time.Hour}, want: group.Findings{CatalogRead: true, Answered: 3},
 		},
 		"nodes cannot be counted without a whole list": {
-			a: damaged, b: damaged, c: damaged, want: group.Findings{NodesUnknown: true},
+			a: bereft, b: damaged, c: damaged, want: group.Findings{CatalogRead: true, NodesUnknown: true, Answered: 3},
 		},
 		"another node's whole list will do": {
-			a: damaged, b: node{lists: []id.Node{"d"}}, c: damaged, want: group.Findings{Silent: []id.Node{"d"}},
+			a: bereft, b: node{lists: []id.Node{"d"}}, c: damaged, want: group.Findings{CatalogRead: true, Silent: []id.Node{"d"}, Answered: 3},
 		},
 		"a later incarnation outweighs any configuration": {
-			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true},
+			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true, Answered: 3},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
