@@ -78,8 +78,8 @@ promises: can-run build
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
 
-## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load
-FROM ?= ee1446f
+## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load (FROM=ee1446f for the last version before 0.2.0)
+FROM ?= 5eba9b2
 upgrade: can-run
 	rm -rf build/old && mkdir -p build/old && git archive $(FROM) | tar -x -C build/old
 	go build -C build/old $(TAGS) -o ../driftwell-old ./cmd/driftwell && rm -rf build/old

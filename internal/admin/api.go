@@ -138,6 +138,8 @@ type Deployment struct {
 	Import bool `json:"import"`
 	// Restore says that the state is a snapshot's, and so followed by a tar of its ledger.
 	Restore bool `json:"restore,omitempty"`
+	// Callers are the values of idempotency.caller by which the writes in that ledger were told apart.
+	Callers [][]string `json:"callers,omitempty"`
 	// Primary is the site of the first primary, or empty for any.
 	Primary id.Site `json:"primary,omitempty"`
 	// Tenant is for an operator who deploys on a tenant's behalf.

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
@@ -30,7 +31,12 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	}
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {
-		first.Reason = "restore"
+		first.Reason, first.EarlierCallers = "restore", request.Callers
+		for _, caller := range request.Callers {
+			if err := spec.CheckCaller(caller); err != nil {
+				return Deployed{}, release.Refusef("the backup's idempotency.caller: %v", err)
+			}
+		}
 	}
 	first, err = s.seal(declared.Name, request.Rollout, first)
 	if err != nil {

@@ -171,6 +171,9 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 		return deployed, err
 	}
 	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true}
+	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
+		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
+	}
 	if request.Secrets, err = r.secrets(); err != nil {
 		return deployed, err
 	}

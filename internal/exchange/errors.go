@@ -71,6 +71,8 @@ const (
 	AnswerGone Code = "answer-gone"
 	// KeyReused: the key belongs to a different request or caller.
 	KeyReused Code = "key-reused"
+	// CallerChanged: the same request has come before with other cookies, and may have run.
+	CallerChanged Code = "caller-changed"
 )
 
 // Refused reports that this attempt had no effect and never will. It says
@@ -114,7 +116,7 @@ func (e *Unknown) Error() string { return "outcome unknown: " + e.Reason }
 
 // Final reports the settled fate of a key that has no answer to give.
 type Final struct {
-	// Code is [InDoubt], [AnswerGone] or [KeyReused].
+	// Code is [InDoubt], [AnswerGone], [KeyReused] or [CallerChanged].
 	Code Code
 	// Version is committed, and covers whatever the key's request did.
 	Version id.Version

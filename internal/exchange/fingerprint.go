@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -25,8 +26,25 @@ func BindingOf(s *spec.Spec) Binding {
 	return Binding{Caller: s.Idempotency.Caller, Host: len(s.Hosts) > 0}
 }
 
+// Sum is a request's fingerprint. The part that [Sum.Cookieless] returns is that of the same request without cookies.
+type Sum [sha256.Size]byte
+
+// Cookieless returns the bytes that two requests share if they differ only in their cookies.
+func (s *Sum) Cookieless() []byte { return s[8:11] }
+
 // Fingerprint sums up a write, so that a retry can be told from another request with the same key.
-func (b Binding) Fingerprint(req *Request, s *spec.Spec) (sum [sha256.Size]byte, err error) {
+func (b Binding) Fingerprint(req *Request, s *spec.Spec) (sum Sum, err error) {
+	if sum, err = b.sum(req, req.Header, s); err != nil || len(req.Header["Cookie"]) == 0 {
+		return sum, err
+	}
+	header := maps.Clone(req.Header)
+	delete(header, "Cookie")
+	without, err := b.sum(req, header, s)
+	copy(sum.Cookieless(), without.Cookieless())
+	return sum, err
+}
+
+func (b Binding) sum(req *Request, header http.Header, s *spec.Spec) (sum Sum, err error) {
 	var w wire.Writer
 	if b.Host {
 		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
@@ -35,7 +53,7 @@ func (b Binding) Fingerprint(req *Request, s *spec.Spec) (sum [sha256.Size]byte,
 	w.Text(req.Key)
 	w.Text(req.Method)
 	w.Text(req.URI)
-	w.Raw(b.Credentials(req.Header))
+	w.Raw(b.Credentials(header))
 	hash := sha256.New()
 	hash.Write(w)
 	if _, err := io.Copy(hash, req.Body.NewReader()); err != nil {

@@ -132,7 +132,7 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 				"The write waited for too long to be delivered safely, and is kept for the service's owner. It ran at most once, and will never run again.")
 			p.Key = t.key
 			return nil, p
-		case state == queue.InDoubt, state == queue.KeyReused:
+		case state == queue.InDoubt, state == queue.KeyReused, state == queue.CallerChanged:
 			return nil, settled(exchange.Code(state), t.key)
 		case state == queue.Waiting, p.Code == exchange.NoRecord && !complete:
 			return nil, nil

@@ -73,6 +73,9 @@ func settled(code exchange.Code, key string) *problem {
 	case exchange.KeyReused:
 		p = newProblem(http.StatusUnprocessableEntity, code,
 			"The Idempotency-Key belongs to a different request or caller. Nothing ran. Use a new key for each request.")
+	case exchange.CallerChanged:
+		p = newProblem(http.StatusConflict, code,
+			"The same request has come before with this key and other cookies, and may have run. This attempt did not. Send it with the first cookies, or read the state to see whether it took effect.")
 	case exchange.AnswerGone:
 		p = newProblem(http.StatusConflict, code,
 			"The write ran once, but its answer cannot be replayed. Read the state to see what it did.")

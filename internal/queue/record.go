@@ -41,13 +41,14 @@ const (
 	Waiting State = "waiting"
 	// Expired means that the ledger has no record of it, but may have forgotten one: another holder may have delivered it, unheard.
 	Expired State = "expired"
-	// InDoubt and KeyReused are the ledger's last word.
-	InDoubt   = State(exchange.InDoubt)
-	KeyReused = State(exchange.KeyReused)
+	// InDoubt, KeyReused and CallerChanged are the ledger's last word.
+	InDoubt       = State(exchange.InDoubt)
+	KeyReused     = State(exchange.KeyReused)
+	CallerChanged = State(exchange.CallerChanged)
 )
 
 // final reports whether the state is the ledger's, and so the same for every holder.
-func (s State) final() bool { return s == InDoubt || s == KeyReused }
+func (s State) final() bool { return s == InDoubt || s == KeyReused || s == CallerChanged }
 
 // status is what a holder knows of a request, apart from its content.
 type status struct {

@@ -97,6 +97,7 @@ func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, w i
 	manifest, err := json.Marshal(operator.Manifest{
 		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
 		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(),
+		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()),
 	})
 	if err != nil {
 		return err

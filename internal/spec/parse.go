@@ -208,6 +208,19 @@ func parseBool(text string) (bool, error) {
 	return choice == "true", err
 }
 
+// CheckCaller returns an error unless a spec could have that as its idempotency.caller.
+func CheckCaller(caller []string) error {
+	if len(caller) > maxCallers {
+		return fmt.Errorf("it may have %d items", maxCallers)
+	}
+	for _, item := range caller {
+		if _, err := parseCaller(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func parseCaller(text string) (string, error) {
 	if !httpguts.ValidHeaderFieldName(strings.TrimPrefix(text, CookiePrefix)) {
 		return "", fmt.Errorf("%q is not the name of a header, nor %sNAME", text, CookiePrefix)

@@ -120,7 +120,7 @@ func TestATenantReachesOnlyItsOwnServices(t *testing.T) {
 	token := s.honest.Expect("200", streetNode, "GET /healthz", "").Header.Get(tokenHeader)
 	own.Expect("400 forged-token", streetNode, "GET /healthz", "", tokenHeader, token)
 	own.Expect("200", streetNode, "POST /echo", "", "Idempotency-Key", "k", "Cookie", "user=ann; theme=dark")
-	own.Expect("422 key-reused", "paris-1", "POST /echo", "", "Idempotency-Key", "k", "Cookie", "user=bob; theme=dark")
+	own.Expect("409 caller-changed", "paris-1", "POST /echo", "", "Idempotency-Key", "k", "Cookie", "user=bob; theme=dark")
 	says(t, own.Expect("200", "rome-1", "POST /echo", "", "Idempotency-Key", "k", "Cookie", "theme=dark; user=ann"), "user=ann; theme=dark")
 
 	// A revoked token stays so at a node that restarts with the catalog down, and the others still work.

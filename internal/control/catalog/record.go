@@ -27,6 +27,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/roster"
@@ -154,6 +155,11 @@ type Node struct {
 	// Draining marks a node that is to hold nothing and to fail its health check.
 	// Only an operator changes it.
 	Draining bool `json:"draining"`
+}
+
+// Unnumbered reports whether the node's program is from before 0.2.0, and so gives Go's version of its module as its own.
+func (n Node) Unnumbered() bool {
+	return n.Version == "(devel)" || strings.HasPrefix(n.Version, "v0.0.0-")
 }
 
 // Names returns the names of some nodes.

@@ -29,6 +29,8 @@ type Manifest struct {
 	ImageDigest string `json:"image_digest"`
 	ImageBytes  int64  `json:"image_bytes"`
 	StateBytes  int64  `json:"state_bytes"`
+	// Callers are the values of idempotency.caller, beside the spec's, by which the ledger's writes were told apart.
+	Callers [][]string `json:"callers,omitempty"`
 	// Secrets are only named. No snapshot holds their values, in any form.
 	Secrets []string `json:"secrets,omitempty"`
 }

@@ -28,6 +28,12 @@ import (
 // keepEach is how many superseded releases a history remembers, and how many failed ones.
 const keepEach = 10
 
+// These bound [Release.EarlierCallers]. A request with a reused key is summed up once for each.
+const (
+	maxEarlierCallers     = 16
+	maxEarlierCallerBytes = 32 << 10
+)
+
 // State is where a release is in its life.
 type State string
 
@@ -67,6 +73,9 @@ type Release struct {
 	Forced      bool              `json:"forced,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
 	ReadersWithdrawn bool `json:"readers_withdrawn,omitempty"`
+	// EarlierCallers, in the current release, are the other values of idempotency.caller by which
+	// writes in the ledger may have been told apart, newest first. They outlast their own releases.
+	EarlierCallers [][]string `json:"earlier_callers,omitempty"`
 	// ImageDropped marks a superseded release that no longer keeps its image.
 	ImageDropped bool `json:"image_dropped,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
@@ -95,6 +104,8 @@ type Request struct {
 	Forced bool
 	// DropOldImages has the releases that are superseded already give up their images.
 	DropOldImages bool
+	// EarlierCallers come with a restored ledger.
+	EarlierCallers [][]string `json:",omitempty"`
 }
 
 // Refusal is why a request cannot be granted as things stand.
@@ -110,7 +121,25 @@ type History []Release
 
 // Found returns the history of a new service.
 func Found(first Request, now time.Time) History {
-	return History{{Number: 1, Request: first.ID, State: Current, Time: now, Reason: first.Reason, Code: *first.Code, Secrets: first.Set}}
+	return History{{
+		Number: 1, Request: first.ID, State: Current, Time: now, Reason: first.Reason, Code: *first.Code, Secrets: first.Set,
+		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers),
+	}}
+}
+
+// CallersBeside returns as many of all as a release keeps, without its own.
+func CallersBeside(own []string, all [][]string) (kept [][]string) {
+	size := 0
+	for _, caller := range all {
+		if slices.Equal(caller, own) {
+			continue
+		}
+		if size += len(strings.Join(caller, ",")); size > maxEarlierCallerBytes || len(kept) == maxEarlierCallers {
+			break
+		}
+		kept = append(kept, caller)
+	}
+	return kept
 }
 
 func (b History) last(matches func(Release) bool) (Release, bool) {
@@ -175,15 +204,22 @@ func (b History) Images() (digests []string) {
 	return slices.Compact(digests)
 }
 
-// Callers returns the different values of idempotency.caller with which the service has run.
+// Callers returns the different values of idempotency.caller with which the service has run, newest first.
 func (b History) Callers() (callers [][]string) {
-	for _, r := range b {
-		if r.State == Current || r.State == Superseded {
-			callers = append(callers, r.Spec.Idempotency.Caller)
+	add := func(caller []string) {
+		if !slices.ContainsFunc(callers, func(known []string) bool { return slices.Equal(known, caller) }) {
+			callers = append(callers, caller)
 		}
 	}
-	slices.SortFunc(callers, slices.Compare)
-	return slices.CompactFunc(callers, slices.Equal)
+	for _, r := range slices.Backward(b) {
+		if r.State == Current || r.State == Superseded {
+			add(r.Spec.Idempotency.Caller)
+			for _, earlier := range r.EarlierCallers {
+				add(earlier)
+			}
+		}
+	}
+	return callers
 }
 
 // Begin returns the history in which a request is granted, and the release that
@@ -254,7 +290,8 @@ func (b History) Attempt(number id.Release) History {
 func (b History) Promote(number id.Release) History {
 	return b.changePending(number, func(changed History, r *Release) {
 		old := &changed[slices.IndexFunc(changed, func(r Release) bool { return r.State == Current })]
-		old.State, old.Secrets, r.State = Superseded, nil, Current
+		r.EarlierCallers = CallersBeside(r.Spec.Idempotency.Caller, b.Callers())
+		old.State, old.Secrets, old.EarlierCallers, r.State = Superseded, nil, nil, Current
 	}).forgetOld(Superseded)
 }
 

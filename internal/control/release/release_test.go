@@ -183,3 +183,16 @@ func TestReadersThatWereNeverAskedForAreWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerOutlastsTheReleaseThatHadIt(t *testing.T) {
+	first := deploy("first", "a")
+	first.Code.Spec.Idempotency.Caller = []string{"X-User"}
+	b := release.Found(first, now)
+	for i := range 30 {
+		next, number := begin(t, b, deploy(fmt.Sprint(i), fmt.Sprint(i)))
+		b = next.Promote(number)
+	}
+	if got := b.Callers(); len(got) != 2 || !slices.Equal(got[1], []string{"X-User"}) {
+		t.Errorf("the callers are %q", got)
+	}
+}

@@ -54,6 +54,8 @@ type Config struct {
 
 	// KeepAwake counts as a use of the service.
 	KeepAwake func()
+	// OldestProgram is [primary.Config.OldestProgram].
+	OldestProgram func() primary.Program
 	// Streams is the node's room for streams.
 	Streams *stream.Room
 	// TakeTurn waits until the node can start another container.

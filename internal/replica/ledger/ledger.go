@@ -59,6 +59,8 @@ type Options struct {
 	BudgetBytes int64
 	// AnswerBytes is the largest answer that is put. One that is far larger reads as gone.
 	AnswerBytes int64
+	// NoOverflow keeps the ledger readable by programs from before that series.
+	NoOverflow bool
 	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
 	Random io.Reader
 }

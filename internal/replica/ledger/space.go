@@ -72,7 +72,7 @@ func (l *Ledger) Admits(client string) bool {
 // overflows reports whether an answer would take an account past its share of the budget.
 func (l *Ledger) overflows(a account, answerBytes int64) bool {
 	free := l.options.BudgetBytes/4 - answerBytes
-	return l.header.answers.bytes() > free && l.header.answers.chargedTo(a) > free
+	return !l.options.NoOverflow && l.header.answers.bytes() > free && l.header.answers.chargedTo(a) > free
 }
 
 // mustShrink reports whether a series must drop its oldest file before its time.

@@ -39,7 +39,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
 	parts := leader.Parts{Self: n.Self, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Awake: m.awake, Changed: &m.changed}
 	l.Leader = leader.New(ctx, leader.Config{
-		Parts: parts, Term: term, Flood: &m.flood, Clock: n.Clock, Streams: n.streams,
+		Parts: parts, Term: term, Flood: &m.flood, Clock: n.Clock, Streams: n.streams, OldestProgram: n.oldestProgram,
 		KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
 		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
 		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },

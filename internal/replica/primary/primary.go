@@ -84,7 +84,9 @@ type Config struct {
 	Spec    spec.Spec
 	// Callers holds each idempotency.caller by which a write in the ledger may have been told from another.
 	Callers [][]string
-	Group   Group
+	// OldestProgram returns the oldest that any of the cluster's nodes may run. It may be nil.
+	OldestProgram func() Program
+	Group         Group
 	// Head is the volume's writable view, at the committed version, and Mount shows it to the app.
 	Head    *volume.View
 	Mount   Mount
@@ -146,7 +148,7 @@ func Start(cfg Config) (*Primary, error) {
 		KeepKeys: cfg.Spec.Idempotency.Keys, QueueLifetime: cfg.Spec.QueueLifetime(),
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
 		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
-		Random: rand.Reader,
+		Random: rand.Reader, NoOverflow: cfg.OldestProgram != nil && cfg.OldestProgram() == Unnumbered,
 	})
 	if err != nil {
 		return nil, err

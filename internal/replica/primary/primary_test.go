@@ -148,11 +148,12 @@ func TestAKeyBelongsToOneRequestAndCaller(t *testing.T) {
 			{Method: http.MethodPost, URI: "/?x"},
 			{Method: http.MethodPost, URI: "/", Body: exchange.NewBody([]byte("x"))},
 			{Method: http.MethodPost, URI: "/", Header: http.Header{"Authorization": {"Bearer x"}}},
-			{Method: http.MethodPost, URI: "/", Header: http.Header{"Cookie": {"login=mallory"}}},
 		} {
 			other.Write, other.Key = true, "a"
 			r.expect(r.send(context.Background(), &other), "key-reused")
 		}
+		mallory := exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "a", Header: http.Header{"Cookie": {"login=mallory"}}}
+		r.expect(r.send(context.Background(), &mallory), "caller-changed")
 		r.expect(r.get(), "1")
 	})
 }
@@ -200,7 +201,7 @@ func TestARetryOutlivesAChangeOfWhoTheCallerIs(t *testing.T) {
 		r.callers = append(r.callers, []string{"X-User"})
 		r.failOver()
 		r.expect(post("old", http.Header{"Cookie": {"login=alice"}}), "replayed 1")
-		r.expect(post("old", http.Header{"Cookie": {"login=mallory"}}), "key-reused")
+		r.expect(post("old", http.Header{"Cookie": {"login=mallory"}}), "caller-changed")
 		r.expect(post("new", http.Header{"X-User": {"alice"}}), "2")
 		r.expect(post("new", http.Header{"X-User": {"mallory"}}), "key-reused")
 	})
@@ -343,4 +344,22 @@ func TestASavedAnswerWithTooManyFieldsIsNotReplayed(t *testing.T) {
 	if _, err := decodeAnswer(forged); err == nil {
 		t.Error("it was decoded")
 	}
+}
+
+func TestOnlyARetryWithOtherCookiesIsToldThatItsCallerChanged(t *testing.T) {
+	withRig(t, func(r *rig) {
+		post := func(key, uri string, header http.Header) *call {
+			return r.send(context.Background(), &exchange.Request{Method: http.MethodPost, URI: uri, Write: true, Key: key, Header: header})
+		}
+		alice := http.Header{"Cookie": {"login=alice"}}
+		r.expect(post("with", "/", alice), "1")
+		r.expect(post("without", "/", nil), "2")
+		r.failOver()
+		r.expect(post("with", "/", http.Header{"Cookie": {"login=alice; _ga=1"}}), "caller-changed")
+		r.expect(post("with", "/", nil), "caller-changed")
+		r.expect(post("without", "/", alice), "caller-changed")
+		r.expect(post("with", "/other", alice), "key-reused")
+		r.expect(post("with", "/", http.Header{"Cookie": {"login=alice"}, "Authorization": {"eve"}}), "key-reused")
+		r.expect(post("with", "/", alice), "replayed 1")
+	})
 }

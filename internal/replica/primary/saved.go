@@ -2,38 +2,13 @@ package primary
 
 import (
 	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/wire"
 )
-
-// fingerprint sums up a request in the way that this release binds keys. A recall brings the sum with it.
-func (p *Primary) fingerprint(req *exchange.Request) (recalled ledger.Fingerprint, err error) {
-	if req.Recall {
-		_, err = io.ReadFull(req.Body.NewReader(), recalled[:])
-		return recalled, err
-	}
-	sum, err := exchange.BindingOf(&p.cfg.Spec).Fingerprint(req, &p.cfg.Spec)
-	return ledger.Fingerprint(sum[:]), err
-}
-
-// matchesEarlierBinding recognises a retry of a write that ran while keys were bound in
-// another way. If it were told that its key belongs to another request, the client would run it again.
-func (p *Primary) matchesEarlierBinding(req *exchange.Request, recorded ledger.Fingerprint) bool {
-	for _, caller := range p.cfg.Callers {
-		for _, host := range []bool{false, true} {
-			if sum, err := (exchange.Binding{Caller: caller, Host: host}).Fingerprint(req, &p.cfg.Spec); err == nil && ledger.Fingerprint(sum[:]) == recorded {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // encodeAnswer returns the form in which the ledger keeps an answer, unless it
 // is too large. Headers are sorted so that each answer resembles the one before.

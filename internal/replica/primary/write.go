@@ -29,9 +29,11 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	a.Key = p.ledgerKey(req.Key, a.Key.Client)
 	// A queued write's holder pauses at each refusal, and a private address is likely to be a load balancer's.
 	a.Unbarrable = req.Queued || exchange.IsPrivateClient(a.Key.Client)
-	if a.Fingerprint, err = p.fingerprint(req); err != nil {
+	sum, err := p.sum(req)
+	if err != nil {
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
+	a.Fingerprint = p.fingerprint(sum)
 	if _, err := a.arrive(ctx); err != nil {
 		return nil, err
 	}
@@ -65,7 +67,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	case err != nil:
 		return nil, err
 	case step == pipeline.Replay:
-		return p.replay(a, req, record)
+		return p.replay(a, req, sum, record)
 	}
 	return p.runWrite(a, req)
 }
@@ -129,11 +131,13 @@ func nearQuota(used, quota int64) bool {
 }
 
 // replay answers from a committed record.
-func (p *Primary) replay(a *attempt, req *exchange.Request, record ledger.Record) (*exchange.Answer, error) {
+func (p *Primary) replay(a *attempt, req *exchange.Request, sum exchange.Sum, record ledger.Record) (*exchange.Answer, error) {
 	version := a.Version
-	switch {
-	case record.Fingerprint != a.Fingerprint && !p.matchesEarlierBinding(req, record.Fingerprint):
-		return nil, &exchange.Final{Code: exchange.KeyReused, Version: version}
+	switch mismatch, err := p.mismatch(req, sum, record.Fingerprint); {
+	case err != nil:
+		return nil, p.refuse(exchange.Overloaded, err)
+	case mismatch != "":
+		return nil, &exchange.Final{Code: mismatch, Version: version}
 	case record.State == ledger.Running:
 		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
 	case record.State == ledger.AnswerGone:
