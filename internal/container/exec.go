@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,7 +179,7 @@ func (p *Process) Resize(rows, columns uint16) {
 }
 
 // Wait returns the command's exit status, once all that it left running is killed and all its
-// output has been written. It returns an error if the command was killed by the end of ctx or of its container.
+// output has been written. It returns an error if the end of ctx, or of any of the containers, may have cut the command short.
 func (p *Process) Wait(ctx context.Context) (status int, err error) {
 	defer context.AfterFunc(ctx, func() { p.kill(); p.closeFiles() })()
 	var copying sync.WaitGroup
@@ -186,6 +187,8 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 		copying.Go(func() { _, _ = io.Copy(sink, output) }) // a terminal ends with an error, and a sink knows of its own
 	}
 	state, err := p.inner.Wait()
+	// A server that is ending hangs up on a command, which may take that for the end of its work.
+	interrupted := cmp.Or(p.in.app, p.in).Ending()
 	p.kill()
 	copying.Wait()
 	p.release()
@@ -195,6 +198,8 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 	switch end := state.Sys().(syscall.WaitStatus); {
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
+	case interrupted:
+		return 0, errEnded
 	case !end.Signaled():
 		return end.ExitStatus(), nil
 	case end.Signal() == unix.SIGKILL && (p.in.fate.ending() || p.in.exitsWithin(ctx, endNotice)):

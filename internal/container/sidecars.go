@@ -130,17 +130,32 @@ func (c *Container) Awaited() error {
 
 // LostSidecar reports whether the first process of any sidecar has begun to exit. That is
 // so before its connections break, whereas [Container.Done] closes some time after.
-func (c *Container) LostSidecar() bool {
-	const exiting = 0x4 // the kernel's PF_EXITING
-	return slices.ContainsFunc(c.sidecars, func(sidecar *Container) bool {
-		pid, _ := sidecar.process.Pid() // it fails only for a process that was never started
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			return true
-		}
-		stat, err := process.Stat()
-		return err != nil || stat.Flags&exiting != 0 || notify.Closed(sidecar.exited) // Its ID may be another's by now.
-	})
+func (c *Container) LostSidecar() bool { return slices.ContainsFunc(c.sidecars, (*Container).exiting) }
+
+// Ending reports whether the containers are being stopped, or the first process of any has begun to exit.
+// That is so before any other process is killed, whereas a port stays open until the last that shares it is dead.
+func (c *Container) Ending() bool {
+	c.fate.mu.Lock()
+	retrying := c.fate.retrying // The app's process may then be replaced at any moment.
+	c.fate.mu.Unlock()
+	return c.fate.ending() || !retrying && c.exiting() || c.LostSidecar()
+}
+
+// exiting reports whether every thread of the container's first process has begun to exit.
+func (c *Container) exiting() bool {
+	lives := func(thread procfs.Proc) bool {
+		const exiting = 0x4 // the kernel's PF_EXITING
+		stat, err := thread.Stat()
+		return err == nil && stat.Flags&exiting == 0
+	}
+	pid, _ := c.process.Pid() // it fails only for a process that was never started
+	process, err := procfs.NewProc(pid)
+	alive := err == nil && lives(process)
+	if !alive { // A program may end its first thread, and go on in the others.
+		threads, _ := procfs.AllThreads(pid) // there are none if it is gone
+		alive = slices.ContainsFunc(threads, lives)
+	}
+	return !alive || notify.Closed(c.exited) // Its ID may be another's by now.
 }
 
 func (f *fate) await(sidecar error) {

@@ -61,6 +61,15 @@ func (c *Conn) Reset() {
 	_ = c.Close()
 }
 
+// ResetAtClose says whether closing the connection, or the death of this process, is to reset it.
+func (c *Conn) ResetAtClose(reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	_ = c.tcp.SetLinger(seconds) // fails only if it is closed already
+}
+
 // KeepWithinPool keeps the charged connections to their share of the kernel's pool, until ctx ends. It reports how many it ends each time.
 func KeepWithinPool(ctx context.Context, machineBytes int64, report func(ended int)) {
 	for notify.Sleep(ctx, weighInterval) {

@@ -165,6 +165,9 @@ func (o *Output) next() chunk {
 	o.mu.Lock()
 	o.atGate, o.gateTime = false, o.gateTime+time.Since(began)
 	o.mu.Unlock()
+	if errors.Is(err, io.EOF) { // Only the source may finish a stream, whatever ended the primary.
+		err = errors.New(err.Error())
+	}
 	if err != nil {
 		o.end(err)
 		return chunk{err: err}

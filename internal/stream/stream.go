@@ -11,7 +11,6 @@
 package stream
 
 import (
-	"errors"
 	"io"
 	"sync"
 )
@@ -65,7 +64,7 @@ func Copy(to io.Writer, from io.Reader) error {
 				return err
 			}
 		}
-		if errors.Is(err, io.EOF) {
+		if err == io.EOF { //nolint:errorlint // an error that wraps it is about the end of something else
 			return nil
 		} else if err != nil {
 			return err

@@ -1,7 +1,11 @@
 package e2e_test
 
 import (
+	"fmt"
+	"io"
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +27,72 @@ func TestAHeadRequestForAStreamCostsNobodyElseAnything(t *testing.T) {
 	for _, e := range c.Events(s.Name) {
 		if e.Kind == "app-failed" {
 			t.Errorf("the app was restarted: %s", e.Message)
+		}
+	}
+}
+
+// Driftwell kills the app because of somebody else's write. The worker's connection ends a moment before the port closes.
+func TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"command": []string{"/till", "prefork"}, "limits": rig.Spec{"request_timeout": "3s"}}), "--primary", "london")
+	s.Expect("200", "paris-1", "POST /?wait=1500ms&name=control", "")
+	wrong := 0
+	for round := range 12 {
+		name := fmt.Sprint("order-", round)
+		request := "POST /?wait=2500ms&name=" + name
+		hung := make(chan struct{})
+		go func() {
+			defer close(hung)
+			s.Send("rome-1", "POST /hang", "")
+		}()
+		time.Sleep(1500 * time.Millisecond)
+		answer := tillOpen(s, "paris-1", request+" HTTP/1.1", "Idempotency-Key: "+name)
+		body, err := io.ReadAll(answer.Body)
+		<-hung
+		retry, count := s.Send("rome-1", request, "", "Idempotency-Key", name), tillCount(s, "paris-1", name)
+		t.Logf("round %d: %s %q, error: %v; its retry: %s; it is in the state %d times", round, answer.Status, body, err, retry.Outcome(), count)
+		if count == 0 && (err == nil || retry.Status == http.StatusOK) {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d of 12 writes that were killed half way got a whole answer of 200", wrong)
+	}
+}
+
+// nginx speaks HTTP/1.0 to what it proxies, unless it is told otherwise. Such an answer has no last chunk to withhold.
+func TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	answers := map[string]*http.Response{}
+	for _, request := range []string{"GET /export HTTP/1.1", "GET /export HTTP/1.0", "POST /progress?wait=25s&name=a HTTP/1.0"} {
+		answers[request] = tillOpen(s, "paris-1", request)
+	}
+	c.Run("move", s.Name, "--primary", "rome")
+	for request, answer := range answers {
+		body, err := io.ReadAll(answer.Body)
+		whole := strings.HasSuffix(string(body), "end\n") || strings.HasSuffix(string(body), "saved\n")
+		if t.Logf("%s: %s, %d lines, whole: %v, error: %v", request, answer.Status, strings.Count(string(body), "\n"), whole, err); err == nil && !whole {
+			t.Errorf("%s was cut short, and ended like a whole answer; the order is in the state %d times", request, tillCount(s, "rome-1", "a"))
+		}
+	}
+}
+
+// The primary then fails with "hear from the flusher: EOF", if the flusher was in a pass.
+func TestAStreamDoesNotLookWholeWhenItsPrimaryLosesTheFlusher(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	for round := range 20 {
+		name := fmt.Sprint("order-", round)
+		s.Expect("200", "paris-1", "POST /churn", "")
+		answer := tillOpen(s, "paris-1", "POST /progress?wait=20s&name="+name+" HTTP/1.1")
+		c.Must(syscall.Kill(tillFlusher(c, s.Primary()), syscall.SIGKILL))
+		body, err := io.ReadAll(answer.Body)
+		if t.Logf("round %d: %s %q, error: %v", round, answer.Status, body, err); err == nil && tillCount(s, "paris-1", name) == 0 {
+			t.Fatalf("a write got %s and a whole body, with its last chunk, and is lost", answer.Status)
 		}
 	}
 }

@@ -80,9 +80,27 @@ func LimitClients(server *http.Server, listener net.Listener, limits Limits) net
 			conn := connOf(r)
 			conn.setHeadBytes(conn.headBytes.Load() + chunkedTrailerBytes)
 		}
+		if !r.ProtoAtLeast(1, 1) {
+			serveUnframed(w, r, handler)
+			return
+		}
 		handler.ServeHTTP(w, r)
 	})
 	return l
+}
+
+// serveUnframed serves HTTP/1.0, in which an answer may end with its connection. So only a reset
+// can tell the client that the handler has given up on an answer, or that the node has died.
+func serveUnframed(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	conn, whole := connOf(r), false
+	conn.ResetAtClose(true)
+	defer func() {
+		if conn.ResetAtClose(!whole); !whole {
+			_ = conn.Close() // before TLS can announce a clean end
+		}
+	}()
+	handler.ServeHTTP(w, r)
+	whole = true
 }
 
 type countedKey struct{}

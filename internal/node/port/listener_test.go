@@ -345,3 +345,37 @@ func TestUnreadBytesCostOnlyTheirClient(t *testing.T) {
 		t.Errorf("the stranger lost %d connections, and the customer's download gave %v", reset, err)
 	}
 }
+
+// Such an answer ends with its connection. Over TLS even a reset would follow the notice of a clean end.
+func TestAnAnswerThatIsGivenUpOverHTTP10DoesNotLookWhole(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		heard := make(chan struct{})
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, "working")
+			_ = http.NewResponseController(w).Flush()
+			if <-heard; r.URL.Path == "/broken" {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		server.Listener = LimitClients(server.Config, server.Listener, Limits{Connections: slots, MemoryBytes: 1 << 30})
+		if secure {
+			server.StartTLS()
+		} else {
+			server.Start()
+		}
+		for _, path := range []string{"/whole", "/broken"} {
+			conn := testkit.Must(net.Dial("tcp", server.Listener.Addr().String()))
+			if secure {
+				conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+			}
+			testkit.Must(io.WriteString(conn, "GET "+path+" HTTP/1.0\r\n\r\n"))
+			answer := testkit.Must(http.ReadResponse(bufio.NewReader(conn), nil))
+			heard <- struct{}{}
+			if _, err := io.ReadAll(answer.Body); (err == nil) != (path == "/whole") {
+				t.Errorf("%s ended with %v; TLS: %v", path, err, secure)
+			}
+			_ = conn.Close()
+		}
+		server.Close()
+	}
+}

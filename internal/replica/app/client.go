@@ -47,6 +47,7 @@ const (
 // client is an HTTP/1.1 client that never retries.
 type client struct {
 	dial         func(context.Context) (net.Conn, error)
+	ending       func() bool // nil if there is no container to ask
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
@@ -269,9 +270,12 @@ func (c *client) receiveBody(req *exchange.Request, resp *http.Response, from io
 	return nil, fmt.Errorf("%w: %w", ErrAnswerDropped, err)
 }
 
-// died reports whether the app has stopped listening. An answer without a length
+// died reports whether the app is ending or has stopped listening. An answer without a length
 // ends when its connection does, so this alone tells a whole one from a crash.
 func (c *client) died() bool {
+	if c.ending != nil && c.ending() {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	probe, err := c.dial(ctx)
