@@ -66,6 +66,9 @@ const (
 	// InDoubt: the write ran at most once, its answer was lost in a fault, and
 	// it will never run again.
 	InDoubt Code = "in-doubt"
+	// NoAnswer: the app took the write, gave no answer, and may still be working on it. It
+	// will never be sent again, and is [InDoubt] once that run of the app is dead.
+	NoAnswer Code = "no-answer"
 	// AnswerGone: the write ran once, and its answer is too large or too old to
 	// replay.
 	AnswerGone Code = "answer-gone"
@@ -116,7 +119,7 @@ func (e *Unknown) Error() string { return "outcome unknown: " + e.Reason }
 
 // Final reports the settled fate of a key that has no answer to give.
 type Final struct {
-	// Code is [InDoubt], [AnswerGone], [KeyReused] or [CallerChanged].
+	// Code is [InDoubt], [NoAnswer], [AnswerGone], [KeyReused] or [CallerChanged].
 	Code Code
 	// Version is committed, and covers whatever the key's request did.
 	Version id.Version

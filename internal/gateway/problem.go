@@ -79,6 +79,9 @@ func settled(code exchange.Code, key string) *problem {
 	case exchange.AnswerGone:
 		p = newProblem(http.StatusConflict, code,
 			"The write ran once, but its answer cannot be replayed. Read the state to see what it did.")
+	case exchange.NoAnswer:
+		p = newProblem(http.StatusConflict, code,
+			"The app took the write, gave no answer, and may still be working on it. It will never be sent again. Do not repeat it with a new key: it may take effect after a read has shown nothing.")
 	default:
 		p = newProblem(http.StatusConflict, exchange.InDoubt,
 			"The write ran at most once and will never run again, but its answer was lost in a fault. Read the state to see whether it took effect.")

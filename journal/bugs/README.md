@@ -10,3 +10,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A retry of a write that had run was told to use a new key](a-retry-was-told-to-use-a-new-key.md)
 - [In mid-upgrade, an old node misread what a new one had written](an-old-node-could-not-read-what-a-new-one-wrote.md)
 - [What was cut short looked whole](what-was-cut-short-looked-whole.md)
+- [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)

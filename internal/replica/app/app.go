@@ -176,14 +176,14 @@ func (a *App) probe(ctx context.Context) error {
 	return nil
 }
 
-// Responsive reports whether the app still answers at all, with whatever status.
+// Responsive reports whether the app still answers at all, with whatever status, and is not ending.
 func (a *App) Responsive() bool {
 	method, uri := http.MethodGet, a.spec.Health
 	if uri == "" {
 		method, uri = http.MethodOptions, "*"
 	}
 	_, err := a.ask(method, uri)
-	return !errors.Is(err, ErrTimeout) && !errors.Is(err, ErrNotSent)
+	return !errors.Is(err, ErrTimeout) && !errors.Is(err, ErrNotSent) && !a.Ending()
 }
 
 func (a *App) ask(method, uri string) (status int, err error) {

@@ -210,9 +210,13 @@ func TestARetryOutlivesAChangeOfWhoTheCallerIs(t *testing.T) {
 func TestOnlyAWriteThatTheAppMayStillBeWorkingOnEndsItsContainer(t *testing.T) {
 	for uri, launches := range map[string]int32{"/overdue": 11, "/broken": 1, "/endless": 1} {
 		withRig(t, func(r *rig) {
+			fate := "no-answer"
+			if launches > 1 {
+				fate = "in-doubt"
+			}
 			for i := range 10 {
-				r.expect(r.post(fmt.Sprint(i), uri), "in-doubt")
-				r.expect(r.post(fmt.Sprint(i), uri), "in-doubt")
+				r.expect(r.post(fmt.Sprint(i), uri), fate)
+				r.expect(r.post(fmt.Sprint(i), uri), fate)
 			}
 			r.expect(r.post("b", "/"), "11")
 			if n := r.launches.Load(); n != launches {
@@ -220,6 +224,29 @@ func TestOnlyAWriteThatTheAppMayStillBeWorkingOnEndsItsContainer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriteIsInDoubtOnlyOnceAllThatItsRunWroteIsCommitted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("old", "/overdue"), "in-doubt")
+		r.expect(r.post("a", "/broken"), "no-answer")
+		r.expect(r.post("old", "/overdue"), "in-doubt")
+
+		r.holdCommits()
+		current := r.primary.app.current()
+		if _, err := current.App.(*counter).count(&exchange.Request{Write: true, Key: "a"}); err != nil { // It goes on working.
+			t.Fatal(err)
+		}
+		current.kill(errors.New("the app has crashed"))
+		retry := r.post("a", "/broken")
+		r.expect(retry, "held")
+		r.releaseCommits()
+		r.expect(retry, "in-doubt")
+
+		r.expect(r.post("b", "/broken"), "no-answer")
+		r.failOver()
+		r.expect(r.post("b", "/broken"), "in-doubt")
+	})
 }
 
 func TestAReplayedAnswerIsChargedToTheSpool(t *testing.T) {

@@ -89,6 +89,8 @@ func (p *Primary) wakeCutLoop() { notify.Wake(p.taskDue) }
 type attempt struct {
 	pipeline.Attempt
 	p *Primary
+	// run is the one that was given a write.
+	run *run
 	// steps has room for one, since the pipeline tells no other before that one is done.
 	steps                    chan pipeline.Step
 	arrived, began, finished time.Duration
@@ -164,6 +166,10 @@ func (a *attempt) turnBack() (refusable bool) {
 }
 
 func (a *attempt) finish(record ledger.Record) {
+	if record.State == ledger.Running && !notify.Closed(a.run.dead) {
+		a.p.leftUnanswered.Store(true)
+		a.run.unanswered.add(a.Key.Text)
+	}
 	a.p.update(func(now time.Duration) {
 		a.finished = now
 		a.p.pipeline.Finished(now, &a.Attempt, record)

@@ -185,7 +185,7 @@ func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
 	withRig(t, func(r *rig) {
 		overdue := r.subscribe(r.post("a", "/progress"))
 		<-time.After(r.primary.cfg.Spec.Limits.RequestTimeout)
-		r.expect(r.post("a", "/progress"), "in-doubt")
+		r.expect(r.post("a", "/progress"), "no-answer")
 		overdue.say("more")
 		overdue.expect("more")
 
@@ -193,6 +193,7 @@ func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
 		testkit.Must(r.primary.Drain(r.t.Context()))
 		r.failOver()
 		moved.expect("interrupted")
+		r.expect(r.post("a", "/progress"), "in-doubt")
 		r.expect(r.post("b", "/progress"), "in-doubt")
 	})
 }

@@ -45,7 +45,8 @@ type run struct {
 	writing atomic.Int32
 	wrote   notify.Signal
 	// overdue is set once a write has missed its deadline.
-	overdue atomic.Bool
+	overdue    atomic.Bool
+	unanswered unanswered
 }
 
 // beginWrite counts a write until endWrite is called.
@@ -66,9 +67,8 @@ func (r *run) kill(why error) {
 	<-r.dead
 }
 
-// mayBeWorkingAfter reports whether only the app's death can prove that a write has
-// ended, given how it failed. An app that has begun its answer, or has closed the
-// connection and lives on, has finished with the request as surely as one that answers.
+// mayBeWorkingAfter reports whether a write is to count as running until the app is dead, given how it failed.
+// An app that has begun its answer, or has closed the connection and lives on, is spared. See [unanswered].
 func (r *run) mayBeWorkingAfter(err error) bool {
 	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrEndless) {
 		return timedOut

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
@@ -67,7 +68,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	case err != nil:
 		return nil, err
 	case step == pipeline.Replay:
-		return p.replay(a, req, sum, record)
+		return p.replay(ctx, a, req, sum, record)
 	}
 	return p.runWrite(a, req)
 }
@@ -131,7 +132,7 @@ func nearQuota(used, quota int64) bool {
 }
 
 // replay answers from a committed record.
-func (p *Primary) replay(a *attempt, req *exchange.Request, sum exchange.Sum, record ledger.Record) (*exchange.Answer, error) {
+func (p *Primary) replay(ctx context.Context, a *attempt, req *exchange.Request, sum exchange.Sum, record ledger.Record) (*exchange.Answer, error) {
 	version := a.Version
 	switch mismatch, err := p.mismatch(req, sum, record.Fingerprint); {
 	case err != nil:
@@ -139,7 +140,7 @@ func (p *Primary) replay(a *attempt, req *exchange.Request, sum exchange.Sum, re
 	case mismatch != "":
 		return nil, &exchange.Final{Code: mismatch, Version: version}
 	case record.State == ledger.Running:
-		return nil, &exchange.Final{Code: exchange.InDoubt, Version: version}
+		return nil, p.fateOfUnanswered(ctx, req.Key, version)
 	case record.State == ledger.AnswerGone:
 		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
 	}
@@ -166,7 +167,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	if current == nil {
 		return p.turnBack(a, exchange.Starting, errStarting)
 	}
-	a.began = p.now()
+	a.began, a.run = p.now(), current
 	current.beginWrite()
 	answer, err := current.Open(context.Background(), req)
 	current.endWrite()
@@ -199,6 +200,9 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 			current.kill(fmt.Errorf("the app did not finish a write: %w", err))
 		}
 		record.State, fate = ledger.Running, exchange.InDoubt
+	}
+	if fate == exchange.InDoubt && !notify.Closed(current.dead) {
+		fate = exchange.NoAnswer
 	}
 	a.finish(record)
 	return p.release(a, answer, fate)
