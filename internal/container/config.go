@@ -51,7 +51,7 @@ type Config struct {
 	Scratch []string
 	// Sidecars start before the container, in this order.
 	Sidecars []Sidecar
-	// RetryUntilReady starts an app that has sidecars again if it exits, and leaves them running, until [Container.Ready] is called.
+	// RetryUntilReady starts an app that has sidecars, or any sidecar but the first, again if it exits, and leaves the others running, until [Container.Ready] is called.
 	RetryUntilReady bool
 	// Resources is for the container and its sidecars together.
 	Resources Resources

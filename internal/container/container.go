@@ -51,6 +51,12 @@ type Container struct {
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
 
+	// pid is that of process, for those who may look while it is being replaced.
+	pid atomic.Int64
+	// executing is held while process is being let run or replaced, and hadItsTurn is set from the first time.
+	executing  sync.Mutex
+	hadItsTurn atomic.Bool
+
 	// Only a sidecar has these.
 	app  *Container
 	port int
@@ -119,7 +125,10 @@ func (c *Container) createAll() (err error) {
 	if err := c.create(); err != nil {
 		return err
 	}
-	if c.network, err = os.Open(c.namespace("net")); err != nil || len(c.sidecars) == 0 {
+	if c.network, err = os.Open(c.namespace("net")); err != nil {
+		return err
+	}
+	if err := inNetwork(c.network, routeToNode); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
 	if c.owner, err = os.Open(c.namespace("user")); err != nil {
@@ -138,8 +147,7 @@ func (c *Container) createAll() (err error) {
 
 // namespace returns the path of one of the container's namespaces.
 func (c *Container) namespace(kind string) string {
-	pid, _ := c.process.Pid() // it fails only for a process that was never started
-	return fmt.Sprintf("/proc/%d/ns/%s", pid, kind)
+	return fmt.Sprintf("/proc/%d/ns/%s", c.pid.Load(), kind)
 }
 
 // create sets one container up, and leaves its first process waiting for [Container.Run].
@@ -183,6 +191,8 @@ func (c *Container) spawn() error {
 		return err
 	}
 	c.process, c.output = process, output
+	pid, _ := process.Pid() // it fails only for a process that was never started
+	c.pid.Store(int64(pid))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
 	return nil
@@ -277,7 +287,7 @@ func (c *Container) wait() {
 			c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
 			_ = c.output.Close()
 		})
-		if exit = c.waitForExit(); c.app != nil || !c.fate.beginRetry(exit) {
+		if exit = c.waitForExit(); !c.retries() || !c.hadItsTurn.Load() || !c.fate.beginRetry(exit) {
 			break
 		}
 		copying.Wait()

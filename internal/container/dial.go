@@ -8,18 +8,44 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"syscall"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
+
+// The node's connections come from these addresses, because many apps trust whoever connects from
+// their loopback. RFC 7335 keeps the first for addresses that never leave a host, and RFC 6666 the second for none at all.
+var nodeAddress4, nodeAddress6 = net.ParseIP("192.0.0.3").To4(), net.ParseIP("100::3")
+
+// routeToNode lets the calling thread's network answer those addresses, without giving them to any interface.
+func routeToNode() error {
+	add := func(ip net.IP) error {
+		const loopback = 1
+		to := &net.IPNet{IP: ip, Mask: net.CIDRMask(8*len(ip), 8*len(ip))}
+		return netlink.RouteAdd(&netlink.Route{LinkIndex: loopback, Dst: to, Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST})
+	}
+	_ = add(nodeAddress6) // the kernel may have no IPv6
+	return add(nodeAddress4)
+}
+
+// bindLate allows an address that no interface has, and leaves the choice of a port to connect, which alone can share one between connections.
+func bindLate(_, _ string, raw syscall.RawConn) (err error) {
+	held := raw.Control(func(fd uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_FREEBIND, 1), unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
+	})
+	return errors.Join(held, err)
+}
 
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 	var conn net.Conn
 	err := inNetwork(c.network, func() (err error) {
 		// Given one literal address, the dialer makes its socket on this thread.
-		var dialer net.Dialer
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: nodeAddress4}, Control: bindLate}
 		conn, err = dialer.DialContext(ctx, "tcp4", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
 		if errors.Is(err, unix.ECONNREFUSED) {
+			dialer.LocalAddr = &net.TCPAddr{IP: nodeAddress6}
 			if six, err6 := dialer.DialContext(ctx, "tcp6", net.JoinHostPort("::1", strconv.Itoa(port))); err6 == nil {
 				conn, err = six, nil
 			}

@@ -1,7 +1,7 @@
 package container
 
 // A sidecar's open port does not mean that it serves: a database may turn its clients away until it has recovered.
-// Many apps exit at that. If the sidecars were killed with the app, the recovery would never finish.
+// Many apps exit at that, and so do later sidecars, such as a pooler. If the database were killed with them, the recovery would never finish.
 
 import (
 	"cmp"
@@ -15,48 +15,74 @@ import (
 // The pause before an app is started again doubles each time. A failover waits for it.
 const firstRetryPause, maxRetryPause = 20 * time.Millisecond, time.Second
 
-// Ready ends the time in which [Config.RetryUntilReady] starts the app again. It fails, and
+// Ready ends the time in which [Config.RetryUntilReady] starts containers again. It fails, and
 // changes nothing, if [Container.Awaited] has an error.
 func (c *Container) Ready() error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
-	if c.fate.awaited == nil && c.fate.retrying && c.fate.cause == nil {
+	if c.fate.unready() == nil && c.fate.retrying && c.fate.cause == nil {
 		c.fate.retrying = false
-		c.tidying.Go(c.removeBundle)
+		for _, each := range c.all() {
+			if each.retries() {
+				each.tidying.Go(each.removeBundle)
+			}
+		}
 	}
-	return c.fate.awaited
+	return c.fate.unready()
 }
 
-// Retried returns how the app last ended before it was started again, or nil if it never was.
+// Retried returns how a container last ended before it was started again, or nil if none ever was.
 func (c *Container) Retried() error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	return c.fate.retried
 }
 
-func (c *Container) retries() bool { return c.config.RetryUntilReady && len(c.sidecars) > 0 }
+// retries is for all but the first to start, which has nothing to wait for.
+func (c *Container) retries() bool {
+	app := cmp.Or(c.app, c)
+	return app.config.RetryUntilReady && len(app.sidecars) > 0 && c != app.sidecars[0]
+}
 
-// beginRetry reports whether an app that has exited is to be started again.
+// unready returns what the containers' start is waiting for. The caller holds mu.
+func (f *fate) unready() error {
+	if f.restarting > 0 {
+		return fmt.Errorf("%w, and is being started again", f.retried)
+	}
+	return f.awaited
+}
+
+// executeFirst is execute for a first process that [Container.retry] may replace.
+func (c *Container) executeFirst() error {
+	c.executing.Lock()
+	defer c.executing.Unlock()
+	c.hadItsTurn.Store(true)
+	return c.execute()
+}
+
+// beginRetry reports whether a container that has exited is to be started again.
 func (f *fate) beginRetry(exit error) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.retrying || f.cause != nil || f.stopping.Load() {
 		return false
 	}
-	f.retried, f.awaited = exit, fmt.Errorf("%w, and is being started again", exit)
+	f.retried = exit
+	f.restarting++
 	return true
 }
 
-// retry gives the app a new first process, with the same files and network. Unless it
+// retry gives a container a new first process, with the same files and network. Unless it
 // fails, that process must be waited for.
 func (c *Container) retry(exit error, pause time.Duration) error {
-	_, _ = fmt.Fprintf(cmp.Or(c.config.Output, io.Discard), "driftwell: %v before it was ready, and is started again beside its sidecars\n", exit)
-	c.tidying.Wait() // for the first start, which uses the old process
+	_, _ = fmt.Fprintf(cmp.Or(c.config.Output, io.Discard), "driftwell: %v before the service was ready, and is started again beside its sidecars\n", exit)
+	c.executing.Lock() // The first start uses the old process.
+	defer c.executing.Unlock()
 	for end := time.Now().Add(pause); time.Now().Before(end) && !c.fate.ending(); {
 		time.Sleep(sidecarPoll)
 	}
 
-	defer c.keepThawed()()
+	defer cmp.Or(c.app, c).keepThawed()()
 	if err := os.RemoveAll(filepath.Join(c.runtime.dir, c.name)); err != nil {
 		return err
 	}
@@ -70,7 +96,9 @@ func (c *Container) retry(exit error, pause time.Duration) error {
 	if c.fate.ending() || c.execute() != nil {
 		_ = c.process.Signal(os.Kill) // a signal fails only for a process that is dead
 	}
-	c.fate.await(nil)
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	c.fate.restarting--
 	return nil
 }
 

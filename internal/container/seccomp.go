@@ -73,6 +73,9 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 		returning(unix.ENOSYS, absentCalls),
 		// A user namespace would hand back every capability; the other kinds need one first.
 		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_NEWUSER, unix.CLONE_NEWUSER)),
+		// Either would make a thread the node's to wait for. Nothing would, and until then its container could not end.
+		returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, unix.PTRACE_TRACEME)),
+		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_PARENT, unix.CLONE_PARENT)),
 	}
 	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
 	rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, argumentOver(0, unix.AF_NETLINK)))

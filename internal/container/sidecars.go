@@ -45,9 +45,11 @@ type fate struct {
 	cause error
 	// awaited says which sidecar is not ready yet, if any.
 	awaited error
-	// retrying is set while an app that exits is started again, and retried is its last such exit.
+	// retrying is set while a container that exits is started again, and retried is the last such exit.
 	retrying bool
 	retried  error
+	// restarting counts those that have exited so, and have no new process yet.
+	restarting int
 }
 
 // all returns the app's container and its sidecars, in the order in which they are stopped.
@@ -97,9 +99,12 @@ func (c *Container) hostnames() (names []string) {
 
 // executeInOrder runs each sidecar and waits for its port, and then runs the app.
 func (c *Container) executeInOrder() error {
+	c.fate.mu.Lock()
+	c.fate.retrying = c.retries()
+	c.fate.mu.Unlock()
 	for _, sidecar := range c.sidecars {
 		c.fate.await(fmt.Errorf("the sidecar %s does not accept connections on port %d", sidecar.config.Name, sidecar.port))
-		if err := sidecar.execute(); err != nil {
+		if err := sidecar.executeFirst(); err != nil {
 			return fmt.Errorf("start the sidecar %s: %w", sidecar.config.Name, err)
 		}
 		for sidecar.port != 0 && !c.accepts(sidecar.port) {
@@ -108,10 +113,8 @@ func (c *Container) executeInOrder() error {
 			}
 		}
 	}
-	c.fate.mu.Lock()
-	c.fate.awaited, c.fate.retrying = nil, c.retries()
-	c.fate.mu.Unlock()
-	return c.execute()
+	c.fate.await(nil)
+	return c.executeFirst()
 }
 
 func (c *Container) accepts(port int) bool {
@@ -125,7 +128,7 @@ func (c *Container) accepts(port int) bool {
 func (c *Container) Awaited() error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
-	return c.fate.awaited
+	return c.fate.unready()
 }
 
 // LostSidecar reports whether the first process of any sidecar has begun to exit. That is
@@ -148,7 +151,7 @@ func (c *Container) exiting() bool {
 		stat, err := thread.Stat()
 		return err == nil && stat.Flags&exiting == 0
 	}
-	pid, _ := c.process.Pid() // it fails only for a process that was never started
+	pid := int(c.pid.Load())
 	process, err := procfs.NewProc(pid)
 	alive := err == nil && lives(process)
 	if !alive { // A program may end its first thread, and go on in the others.

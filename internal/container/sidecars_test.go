@@ -177,3 +177,20 @@ func TestStopKillsAnAppThatOutlastsItsGrace(t *testing.T) {
 		t.Errorf("got %v", c.Err())
 	}
 }
+
+func TestALaterSidecarIsStartedAgainUntilTheAppIsReady(t *testing.T) {
+	config, db := probe("echo", ":8080"), sidecar("db", 0, "await", "/data/recovered", "echo", ":7001")
+	db.State = wholeAtData
+	config.StateSource, config.RetryUntilReady = t.TempDir(), true
+	config.Sidecars = []Sidecar{db, sidecar("pool", 7002, "dial", "db:7001", "echo", ":7002")}
+	c := start(t, config)
+	eventually(t, "the pool has exited", func() bool { return c.Retried() != nil || c.Err() != nil })
+	check(t, os.WriteFile(filepath.Join(config.StateSource, "recovered"), nil, 0o644))
+	eventually(t, "the app is ready", func() bool {
+		_ = c.LostSidecar() // cuts ask meanwhile
+		check(t, errors.Join(c.Err(), c.Freeze(), c.Thaw()))
+		return c.accepts(8080) && c.Ready() == nil
+	})
+	check(t, c.sidecars[1].process.Signal(syscall.SIGKILL))
+	eventually(t, "the pool's end is final", func() bool { return c.Err() != nil })
+}

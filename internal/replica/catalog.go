@@ -17,6 +17,9 @@ import (
 // sweepRetryDelay is the pause after the files of an ended service could not be erased.
 const sweepRetryDelay = 5 * time.Second
 
+// sweepStopTimeout keeps a member whose container cannot be killed from holding up all the others. Its files wait for a later sweep.
+const sweepStopTimeout = 2 * time.Second
+
 // followServices looks at each record when it changes, and at no others.
 func (h *Host) followServices(ctx context.Context) {
 	var seen uint64
@@ -110,13 +113,21 @@ func (h *Host) mayHoldOther(service id.Service) bool {
 // sweepEnded stops the members whose incarnation no longer has its name. It erases what
 // they leave if that was deleted or recovered, and otherwise sets it aside.
 func (h *Host) sweepEnded() error {
+	var ended []*member.Member
 	for _, m := range h.allMembers() {
 		if record, ok := h.Catalog.Service(m.ID.Name); ok && (record.ID != m.ID || record.State == catalog.Deleted) {
 			m.Stop(false)
-			<-m.Done()
+			ended = append(ended, m)
 		}
 	}
 	var errs []error
+	patience, cancel := context.WithTimeout(context.Background(), sweepStopTimeout)
+	defer cancel()
+	for _, m := range ended {
+		if notify.Await(patience, m.Done()); !notify.Closed(m.Done()) {
+			errs = append(errs, fmt.Errorf("%s has not stopped yet", m.ID))
+		}
+	}
 	for _, service := range h.onDisk() {
 		h.mu.Lock()
 		h.noteHeld(service)

@@ -11,3 +11,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [In mid-upgrade, an old node misread what a new one had written](an-old-node-could-not-read-what-a-new-one-wrote.md)
 - [What was cut short looked whole](what-was-cut-short-looked-whole.md)
 - [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)
+- [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)
+- [One system call by an app wedged its node](one-system-call-wedged-a-node.md)
+- [Sidecars that had started at the deploy never started after a failover](sidecars-never-started-after-a-failover.md)

@@ -9,10 +9,24 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
+// Many images keep pages for their own machine, as Debian's Apache does with /server-status.
+// Under Docker no client's connection comes from the container's loopback.
+func TestKioskDoesNotTakeAClientForItsOwnMachine(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk"), "--primary", "london")
+	for _, node := range []string{"london-1", "rome-1"} {
+		if answer := s.Send(node, "GET /admin", ""); answer.Outcome() != "403" {
+			t.Errorf("a stranger at %s got %s, want 403: %s", node, answer.Outcome(), answer.Body)
+		}
+	}
+}
+
 // The node is the parent of an app's first process and of each command, and waits only for those. A thread that
 // has itself traced by that parent, or a process that is started with CLONE_PARENT, is the node's to wait for too.
 // Nothing does, so the kernel never reports the end of the container, and whatever waits for that waits for ever.
 func TestAnAppCannotWedgeItsNode(t *testing.T) {
+	t.Parallel()
 	for _, trial := range []struct {
 		name     string
 		mischief func(*rig.Service)

@@ -1,0 +1,11 @@
+# Sidecars that had started at the deploy never started after a failover
+
+**How it showed.** A service with a database and a pooler in front of it stayed down for good after its primary was killed.
+
+**Cause.** Only after a kill does the database need a recovery, during which it turns clients away. The pooler exited at that, which ended all the containers, so the recovery began again. Only the app got a second try.
+
+**Fix.** Until the app is first healthy, every container but the first to start is started again by itself.
+
+**Cost.** A deploy whose later sidecar always exits now fails after `limits.start_timeout`, and not at once.
+
+**Tests.** `TestSidecarsStartAfterAFailover`, `TestALaterSidecarIsStartedAgainUntilTheAppIsReady`.
