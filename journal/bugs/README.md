@@ -14,3 +14,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)
 - [One system call by an app wedged its node](one-system-call-wedged-a-node.md)
 - [Sidecars that had started at the deploy never started after a failover](sidecars-never-started-after-a-failover.md)
+- [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)

@@ -43,6 +43,12 @@
 // the cut freezes it. The proof does not rest on the freezer, only progress does.
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
+// # Old answers
+//
+// The kernel uses an answer whenever the thread that asked runs again, and under the writeback
+// cache it believes the first size that it hears of a file. So no answer may make an inode after
+// the file has changed. The comment on keeper says how that is ensured.
+//
 // # Failure
 //
 // The app cannot be told that writeback failed, and the kernel then counts the
@@ -70,8 +76,8 @@
 //
 // # Goroutines
 //
-// A Mount owns the FUSE server's goroutines, one that probes for background writes
-// and one that prefetches directories; Close ends them. The process that serves a mount must not make calls
+// A Mount owns the FUSE server's goroutines, one that probes for background writes, one that
+// prefetches directories and one that lets go of kept files; Close ends them. The process that serves a mount must not make calls
 // on it (package flusher says why), nor change the app's files through the view,
 // which the kernel's caches would not show.
 package capture

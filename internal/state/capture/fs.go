@@ -38,6 +38,7 @@ type fileSystem struct {
 	view   *volume.View
 	opts   Options
 	nodes  *nodeTable
+	keeper *keeper
 	server *fusedev.Device
 
 	gate      sync.RWMutex  // shared by each change to the view; a seal excludes them
@@ -69,6 +70,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		view:          view,
 		opts:          opts,
 		nodes:         newNodeTable(opts.Locks),
+		keeper:        newKeeper(),
 		activity:      newSignal(),
 		tampering:     newTamperLog(),
 		warming:       newWarming(opts.Hot, opts.MaxHotBytes),
@@ -95,8 +97,11 @@ func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 
 // AwaitTurn implements [fusedev.FileSystem].
 func (fs *fileSystem) AwaitTurn(op fusedev.Op) {
-	if op == fusedev.OpWrite {
+	switch op {
+	case fusedev.OpWrite:
 		fs.writeGate.pass()
+	case fusedev.OpLookup:
+		fs.updateKept()
 	}
 }
 
@@ -159,11 +164,15 @@ func (fs *fileSystem) enter(attr volume.Attr, dir volume.Inode, name string, out
 	if first := fs.nodes.remember(attr, dir, name); !first {
 		fs.view.Release(attr.Inode)
 	}
+	fs.describeEntry(attr, out)
+	return nil
+}
+
+func (fs *fileSystem) describeEntry(attr volume.Attr, out *fuse.EntryOut) {
 	out.NodeId = uint64(attr.Inode)
 	out.Attr = fuseAttr(attr)
 	out.SetEntryTimeout(cacheTime)
 	out.SetAttrTimeout(fs.unguardedAttrTime())
-	return nil
 }
 
 // unguardedAttrTime is how long the kernel may keep attributes that come with any answer

@@ -16,19 +16,16 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if fs.refusesAccess(in) {
 		return fuse.EACCES
 	}
-	fs.lookups.Add(1)
 	if fs.opts.Follow { // so that no advance removes the file between finding and holding it
 		fs.gate.RLock()
 		defer fs.gate.RUnlock()
 	}
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
 	if err == nil {
-		if attr.IsRegular() {
-			fs.files.Add(1)
-		}
-		fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
-		return fs.status(fs.enter(attr, volume.Inode(in.NodeId), name, out))
+		return fs.answerLookup(in, attr, name, out)
 	}
+	fs.lookups.Add(1)
+	fs.keeper.movedOn(in.Pid)
 	if status := fs.status(err); status != fuse.ENOENT {
 		return status
 	}
@@ -36,10 +33,31 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	return fuse.OK
 }
 
+func (fs *fileSystem) answerLookup(in *fuse.InHeader, attr volume.Attr, name string, out *fuse.EntryOut) fuse.Status {
+	dir, claimed := volume.Inode(in.NodeId), false
+	fs.noteLookup(dir, attr.Inode)
+	status := fs.enterFound(attr, dir, name, out, func() fuse.Status {
+		if claimed = true; fs.err() != nil {
+			return fuse.EIO
+		}
+		return fs.keeper.claim(in.Pid, attr.Inode)
+	})
+	if !claimed {
+		fs.keeper.movedOn(in.Pid)
+	}
+	if status.Ok() {
+		if fs.lookups.Add(1); attr.IsRegular() {
+			fs.files.Add(1)
+		}
+	}
+	return status
+}
+
 // lookUpByHandle lets the flusher lock or pin a file that the app has yet to open.
 // Nobody else may reach an inode by its number: it could be the ledger's.
 func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if name != "." || !fs.fromFlusher(in) || !fs.opts.Follow && !fs.standingBy.Load() {
+	allowed := fs.fromFlusher(in) && (fs.opts.Follow || fs.standingBy.Load()) || fs.keeper.mayLookUp(in)
+	if name != "." || !allowed {
 		return fuse.ENOENT
 	}
 	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
@@ -149,6 +167,7 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	} else {
 		fs.noteTampering(displacedVerb, attr.Inode, func(t *Tampering) { t.Removed = true })
 		fs.nodes.orphan(attr.Inode)
+		fs.keeper.orphan(attr.Inode)
 		fs.tampering.noteRemoved(attr.Inode)
 	}
 	return nil

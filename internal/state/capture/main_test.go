@@ -23,7 +23,10 @@ const patience = 30 * time.Second
 // TestMain also runs the tests' children, as `role dir`.
 func TestMain(m *testing.M) {
 	Init()
-	roles := map[string]func() error{"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "auditor": runAuditor, "node": runNode}
+	roles := map[string]func() error{
+		"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "auditor": runAuditor, "node": runNode,
+		"appenderToMany": runAppenderToMany, "appenderToLinked": runAppenderToLinked, "looker": runLooker,
+	}
 	role := roles[os.Args[0]]
 	if role == nil {
 		os.Exit(m.Run())

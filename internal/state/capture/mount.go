@@ -122,6 +122,11 @@ func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount
 	if m.link, err = flusher.Attach(dir, opts.flusherMode()); err != nil {
 		return nil, errors.Join(err, abort(dir), m.server.Close())
 	}
+	if !opts.Follow {
+		if err := m.fs.keeper.attach(dir); err != nil {
+			return nil, errors.Join(err, abort(dir), m.link.Close(), m.server.Close())
+		}
+	}
 	m.locks.locker = flusher.NewLocker(m.link)
 	m.fs.flusherThread.Store(m.link.Thread())
 	if opts.Locks && !opts.Follow {
@@ -140,6 +145,9 @@ func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount
 func (m *Mount) start() {
 	m.background.Go(m.probe)
 	m.background.Go(m.keepPrefetching)
+	if !m.fs.opts.Follow {
+		m.background.Go(m.letGoOfKeptFiles)
+	}
 }
 
 func (m *Mount) serve() (err error) {
@@ -237,5 +245,5 @@ func (m *Mount) shutDown() error {
 		m.locks.watch = nil
 		go func() { _ = watch.Close() }() // the kernel takes 100 ms over it, which a handover cannot spare
 	}
-	return errors.Join(err, m.link.Close(), m.server.Close())
+	return errors.Join(err, m.fs.keeper.close(), m.link.Close(), m.server.Close())
 }

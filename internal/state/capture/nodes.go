@@ -80,6 +80,23 @@ func newNodeTable(trackAll bool) *nodeTable {
 func (t *nodeTable) remember(attr volume.Attr, dir volume.Inode, name string) (first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.count(attr, dir, name)
+}
+
+// rememberAlone counts a lookup only if the kernel can reach the file in no other way: it has been
+// told nothing of it, and there is no other name. The attributes that it returns are of that moment.
+func (t *nodeTable) rememberAlone(inode, dir volume.Inode, name string, get func(volume.Inode) (volume.Attr, error)) (attr volume.Attr, alone bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.nodes[inode] != nil {
+		return attr, false
+	}
+	attr, err := get(inode)
+	return attr, err == nil && (attr.IsDir() || attr.Nlink == 1) && t.count(attr, dir, name)
+}
+
+// count is remember for a caller that holds mu.
+func (t *nodeTable) count(attr volume.Attr, dir volume.Inode, name string) (first bool) {
 	n, known := t.nodes[attr.Inode]
 	if !known {
 		n = &node{isFile: attr.IsRegular(), name: fmt.Sprint("inode ", attr.Inode)}

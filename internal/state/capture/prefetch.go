@@ -132,6 +132,14 @@ func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
 func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) {
 	m.flushMu.Lock() // which keeps an advance from overtaking the listing
 	defer m.flushMu.Unlock()
+	if !m.fs.opts.Follow {
+		all, known := m.fs.regularFiles(entries)
+		defer m.fs.keeper.endListing(all)
+		if err := m.fs.keeper.beginListing(all, known); err != nil {
+			m.fs.fail(err)
+			return
+		}
+	}
 	p := &m.fs.prefetch
 	p.mu.Lock()
 	p.offered = entries
@@ -139,6 +147,21 @@ func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) {
 	if err := m.link.List(uint64(dir)); err != nil {
 		m.fs.opts.Logger.Debug("prefetching a directory", "error", err) // the next pass meets whatever is wrong
 	}
+}
+
+// regularFiles returns those among entries, each once, and which of them the kernel has been told of.
+func (fs *fileSystem) regularFiles(entries []volume.Entry) (all, known []volume.Inode) {
+	for _, e := range entries {
+		if e.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			all = append(all, e.Inode)
+		}
+	}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	return all, slices.DeleteFunc(slices.Clone(all), func(inode volume.Inode) bool {
+		_, known := fs.nodes.get(inode)
+		return !known
+	})
 }
 
 // listOffered answers the flusher's listing. The app may have changed the directory since
@@ -150,18 +173,28 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 	for ; len(p.offered) > 0; p.offered = p.offered[1:] {
 		name := p.offered[0].Name
 		attr, err := fs.view.Lookup(dir, name)
-		if err != nil {
+		if err != nil || attr.Inode != p.offered[0].Inode {
 			continue
 		}
 		entry := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Ino: uint64(attr.Inode), Mode: attr.Mode})
 		if entry == nil {
 			break
 		}
-		if err := fs.enter(attr, dir, name, entry); err != nil {
-			return fs.status(err)
+		status := fs.enterFound(attr, dir, name, entry, func() fuse.Status {
+			if !fs.keeper.isOpen(attr.Inode) {
+				return fuse.EBUSY
+			}
+			return fuse.OK
+		})
+		if !status.Ok() { // the entry has no node ID, so the kernel passes over it
+			continue
 		}
 		fs.nodes.refresh(attr.Inode)
-		entry.SetAttrTimeout(cacheTime) // no advance can overtake this answer
+		if fs.opts.Follow {
+			entry.SetAttrTimeout(cacheTime) // no advance can overtake this answer
+		} else if !attr.IsRegular() {
+			entry.SetAttrTimeout(0) // the app can overtake this one
+		}
 	}
 	return fuse.OK
 }
@@ -200,8 +233,12 @@ func (fs *fileSystem) storeSmallFile(inode volume.Inode) (bytes int) {
 	}
 	fs.gate.Lock() // a file is first touched only under the gate
 	defer fs.gate.Unlock()
-	// The kernel may even have changed the file, forgotten it and looked it up again meanwhile.
-	if now, _ := fs.view.GetAttr(inode); now != attr || !fs.nodes.untouched(inode) {
+	// That read was to wait for the disk. The kernel may since have changed the file, forgotten it and
+	// looked it up again, all within one tick of the clock that gives files their times.
+	if !fs.nodes.untouched(inode) {
+		return 0
+	}
+	if bytes, err = fs.view.ReadAt(inode, buffer[:maxSmallFileBytes], 0); err != nil || bytes == 0 {
 		return 0
 	}
 	fs.server.InodeNotifyStoreCache(uint64(inode), 0, buffer[:bytes]) // failing only leaves it cold

@@ -57,6 +57,8 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 type twins struct {
 	t        *testing.T
 	opts     Options
+	squeezer *squeezer // if set, has the primary's app, and a looker beside it
+	looker   *app
 	primary  *primary
 	backup   *volume.Volume
 	plain    *app
@@ -71,12 +73,24 @@ var crashApp = call{Op: "crash"}
 func (w *twins) do(c call) {
 	var o outcome
 	if c == crashApp {
-		w.primary.kill()
-		w.primary.app = startApp(w.t, "puppet", w.primary.Dir())
+		w.restartApp()
 	} else {
 		o = w.primary.try(c)
 	}
 	w.pending, w.outcomes = append(w.pending, c), append(w.outcomes, o)
+}
+
+func (w *twins) restartApp() {
+	w.primary.kill()
+	if w.squeezer == nil {
+		w.primary.app = startApp(w.t, "puppet", w.primary.Dir())
+		return
+	}
+	if w.looker != nil {
+		w.looker.kill()
+	}
+	w.primary.app = startCommand(w.t, w.squeezer.command("puppet", w.primary.Dir()))
+	w.looker = startCommand(w.t, w.squeezer.command("looker", w.primary.Dir()))
 }
 
 func (w *twins) restartPlain() {
@@ -131,6 +145,9 @@ func (w *twins) failOver() {
 	old.kill()
 	old.volume.Rollback()
 	w.primary, w.backup = startPrimary(w.t, w.backup, w.opts), old.volume
+	if w.squeezer != nil {
+		w.restartApp()
+	}
 	w.pending, w.outcomes = nil, nil
 	w.restartPlain()
 }
@@ -160,4 +177,34 @@ func TestBackupMatchesPlainDirectory(t *testing.T) {
 			w.cutAndCompare()
 		})
 	}
+}
+
+// The kernel forgets each file as soon as the app has closed it, while other threads look it up by all of its names.
+func TestBackupMatchesPlainDirectoryUnderMemoryPressure(t *testing.T) {
+	t.Parallel()
+	r := newRand(t)
+	w := &twins{t: t, squeezer: new(startSqueezer(t)), backup: newVolume(t, volume.Options{}), plainDir: t.TempDir()}
+	check(t, os.Chmod(w.plainDir, 0o755))
+	w.primary = startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	w.plain = startApp(t, "puppet", w.plainDir)
+	w.restartApp()
+	for step := range 12_000 {
+		switch n, c := r.IntN(1000), randomCall(r); {
+		case step%3000 == 2999:
+			w.failOver()
+		case n < 5:
+			w.do(crashApp)
+		case n < 25:
+			w.cutAndCompare()
+		case n < 150:
+			w.do(call{Op: "link", Path: c.Path, To: randomCall(r).Path})
+		case n < 600:
+			w.do(call{Op: "open", Path: c.Path, Slot: c.Slot, Flags: os.O_WRONLY | os.O_APPEND})
+			w.do(call{Op: "write", Slot: c.Slot, Len: 10, Seed: c.Seed})
+			w.do(call{Op: "close", Slot: c.Slot})
+		default:
+			w.do(c)
+		}
+	}
+	w.cutAndCompare()
 }

@@ -33,6 +33,8 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		err = m.prefetch(r.files[0].Node, r.spans)
 	case opPin:
 		err = m.pin(r.files)
+	case opTryPin:
+		answer.files = m.tryPin(r.files)
 	case opUnpin:
 		err = m.unpin(r.files)
 	case opSetMtime:

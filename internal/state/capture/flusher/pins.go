@@ -13,6 +13,15 @@ func (l *Link) Pin(files []File) error {
 	return err
 }
 
+// TryPin is [Link.Pin] for as many of the files as can be had, which it returns.
+func (l *Link) TryPin(files []File) (pinned []File, err error) {
+	if err := l.send(request{op: opTryPin, files: files}); err != nil {
+		return nil, err
+	}
+	answer, err := l.conn.readReply()
+	return answer.files, err
+}
+
 // Unpin undoes [Link.Pin]. By the time it returns, the kernel has forgotten each file
 // that nobody has looked up by name.
 func (l *Link) Unpin(files []File) error {
@@ -39,6 +48,15 @@ func (m *mount) pin(files []File) error {
 		m.pinned.get(f.Node).fd = fd
 	}
 	return nil
+}
+
+func (m *mount) tryPin(files []File) (pinned []File) {
+	for _, f := range files {
+		if fd, err := m.open(f.Node, unix.O_PATH); err == nil {
+			m.pinned.get(f.Node).fd, pinned = fd, append(pinned, f)
+		}
+	}
+	return pinned
 }
 
 func (m *mount) unpin(files []File) (err error) {

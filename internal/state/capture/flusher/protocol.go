@@ -27,6 +27,7 @@ const (
 	opWriteBackEarly
 	opList
 	opPin
+	opTryPin
 	opUnpin
 	opSetMtime
 )
@@ -43,6 +44,7 @@ type reply struct {
 	thread uint32
 	locks  []locks.Lock
 	time   int64
+	files  []File
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -84,11 +86,7 @@ func (c conn) readable(wait time.Duration) bool {
 func (c conn) writeRequest(r request) error {
 	w := wire.Writer{byte(r.op), byte(r.mode)}
 	w.Int(r.time)
-	w.Uint(uint64(len(r.files)))
-	for _, f := range r.files {
-		w.Uint(f.Node)
-		w.Bool(f.Writable)
-	}
+	writeFiles(&w, r.files)
 	w.Uint(uint64(len(r.spans)))
 	for _, s := range r.spans {
 		w.Uint(uint64(s.Offset))
@@ -102,10 +100,7 @@ func (c conn) readRequest() (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int()}
-	for range in.Count() {
-		r.files = append(r.files, File{in.Uint(), in.Bool()})
-	}
+	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int(), files: readFiles(in)}
 	for range in.Count() {
 		r.spans = append(r.spans, Span{int64(in.Uint()), int64(in.Uint())})
 	}
@@ -122,6 +117,7 @@ func (c conn) writeReply(r reply, failure error) error {
 	w.Uint(uint64(r.thread))
 	locks.WriteList(&w, r.locks)
 	w.Int(r.time)
+	writeFiles(&w, r.files)
 	return c.write(w)
 }
 
@@ -133,6 +129,21 @@ func (c conn) readReply() (reply, error) {
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
 		return reply{}, fmt.Errorf("flusher: %w", errno)
 	}
-	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int()}
+	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in)}
 	return r, in.Finish()
+}
+
+func writeFiles(w *wire.Writer, files []File) {
+	w.Uint(uint64(len(files)))
+	for _, f := range files {
+		w.Uint(f.Node)
+		w.Bool(f.Writable)
+	}
+}
+
+func readFiles(in *wire.Reader) (files []File) {
+	for range in.Count() {
+		files = append(files, File{in.Uint(), in.Bool()})
+	}
+	return files
 }

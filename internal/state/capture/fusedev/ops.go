@@ -7,6 +7,7 @@ type Op uint32
 
 // The kinds that a file system may want to tell apart, with the kernel's numbers.
 const (
+	OpLookup      Op = 1
 	OpOpen        Op = 14
 	OpWrite       Op = 16
 	OpReadDir     Op = 28
@@ -19,7 +20,7 @@ const (
 
 // opNames lists the kinds that are counted separately. Number 0 stands for all others.
 var opNames = [...]string{
-	0: "other", 1: "lookup", 2: "forget", 3: "getattr", 4: "setattr", 5: "readlink", 6: "symlink", 8: "mknod", 9: "mkdir",
+	0: "other", OpLookup: "lookup", 2: "forget", 3: "getattr", 4: "setattr", 5: "readlink", 6: "symlink", 8: "mknod", 9: "mkdir",
 	opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", OpOpen: "open", opRead: "read", OpWrite: "write",
 	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
 	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", 43: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",

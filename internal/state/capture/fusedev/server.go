@@ -20,9 +20,12 @@ type FileSystem interface {
 	// MayWait reports whether such a request, if it began now, could hold up others.
 	// Reads are not asked about: they are judged by how long they have been taking.
 	MayWait(Op) bool
-	// AwaitTurn is called before a request that may wait.
+	// AwaitTurn is called before a request that may wait, and after one that was answered [Again].
 	AwaitTurn(Op)
 }
+
+// Again is the status of a request that finds that it has to wait. It is made again, on a goroutine of its own.
+const Again = fuse.Status(unix.ERESTART)
 
 const (
 	// A burst of more than longBurst requests is shared with up to maxHelpers more
@@ -144,15 +147,15 @@ func (s *server) dispatch(request []byte) {
 	switch {
 	case op == opRead:
 		s.dispatchRead(request)
-	case s.fs.MayWait(op):
+	case !s.fs.MayWait(op) && s.answer(request):
+		s.busyPoll.answered(op)
+	default:
 		request := bytes.Clone(request)
 		s.handOff(op, func() {
-			s.fs.AwaitTurn(op)
-			s.answer(request)
+			for answered := false; !answered; answered = s.answer(request) {
+				s.fs.AwaitTurn(op)
+			}
 		})
-	default:
-		s.answer(request)
-		s.busyPoll.answered(op)
 	}
 }
 
@@ -191,7 +194,7 @@ func (s *server) handOff(op Op, answer func()) {
 
 func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
 
-func (s *server) answer(request []byte) {
+func (s *server) answer(request []byte) (answered bool) {
 	out := buffers.Take()
 	defer buffers.Put(out)
 	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{out})
@@ -199,6 +202,10 @@ func (s *server) answer(request []byte) {
 	if !status.Ok() {
 		s.send(int32(-status), headerOf(request).Unique)
 	} else if n > 0 {
+		if (*fuse.OutHeader)(unsafe.Pointer(&out[0])).Status == -int32(Again) {
+			return false
+		}
 		s.write(out[:n])
 	}
+	return true
 }

@@ -1,0 +1,161 @@
+package capture
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const appendedDirs, appendedFiles, appendedBytes = 16, 512, 10
+
+// appendLine adds a line to a file, and says so if the file was not as long as it had been left.
+func appendLine(name string, lines *int64) {
+	f := testkit.Must(os.OpenFile(name, os.O_WRONLY|os.O_APPEND, 0))
+	if size := testkit.Must(f.Stat()).Size(); size != *lines*appendedBytes {
+		fmt.Printf("%s has %d bytes, after %d were appended\n", filepath.Base(name), size, *lines*appendedBytes)
+		os.Exit(1)
+	}
+	testkit.Must(f.Write(make([]byte, appendedBytes)))
+	if err := f.Close(); err != nil {
+		panic(err)
+	}
+	*lines++
+}
+
+// runAppenderToMany has threads that share no file.
+func runAppenderToMany() error {
+	const threads = 4
+	var appending sync.WaitGroup
+	for thread := range threads {
+		appending.Go(func() {
+			for dir := thread; dir < appendedDirs; dir += threads {
+				var lines [appendedFiles]int64
+				for range 300 {
+					file := rand.IntN(appendedFiles)
+					appendLine(fmt.Sprint(dir, "/", file), &lines[file])
+				}
+				for file := range lines {
+					if lines[file] > 0 {
+						appendLine(fmt.Sprint(dir, "/", file), &lines[file])
+					}
+				}
+			}
+		})
+	}
+	appending.Wait()
+	return nil
+}
+
+// runAppenderToLinked appends to files by one name, while other threads look at them by another.
+func runAppenderToLinked() error {
+	const files = 4
+	var done atomic.Bool
+	var appending sync.WaitGroup
+	for file := range files {
+		name := fmt.Sprint("0/", file)
+		if err := os.Link(name, name+"-link"); err != nil {
+			panic(err)
+		}
+		go func() {
+			for !done.Load() {
+				_, _ = os.Stat(name + "-link")
+				time.Sleep(rand.N(2 * time.Millisecond))
+			}
+		}()
+		appending.Go(func() {
+			var lines int64
+			for range 1000 {
+				appendLine(name, &lines)
+				time.Sleep(rand.N(2 * time.Millisecond))
+			}
+		})
+	}
+	appending.Wait()
+	done.Store(true)
+	return nil
+}
+
+// squeezer is a control group from which the kernel reclaims all that it can, over and over.
+type squeezer struct{ dir string }
+
+func startSqueezer(t *testing.T) squeezer {
+	name := fmt.Sprint("squeezed-", os.Getpid(), "-", rand.Uint32())
+	s, reclaim := squeezer{"/sys/fs/cgroup/memory/" + name}, `echo 0 > "$0"/memory.force_empty`
+	if _, err := os.Stat(filepath.Dir(s.dir)); err != nil { // cgroup v2, which fails when it has reclaimed less than was asked
+		s, reclaim = squeezer{"/sys/fs/cgroup/" + name}, `echo 1G 2> /dev/null > "$0"/memory.reclaim; test -e "$0"/memory.reclaim`
+	}
+	check(t, os.Mkdir(s.dir, 0o755))
+	t.Cleanup(func() { check(t, os.Remove(s.dir)) })
+	startCommand(t, exec.Command("sh", "-c", "while "+reclaim+"; do :; done", s.dir))
+	return s
+}
+
+// command returns a child that is in the group from its start.
+func (s squeezer) command(role string, dir string) *exec.Cmd {
+	cmd := exec.Command("bash", "-c", `echo $$ > "$0"/cgroup.procs && exec -a "$@"`, s.dir, role, testkit.Must(os.Executable()), dir)
+	cmd.Stderr = os.Stderr
+	return cmd
+}
+
+// squeeze runs a role on one new mount after another, while the kernel reclaims all that it can from it.
+func squeeze(t *testing.T, role string) {
+	t.Parallel()
+	group := startSqueezer(t)
+	for began, mounts := time.Now(), 1; time.Since(began) < 30*time.Second; mounts++ {
+		head := testkit.Must(newVolume(t, volume.Options{}).Head())
+		for dir := range appendedDirs {
+			parent := testkit.Must(head.Create(volume.RootInode, fmt.Sprint(dir), volume.NewFile{Mode: unix.S_IFDIR | 0o755}, 1))
+			for file := range appendedFiles {
+				testkit.Must(head.Create(parent.Inode, fmt.Sprint(file), volume.NewFile{Mode: 0o644}, 1))
+			}
+		}
+		m := mountView(t, head, Options{})
+		out, err := group.command(role, m.Dir()).Output()
+		check(t, m.Close())
+		if err != nil {
+			t.Fatalf("on mount %d: %s%v", mounts, out, err)
+		}
+	}
+}
+
+func TestAPrefetchedListingBringsBackNoOldSize(t *testing.T) { squeeze(t, "appenderToMany") }
+
+func TestALookupOfASecondNameBringsBackNoOldSize(t *testing.T) { squeeze(t, "appenderToLinked") }
+
+// runLooker looks at every name that randomCall uses, from several threads, until it is killed.
+func runLooker() error {
+	for range 3 {
+		go func() {
+			for r := rand.New(rand.NewPCG(rand.Uint64(), 0)); ; time.Sleep(rand.N(200 * time.Microsecond)) {
+				_, _ = os.Lstat(randomCall(r).Path)
+			}
+		}()
+	}
+	_, err := os.Stdin.Read(make([]byte, 1))
+	return err
+}
+
+func TestAKeptFileIsLetGo(t *testing.T) {
+	p := startPrimary(t, volumeOfSmallFiles(t, 1), Options{})
+	p.must(call{Op: "link", Path: "f0", To: "second"})
+	p.commit()
+	p.stop()
+	p = startPrimary(t, p.volume, Options{})
+	file := testkit.Must(p.head.Lookup(volume.RootInode, "f0")).Inode
+	if got := p.must(call{Op: "cat", Path: "second"}).Text; got != "file 0" || !p.fs.keeper.isOpen(file) {
+		t.Fatalf("a file with two names holds %q, and is not kept", got)
+	}
+	p.must(call{Op: "unlink", Path: "f0"}, call{Op: "unlink", Path: "second"})
+	eventually(t, "the file is freed", func() bool { _, err := p.head.GetAttr(file); return err != nil })
+}

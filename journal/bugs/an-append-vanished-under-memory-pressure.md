@@ -1,0 +1,18 @@
+# An append vanished under memory pressure
+
+**How it showed.** An app near its memory limit lost appends that it had synced and answered. Nothing had failed.
+
+**Cause.** Under the writeback cache the kernel takes a file's size and times from the answer that makes its inode. It uses an answer whenever the
+thread that asked runs again. While a prefetched listing, or a lookup of a second name, was on its way, the app could append and the kernel reclaim the file.
+The answer then made a new inode with the old size, and the next append overwrote the last.
+
+**Fix.** An answer goes out unguarded only if it is the kernel's one way to the file: the file has one name, and the kernel has not been told of it. For any other,
+the flusher first opens the file, and keeps it until the answer has been used (`state/capture/keep.go`). Attributes are read after that is decided. Those of directories and symbolic links
+in such answers are not cached. A small file is read again before it is put in the page cache, since equal times did not prove equal bytes.
+
+Failing the mount when a FORGET left an answer outstanding would have ended an ordinary app's primary at each such race. Waiting for answers before a change can deadlock on a directory's lock.
+
+**Cost.** One more thread of the flusher for each primary's mount. The first lookup of a name of a file that has several, or that the kernel has only just forgotten, takes a trip to the flusher.
+
+**Tests.** `TestAnAppNearItsMemoryLimitLosesNoAppend`, `TestAPrefetchedListingBringsBackNoOldSize`, `TestALookupOfASecondNameBringsBackNoOldSize`, `TestAKeptFileIsLetGo`,
+and `TestBackupMatchesPlainDirectoryUnderMemoryPressure`, which compares random calls with a plain directory across failovers.
