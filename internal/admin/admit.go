@@ -59,10 +59,12 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 
 // checkHosts returns an error if a spec claims a host that is not its tenant's to claim.
 func (s *Server) checkHosts(owner tenant.Tenant, declared spec.Spec) error {
-	if len(declared.Hosts) == 0 {
-		return nil
-	}
 	domain, nodes, tenants := spec.CanonicalHost(s.Domain), s.Catalog.Nodes(), s.Catalog.Tenants()
+	// A name that is the tenant's already stays so.
+	if own := declared.Name + "." + domain; s.Catalog.Owner(declared.Name) != owner.Name &&
+		slices.ContainsFunc(tenants, func(t tenant.Tenant) bool { return t.Name != owner.Name && slices.Contains(t.Domains, own) }) {
+		return errorf(Forbidden, "the name %q is reserved for another tenant", declared.Name)
+	}
 	for _, host := range declared.Hosts {
 		isNode := func(n catalog.Node) bool {
 			return slices.Contains([]string{spec.CanonicalHost(n.Addr), spec.CanonicalHost(n.Admin), spec.CanonicalHost(n.Gateway)}, host)

@@ -145,3 +145,17 @@ func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
 		t.Error("a deploy outlived its token")
 	}
 }
+
+// A service answers to NAME.DOMAIN and may claim the hosts under that, so its name is a claim on a host too.
+func TestAServicesNameCannotTakeAReservedDomain(t *testing.T) {
+	f, terms := start(t), tenant.DefaultTerms()
+	terms.Domains = []string{"acme.localhost"}
+	acme, _ := f.asTenant("acme", terms)
+	check(t, acme.deployNamed("shop", "hosts: [www.acme.localhost]"))
+
+	mallory, _ := f.asTenant("mallory", tenant.DefaultTerms())
+	check(t, mallory.deployNamed("stall", ""))
+	if err := mallory.deployNamed("acme", ""); err == nil {
+		t.Error("mallory now serves acme.localhost, which is reserved for acme, and can set cookies for www.acme.localhost")
+	}
+}

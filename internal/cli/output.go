@@ -56,7 +56,7 @@ func printLine(cmd *cobra.Command, format string, args ...any) error {
 
 // note tells the operator something that is not data.
 func note(cmd *cobra.Command, format string, args ...any) {
-	cmd.PrintErrf(format+"\n", args...)
+	cmd.PrintErrln(printableLines(fmt.Sprintf(format, args...)))
 }
 
 // printable keeps what a tenant's app wrote from steering the operator's terminal.
@@ -67,6 +67,15 @@ func printable(text string) string {
 		}
 		return r
 	}, text)
+}
+
+// printableLines is printable for a text of several lines.
+func printableLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		lines[i] = printable(line)
+	}
+	return strings.Join(lines, "\n")
 }
 
 func isTerminal(stream any) bool {

@@ -121,11 +121,13 @@ func (c Config) hostname() string {
 
 func (c Config) process() *libcontainer.Process {
 	// Where a name is repeated, libcontainer keeps the last.
-	env := []string{"PATH=" + defaultPath, "HOME=" + c.Image.User.Home, "HOSTNAME=" + c.hostname()}
+	env := []string{"PATH=" + defaultPath, "HOME=" + cmp.Or(c.Image.User.Home, "/"), "HOSTNAME=" + c.hostname()}
 	env = append(env, c.Image.Env...)
 	for _, name := range slices.Sorted(maps.Keys(c.Env)) {
 		env = append(env, name+"="+c.Env[name])
 	}
+	// For an empty HOME, libcontainer would read the container's /etc/passwd, which may be a pipe.
+	env = slices.DeleteFunc(env, func(variable string) bool { return variable == "HOME=" })
 	return &libcontainer.Process{
 		Init:             true,
 		Args:             c.args(),

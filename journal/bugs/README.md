@@ -15,3 +15,9 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [One system call by an app wedged its node](one-system-call-wedged-a-node.md)
 - [Sidecars that had started at the deploy never started after a failover](sidecars-never-started-after-a-failover.md)
 - [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)
+- [A tenant's secrets or image took the node's heap](a-tenant-took-the-nodes-heap.md)
+- [An image that hung in its set-up kept other tenants' apps from starting](an-image-held-the-turns-to-start-apps.md)
+- [A primary that kept failing flooded the catalog](a-failing-primary-flooded-the-catalog.md)
+- [A padded image was charged to other tenants, and spoiled their backups](a-padded-image-was-charged-to-others.md)
+- [A service's name took another tenant's domain](a-name-took-a-reserved-domain.md)
+- [An app's file names steered the operator's terminal](file-names-steered-the-terminal.md)

@@ -1,7 +1,16 @@
 package e2e_test
 
 import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -58,5 +67,98 @@ func TestAnAppCannotWedgeItsNode(t *testing.T) {
 				c.Must(c.Kill(t.Context(), prowlerNode))
 			}
 		})
+	}
+}
+
+// Libcontainer opens some of a container's own files while it sets it up. If one is a named pipe, the
+// set-up lasts until its watchdog ends it, and holds one of the node's few turns to start a primary.
+func TestAnImageThatHangsItsSetUpDelaysNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	for _, trial := range []struct {
+		name, state string
+		entries     []*tar.Header
+	}{
+		{"control", "/data", []*tar.Header{{Typeflag: tar.TypeReg, Name: "etc/passwd", Mode: 0o644}}},
+		{"passwd", "/data", []*tar.Header{{Typeflag: tar.TypeFifo, Name: "etc/passwd", Mode: 0o644}}}, // which is read for an empty HOME
+		{"state-over-dev", "/mnt", []*tar.Header{{Typeflag: tar.TypeFifo, Name: "dev/null", Mode: 0o666}, {Typeflag: tar.TypeSymlink, Name: "mnt", Linkname: "/dev"}}},
+	} {
+		t.Run(trial.name, func(t *testing.T) {
+			c := prowlerUp(t)
+			alice, mallory := c.Tenant("alice"), c.Tenant("mallory")
+			shop := alice.Deploy(prowlerSpec("shop").With(rig.Spec{"sleep": "1s"}))
+			c.Eventually("the shop to sleep", func() error {
+				if !bytes.Contains(alice.Run("events", "shop"), []byte("asleep")) {
+					return errors.New("it is awake")
+				}
+				return nil
+			})
+
+			hanging := rig.Spec{"image": prowlerImageWith(c, trial.entries...), "state": trial.state}.WithEnv("HOME", "")
+			var deploys sync.WaitGroup
+			defer deploys.Wait()
+			for i := range 2 { // one for each of the node's cores
+				path := c.WriteSpec(prowlerSpec(fmt.Sprint("hang-", i)).With(hanging))
+				deploys.Go(func() { _, _ = mallory.Try("deploy", path) }) // it may well be refused
+			}
+			time.Sleep(4 * time.Second)
+
+			began := time.Now()
+			answer := shop.Send(prowlerNode, "GET /", "")
+			if took := time.Since(began); answer.Status != 200 || took > 8*time.Second {
+				t.Errorf("another tenant's sleeping service answered %s after %v: %s", answer.Outcome(), took, answer.Body)
+			}
+		})
+	}
+}
+
+// A primary that keeps failing is handed over, and each new leader writes the service's
+// whole record to the catalog. No allowance is charged for that, and etcd keeps every revision for minutes.
+func TestAFailingAppCannotFloodTheCatalog(t *testing.T) {
+	t.Parallel()
+	const services, watch = 8, 30 * time.Second
+	c := prowlerUp(t, "paris", "rome")
+	mallory, cache := c.Tenant("mallory"), filepath.Join(c.Nodes()[0].Dir, "catalog-cache", "records")
+	var failing []*rig.Service
+	for i := range services {
+		spec := prowlerSpec(fmt.Sprint("flap-", i)).With(rig.Spec{"f": 1, "sleep": "never"}).WithEnv("PADDING", strings.Repeat("x", 60<<10))
+		failing = append(failing, mallory.Deploy(spec))
+	}
+	revisions := func() (sum int) {
+		records, err := os.ReadFile(cache)
+		c.Must(err)
+		latest := map[string]int{}
+		for _, match := range regexp.MustCompile(`service\.(flap-\d+) .*?"revision":(\d+)`).FindAllSubmatch(records, -1) {
+			latest[string(match[1])], _ = strconv.Atoi(string(match[2]))
+		}
+		for _, revision := range latest {
+			sum += revision
+		}
+		return sum
+	}
+	for _, s := range failing {
+		s.Expect("200", prowlerNode, "POST /arm", "")
+	}
+	before := revisions()
+	time.Sleep(watch)
+	const allowedKiB = 1024 + 16*int(watch/time.Second) // what a node allows a tenant
+	if written := revisions() - before; written*60 > allowedKiB {
+		t.Errorf("with no call of their tenant's, %d services wrote %d records of over 60 KiB to the catalog in %v", services, written, watch)
+	}
+}
+
+// Errors can quote what an app wrote, as tables and logs do.
+func TestAnAppCannotSteerTheOperatorsTerminal(t *testing.T) {
+	t.Parallel()
+	c := prowlerUp(t, "paris")
+	s := c.Tenant("mallory").Deploy(prowlerSpec("sly"), "--primary", prowlerSite)
+	c.Eventually("the warning", func() error {
+		s.Expect("200", prowlerNode, "POST /escape", "")
+		if shown := c.Run("events", "sly"); !bytes.Contains(shown, []byte("data-outside-state")) || bytes.ContainsRune(shown, '\x1b') { // the control
+			return fmt.Errorf("the events are %q", shown)
+		}
+		return nil
+	})
+	if _, err := c.Try("move", "sly", "--primary", "paris"); err == nil || strings.ContainsRune(err.Error(), '\x1b') {
+		t.Errorf("the operator's terminal was sent %q", err)
 	}
 }

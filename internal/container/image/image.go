@@ -80,6 +80,10 @@ func describe(root string, rawConfig []byte) (*Image, error) {
 	if err != nil {
 		return nil, invalid("user %q: %w", config.Config.User, err)
 	}
+	const maxGroups = 1024 // The list stays in the node's memory.
+	if len(account.Sgids) > maxGroups {
+		return nil, invalid("user %q is in more than %d groups", config.Config.User, maxGroups)
+	}
 	return &Image{
 		Root:       root,
 		Entrypoint: config.Config.Entrypoint,

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -208,12 +209,14 @@ func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (
 	if limits.strict {
 		configBytes, windowBytes = strictConfigBytes, strictWindowBytes
 	}
-	plain, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	packed := &budget{left: math.MaxInt64, r: r}
+	plain, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
 	if err != nil {
 		return nil, err
 	}
 	defer plain.Close()
-	pack := packReader{stream: &budget{left: limits.MaxBytes, r: plain}, configs: budget{left: configBytes}, takeLayer: takeLayer}
+	content := &budget{left: limits.MaxBytes, r: plain}
+	pack := packReader{stream: content, configs: budget{left: configBytes}, takeLayer: takeLayer}
 	configs, err := pack.readImages(digest)
 	if err != nil {
 		return nil, err
@@ -221,6 +224,10 @@ func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (
 	// Reading to the end also makes the decoder check the stream's own checksum.
 	if _, err := io.Copy(io.Discard, &budget{r: plain}); err != nil {
 		return nil, fmt.Errorf("after the last layer: %w", err)
+	}
+	// The digest does not cover the compression, and whoever sends the image next is given this pack.
+	if packedBytes, plainBytes := math.MaxInt64-packed.left, limits.MaxBytes-content.left; limits.strict && packedBytes > plainBytes+plainBytes/256+4096 {
+		return nil, invalid("its pack is larger than its content")
 	}
 	return configs, nil
 }

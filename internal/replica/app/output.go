@@ -96,8 +96,8 @@ var blanks = regexp.MustCompile(`\x00+`)
 // lineWriter turns one container's output into whole lines of bounded length,
 // with its secrets masked, and passes each on in one write.
 type lineWriter struct {
-	to     io.Writer
-	masker *strings.Replacer
+	to      io.Writer
+	secrets []string // their lines, sorted
 	// keepBytes allows for a secret that begins just before a line is cut off.
 	keepBytes int
 
@@ -109,25 +109,45 @@ type lineWriter struct {
 
 func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
 	w := &lineWriter{to: cmp.Or(to, io.Discard), keepBytes: maxLineBytes}
-	var pieces, pairs []string
 	for _, value := range secrets {
 		for piece := range strings.Lines(value) {
 			if piece = strings.TrimSpace(piece); len(piece) >= minMaskedBytes {
-				pieces = append(pieces, piece)
+				w.secrets = append(w.secrets, piece)
+				w.keepBytes = max(w.keepBytes, maxLineBytes+len(piece))
 			}
 		}
 	}
-	// One secret may begin with another.
-	slices.SortFunc(pieces, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
-	for _, piece := range pieces {
-		// A mask of the same length keeps the cut-off end of a line from moving into view.
-		pairs = append(pairs, piece, strings.Repeat("\x00", len(piece)))
-		w.keepBytes = max(w.keepBytes, maxLineBytes+len(piece))
-	}
-	if len(pairs) > 0 {
-		w.masker = strings.NewReplacer(pairs...)
-	}
+	slices.Sort(w.secrets)
 	return w
+}
+
+// blank overwrites the secrets in a line with zeros. Keeping their length keeps the cut-off end of the line from moving into view.
+// A [strings.Replacer] would be quicker, but can take 2 KiB of the node's memory for each line of a secret.
+func (w *lineWriter) blank(line []byte) {
+	for text, at := string(line), 0; at < min(len(text), maxLineBytes); {
+		length := w.longestSecretAt(text[at:])
+		clear(line[at : at+length])
+		at += max(length, 1)
+	}
+}
+
+// longestSecretAt returns the length of the longest secret with which text begins, or zero.
+func (w *lineWriter) longestSecretAt(text string) int {
+	for len(text) >= minMaskedBytes {
+		i, found := slices.BinarySearch(w.secrets, text)
+		if found {
+			return len(text)
+		} else if i == 0 {
+			break
+		}
+		// Any secret with which text begins is also the beginning of the one that sorts just before text.
+		before, shared := w.secrets[i-1], 0
+		for shared < len(before) && before[shared] == text[shared] {
+			shared++
+		}
+		text = text[:shared]
+	}
+	return 0
 }
 
 func (w *lineWriter) Write(p []byte) (int, error) {
@@ -163,8 +183,8 @@ func (w *lineWriter) endLine() {
 		return
 	case w.lines > maxLinesPerSecond:
 		line = fmt.Appendf(nil, "driftwell: the app prints more than %d lines a second, so some are dropped", maxLinesPerSecond)
-	case w.masker != nil:
-		line = []byte(w.masker.Replace(string(line)))
+	case len(w.secrets) > 0:
+		w.blank(line)
 		line = blanks.ReplaceAllLiteral(line[:min(len(line), maxLineBytes)], []byte(mask))
 	}
 	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app

@@ -87,6 +87,23 @@ func (l *Leader) StepDown(ctx context.Context, why error, fits func(id.Node) boo
 	return l.HandOver(ctx, to, driver.Swap{}, why.Error(), longestDrain)
 }
 
+// stepDownAfter hands over a primary that keeps failing. One that fails everywhere is not passed round
+// without end, since each new leader writes the service's record to the catalog.
+func (l *Leader) stepDownAfter(failure error) error {
+	if time.Since(l.cfg.Memory.steppedDownAt) < giveUpInterval {
+		return errors.New("it has been handed over for that already")
+	}
+	to, err := l.nearestCopy(nil)
+	if err != nil {
+		return err
+	}
+	// A handover that succeeds may end the context before it returns.
+	if err = l.handOver(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", failure), longestDrain); err == nil || l.ctx.Err() != nil {
+		l.cfg.Memory.steppedDownAt = time.Now()
+	}
+	return err
+}
+
 func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 	members := l.cfg.Group.Status().Members
 	slices.SortFunc(members, func(a, b driver.MemberStatus) int {

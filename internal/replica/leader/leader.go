@@ -73,6 +73,8 @@ type Config struct {
 type Memory struct {
 	// gaveUpAt is when one last handed over because the app kept failing.
 	gaveUpAt time.Time
+	// steppedDownAt is the same for a primary that kept failing.
+	steppedDownAt time.Time
 	// opensStateAtStart says whether the last app to serve here opened its state before it was healthy.
 	opensStateAtStart atomic.Bool
 }
@@ -170,10 +172,7 @@ func (l *Leader) perform(action lifecycle.Action) {
 	case lifecycle.Sleep:
 		err = l.sleep()
 	case lifecycle.StepDown:
-		var to id.Node
-		if to, err = l.nearestCopy(nil); err == nil {
-			err = l.handOver(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", action.Err), longestDrain)
-		}
+		err = l.stepDownAfter(action.Err)
 	}
 	l.step(func() { l.life.Done(l.cfg.Clock(), action.Kind, err) })
 	if started != nil {

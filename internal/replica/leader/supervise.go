@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -22,6 +23,9 @@ const (
 // giveUpInterval keeps an app that fails everywhere from being passed from copy to
 // copy for ever, which would also start its back-off afresh each time.
 const giveUpInterval = 5 * time.Minute
+
+// maxTurn is how long one container's start may keep others waiting. A longer one goes on beside them.
+const maxTurn = time.Second
 
 // supervise first repairs the image of an app that keeps failing, if it is damaged,
 // and then lets another copy try. It wakes only when the app fails.
@@ -67,7 +71,9 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 	})
 	l.watcher.Store(watcher)
 	return func() (primary.App, error) {
-		defer l.cfg.TakeTurn(l.ctx)()
+		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))
+		defer leave()
+		defer time.AfterFunc(maxTurn, leave).Stop()
 		began := time.Now()
 		started, err := l.cfg.Sandbox.Platform.Start(launcher, mount)
 		if err != nil {

@@ -1,0 +1,80 @@
+package app
+
+import (
+	"fmt"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"io"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// Every container has a lineWriter in the node's own heap, which no tenant's share counts, and a service has up to nine.
+func TestMaskingSecretsTakesLittleOfTheNodesMemory(t *testing.T) {
+	heapBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	for name, manyLines := range map[string]bool{"control": false, "short lines": true} {
+		t.Run(name, func(t *testing.T) {
+			secrets, before := mostSecrets(t, manyLines), heapBytes()
+			w := newLineWriter(io.Discard, secrets)
+			testkit.Must(w.Write([]byte("ready\n")))
+			if kept := heapBytes() - before; kept > 16<<20 {
+				t.Errorf("1 MiB of secrets keeps %d MiB of the node's heap for each container", kept>>20)
+			}
+			runtime.KeepAlive(w)
+		})
+	}
+}
+
+// mostSecrets returns as many secrets as a service may have. Each is as long as it may be, and
+// is either one line or lines of four characters, which come in pairs that differ only in the last.
+func mostSecrets(t *testing.T, manyLines bool) map[string]string {
+	var everyByte strings.Builder // widens each of the replacer's tables
+	for r := rune(0xa1); r < 0x800; r += 0x3f {
+		everyByte.WriteString(string([]rune{r, r + 1, r + 32}))
+	}
+	secrets, n := map[string]string{}, 0
+	for i := range release.MaxSecrets {
+		var value strings.Builder
+		if i == 0 {
+			value.WriteString(everyByte.String())
+		}
+		for ; value.Len()+10 <= release.MaxSecretBytes; n++ {
+			const first, choices = '!', 94
+			start := string([]byte{byte(first + n%choices), byte(first + n/choices%choices), byte(first + n/choices/choices)})
+			if manyLines {
+				value.WriteString("\n" + start + "a\n" + start + "b")
+			} else {
+				value.WriteString("-" + start + "a-" + start + "b")
+			}
+		}
+		name := fmt.Sprint("SECRET_", i)
+		secrets[name] = value.String()
+		testkit.Check(t, release.CheckSecret(name, secrets[name]))
+	}
+	return secrets
+}
+
+func TestEveryLineOfEverySecretIsMasked(t *testing.T) {
+	secrets := mostSecrets(t, true)
+	secrets["LONGER"], secrets["SHORTER"], secrets["BETWEEN"] = "hunter2222", "hunter", "hunter1"
+	var out strings.Builder
+	w := newLineWriter(&out, secrets)
+	testkit.Must(w.Write([]byte("x hunter2222 hunter22 hunte\n")))
+	if got, want := out.String(), "x [secret] [secret]22 hunte\n"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	for _, value := range secrets {
+		out.Reset()
+		last := value[strings.LastIndex(value, "\n")+1:]
+		if testkit.Must(w.Write([]byte(last + "\n"))); out.String() != "[secret]\n" {
+			t.Errorf("%q became %q", last, &out)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# A service's name took another tenant's domain
+
+**How it showed.** With `acme.localhost` reserved for one tenant, another deployed a service named `acme`, served that host, and could set cookies for those under it.
+
+**Cause.** Only `hosts` was checked against the reserved domains, and not `NAME.DOMAIN`.
+
+**Fix.** The name is checked too. A service that has it already keeps it.
+
+**Cost.** None.
+
+**Test.** `TestAServicesNameCannotTakeAReservedDomain`.

@@ -1,0 +1,11 @@
+# An image that hung in its set-up kept other tenants' apps from starting
+
+**How it showed.** While one tenant deployed an image with a named pipe for `/etc/passwd`, another's sleeping service could not wake for half a minute.
+
+**Cause.** Libcontainer opens some of a container's files as it sets it up. The start held one of the node's few turns until its watchdog ended it.
+
+**Fix.** A start gives up its turn after a second, and goes on beside the others. `HOME` is never empty, so that file is not read.
+
+**Cost.** On a slow node more containers may be starting at once.
+
+**Test.** `TestAnImageThatHangsItsSetUpDelaysNoOtherTenant`.

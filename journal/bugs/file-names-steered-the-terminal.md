@@ -1,0 +1,11 @@
+# An app's file names steered the operator's terminal
+
+**How it showed.** The error of a refused `move` named a file of the app's, with its escape sequences.
+
+**Cause.** Tables and logs were stripped of control characters, and errors were not.
+
+**Fix.** Every note and error that the command prints is.
+
+**Cost.** None.
+
+**Test.** `TestAnAppCannotSteerTheOperatorsTerminal`.
