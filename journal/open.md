@@ -32,7 +32,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - A member that is paused while all its group's voters are replaced, or restart without a clean stop, may set its copy aside, and `status` then warns of a second group that never was.
   If the member has been running since its whole group restarted, being cut off is enough.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
-  A node of ee1446f also drops a record's ancestors when it writes it, so during an upgrade a recovery can leave old copies set aside that should have been erased.
+  A node of ee1446f also drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.

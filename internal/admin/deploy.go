@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -62,7 +63,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	}
 	s.announce(steady, service)
 	if err := s.found(r, service, request, first, payload, progress); err != nil {
-		if failure := s.abandon(steady, service, err.Error()); failure != nil {
+		if failure := s.abandon(steady, s.Catalog.Withdraw, service, err.Error()); failure != nil {
 			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
 		}
 		return Deployed{}, err
@@ -105,9 +106,9 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// abandon undoes a deploy: the tombstone makes every node erase what it has.
-func (s *Server) abandon(ctx context.Context, service catalog.Service, reason string) error {
-	tombstone, err := s.Catalog.Abandon(ctx, service.ID)
+// abandon undoes a deploy: the tombstone that end leaves makes every node give up what it has.
+func (s *Server) abandon(ctx context.Context, end func(context.Context, id.Service) (catalog.Service, error), service catalog.Service, reason string) error {
+	tombstone, err := end(ctx, service.ID)
 	if err != nil {
 		return err
 	}
@@ -120,7 +121,8 @@ func (s *Server) abandon(ctx context.Context, service catalog.Service, reason st
 // it, and returns the record, which is then ready or a tombstone.
 //
 // A founder that is only cut off loses its deploy too. That is safe, since the
-// service has taken no request, and the catalog refuses to activate it.
+// service has taken no request, and the catalog refuses to activate it. If the record
+// is only an old one, the service's own outranks the tombstone.
 func (s *Server) clearStale(ctx context.Context, name string) (catalog.Service, error) {
 	service, err := s.Catalog.Fetch(ctx, name)
 	if err != nil || service.State != catalog.Creating {
@@ -132,7 +134,7 @@ func (s *Server) clearStale(ctx context.Context, name string) (catalog.Service, 
 	if running || err != nil && s.Peers.Alive(service.Founder) {
 		return service, errDeploying
 	}
-	err = s.abandon(ctx, service, fmt.Sprintf("%s stopped before it had finished the deploy", service.Founder))
+	err = s.abandon(ctx, s.Catalog.Abandon, service, fmt.Sprintf("%s stopped before it had finished the deploy", service.Founder))
 	if errors.Is(err, catalog.ErrConflict) {
 		return service, errDeploying // it finished meanwhile, so the caller must look again
 	}

@@ -83,8 +83,8 @@ func (c *Client) Verify(ctx context.Context, name string) (operator.Verification
 }
 
 // PlanRecovery says what recovering a stuck service would do, and does nothing.
-func (c *Client) PlanRecovery(ctx context.Context, name string) (operator.Recovery, error) {
-	return ask[operator.Recovery](ctx, c, "GET", servicePath(name)+"/recovery", nil)
+func (c *Client) PlanRecovery(ctx context.Context, name string, from id.Node) (operator.Recovery, error) {
+	return ask[operator.Recovery](ctx, c, "GET", servicePath(name)+"/recovery?from="+url.QueryEscape(string(from)), nil)
 }
 
 // Recover carries out a plan, and so accepts the loss that it warns of.

@@ -45,8 +45,8 @@ type Host interface {
 	Exec(ctx context.Context, name, caller string) (io.ReadWriteCloser, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
 	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
-	Retire(ctx context.Context, name string) error
-	PlanRecovery(ctx context.Context, name string) (operator.Recovery, error)
+	Retire(ctx context.Context, service id.Service) error
+	PlanRecoveryFrom(ctx context.Context, name string, from id.Node) (operator.Recovery, error)
 	Recover(ctx context.Context, name string, plan operator.Recovery) error
 }
 
@@ -125,7 +125,7 @@ func (s *Server) routes() map[string]route {
 		"GET /v1/services/{name}/snapshot":   {owners, s.download(s.Host.Snapshot)},
 		"GET /v1/services/{name}/comparison": {owners, answer(onReady(s, s.Host.Verify))},
 		"POST /v1/services/{name}/changes":   {owners, withProgress(s.change)},
-		"GET /v1/services/{name}/recovery":   {owners, answer(onReady(s, s.Host.PlanRecovery))},
+		"GET /v1/services/{name}/recovery":   {owners, answer(s.planRecovery)},
 		"POST /v1/services/{name}/recovery":  {owners, answer(s.recover)},
 		"GET /v1/services/{name}/placement":  {owners, answer(onReady(s, s.placement))},
 		"PUT /v1/services/{name}/placement":  {owners, answer(s.orderPlacement)},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // retireTimeout allows a group to fail over before a delete gives up on it.
@@ -149,9 +151,27 @@ func (s *Server) change(r *http.Request, progress func(operator.Progress)) (stat
 	return s.Host.Status(r.Context(), service.ID.Name)
 }
 
+// mayChoose keeps a tenant from choosing, and so from reading, another's service of the same name.
+func mayChoose(ctx context.Context, service catalog.Service) error {
+	for _, rival := range service.Rivals {
+		if !callerOf(ctx).is(rival.Tenant) {
+			return errorf(Conflict, "%s was also deployed by another tenant, so only the cluster's operator can recover it", service.ID.Name)
+		}
+	}
+	return nil
+}
+
+func (s *Server) planRecovery(r *http.Request) (operator.Recovery, error) {
+	service, err := s.ready(r)
+	if err = cmp.Or(err, mayChoose(r.Context(), service)); err != nil {
+		return operator.Recovery{}, err
+	}
+	return s.Host.PlanRecoveryFrom(r.Context(), service.ID.Name, id.Node(r.FormValue("from")))
+}
+
 func (s *Server) recover(r *http.Request) (status.Service, error) {
 	service, plan, err := readyWithBody[operator.Recovery](s, r)
-	if err != nil {
+	if err = cmp.Or(err, mayChoose(r.Context(), service)); err != nil {
 		return status.Service{}, err
 	}
 	if err := s.chargeCatalog(r.Context(), service.Spec); err != nil {
@@ -178,8 +198,10 @@ func (s *Server) delete(r *http.Request) (struct{}, error) {
 	case err != nil:
 	case service.State == catalog.Deleted:
 		err = s.unknown(service.ID.Name)
+	case service.Contested():
+		err = errorf(Conflict, "%v", catalog.ErrContested)
 	case service.State == catalog.Creating:
-		err = s.abandon(ctx, service, callerOf(ctx).String()+" deleted it")
+		err = s.abandon(ctx, s.Catalog.Withdraw, service, callerOf(ctx).String()+" deleted it")
 	default:
 		err = s.deleteReady(ctx, service, r.URL.Query().Has("force"))
 	}
@@ -190,11 +212,13 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	name := service.ID.Name
 	retiring, cancel := context.WithTimeout(ctx, retireTimeout)
 	defer cancel()
-	if err := s.Host.Retire(retiring, name); err != nil && !force {
-		return errorf(Unavailable, "the members of %s did not confirm that they have stopped (%v); try again, or use --force if they are gone for good", name, err)
+	if err := s.Host.Retire(retiring, service.ID); err != nil && !force {
+		return errorf(Unavailable, "the members of %s did not confirm that they have stopped, though they may yet (%v); try again, or use --force if they are gone for good", name, err)
 	}
 	tombstone, err := s.Catalog.Delete(ctx, service.ID)
-	if err != nil {
+	if errors.Is(err, catalog.ErrConflict) {
+		return err // the name has passed to another incarnation, which has not been stopped
+	} else if err != nil {
 		return fmt.Errorf("%s has stopped, but its name is not free yet, so delete it again: %w", name, err)
 	}
 	s.announce(ctx, tombstone)

@@ -80,24 +80,29 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover NAME",
 		Short: "Restart a service that lost more than f members, accepting a possible loss",
 		Long: "Restart a service that lost more than f members, from the best copy that survives.\n" +
-			"Saved writes may be lost. If the missing nodes can come back with their disks, wait for them instead.",
+			"Saved writes may be lost. If the missing nodes can come back with their disks, wait for them instead.\n" +
+			"If the service has two histories, --from chooses one. All other copies are set aside, and none is erased.",
 		Args: exactArgs("NAME"),
 	}
 	yes := cmd.Flags().BoolP("yes", "y", false, "accept the possible loss without being asked")
 	dryRun := cmd.Flags().Bool("dry-run", false, "only say what might be lost")
+	from := cmd.Flags().String("from", "", "go on from the copy and the history of this `node`")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
-		plan, err := client.PlanRecovery(cmd.Context(), name)
+		plan, err := client.PlanRecovery(cmd.Context(), name, id.Node(*from))
 		if err != nil {
 			return err
+		}
+		if *from != "" && !plan.Chosen {
+			return errors.New("the node that answered does not know --from; upgrade it first")
 		}
 		if *dryRun && *asJSON {
 			return printJSON(cmd, plan)
 		}
 		note(cmd, "%s would go on from version %d, which %s holds.", name, plan.Version, plan.From)
 		if len(plan.Lost) > 0 {
-			note(cmd, "These members are taken for lost, and their data will be erased if they return: %v", plan.Lost)
+			note(cmd, "These members are taken for lost, and their copies will be set aside if they return: %v", plan.Lost)
 		}
 		note(cmd, "%s", plan.Warning)
 		switch {

@@ -65,7 +65,7 @@ func (d directory) resolve(host string) error {
 	switch _, err := d.Lookup(host); {
 	case errors.Is(err, gateway.ErrUnknownService):
 		return geodns.ErrUnknownService
-	case errors.Is(err, catalog.ErrCreating):
+	case errors.Is(err, catalog.ErrCreating), errors.Is(err, catalog.ErrContested):
 		return nil
 	default:
 		return err

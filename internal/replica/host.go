@@ -11,6 +11,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -192,9 +193,13 @@ func (h *Host) join(service id.Service) *member.Member {
 	if ok && record.ID == service && h.declines(service) {
 		return nil
 	}
+	// The deploy of such a copy has its own member, or has ended. If it is ready all the same, the disk is an old one.
+	if files := h.Files(service); record.Runs(service) && files.NeverServed() && (record.State != catalog.Ready || files.MayServe() != nil) {
+		return h.member(service)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.members[service] == nil && ok && record.ID == service && record.State != catalog.Deleted && !h.founding[service.Name] && !h.stopped {
+	if h.members[service] == nil && record.Runs(service) && !h.founding[service.Name] && !h.stopped {
 		h.start(member.New(h.Node, record), false)
 	}
 	return h.members[service]
@@ -220,6 +225,21 @@ func (h *Host) start(m *member.Member, found bool) {
 		defer h.mu.Unlock()
 		delete(h.members, m.ID)
 	})
+}
+
+// stop returns once the node's member of a service, if it has one, has ended.
+func (h *Host) stop(ctx context.Context, service id.Service) error {
+	m := h.member(service)
+	if m == nil {
+		return nil
+	}
+	m.Stop(false)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if notify.Await(ctx, m.Done()); !notify.Closed(m.Done()) {
+		return fmt.Errorf("the member of %s at %s has not stopped yet", service, h.Self)
+	}
+	return nil
 }
 
 func (h *Host) member(service id.Service) *member.Member {

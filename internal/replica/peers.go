@@ -42,7 +42,8 @@ func (h *Host) handlePeers() {
 	handle(h, standby.Method, h.standBy)
 	handle(h, operator.MethodLogs, h.output)
 	handle(h, operator.MethodDigest, h.digest)
-	handle(h, operator.MethodSurvey, h.surveyRemains)
+	handle(h, operator.MethodRemains, h.surveyRemains)
+	handle(h, operator.MethodSurvey, h.surveyForOldNode)
 	handle(h, operator.MethodRecover, h.refound)
 	handleAsLeader(h, operator.MethodCommitted, (*member.Lead).CommittedVersion)
 	handleAsLeader(h, readindex.Method, (*member.Lead).ReadIndex)
@@ -56,6 +57,7 @@ func (h *Host) handlePeers() {
 	h.Peers.HandleStreamAbout(sandbox.MethodImage, h.sendImage)
 	h.Peers.HandleStreamAbout(operator.MethodExport, h.sendExport)
 	h.Peers.HandleStreamAbout(operator.MethodSnapshot, h.sendSnapshot)
+	h.Peers.HandleStreamAbout(operator.MethodLeg, h.sendLeg)
 	h.Peers.HandleStreamAbout(operator.MethodExec, h.exec)
 }
 

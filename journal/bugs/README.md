@@ -21,3 +21,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A padded image was charged to other tenants, and spoiled their backups](a-padded-image-was-charged-to-others.md)
 - [A service's name took another tenant's domain](a-name-took-a-reserved-domain.md)
 - [An app's file names steered the operator's terminal](file-names-steered-the-terminal.md)
+- [`recover` lost writes that had survived](recover-lost-writes-that-had-survived.md)
+- [An old mirror erased every copy of a live service](an-old-mirror-erased-a-live-service.md)
+- [Wall clocks chose between two services of one name](wall-clocks-chose-between-two-services.md)
+- [A `delete` that failed stopped the service](a-refused-delete-stopped-the-service.md)

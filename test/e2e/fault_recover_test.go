@@ -127,15 +127,25 @@ func TestMembersThatReturnDoNotReviveTheOldHistory(t *testing.T) {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	c.Run("recover", s.Name, "--yes")
-	book(s, "paris-1", 3, "new")
+	s.Expect("503 unavailable", "paris-1", "POST /stalls/9/bookings", aBooking)
 
 	for _, node := range []string{"london-1", "rome-1"} {
 		c.Must(c.Resume(t.Context(), node))
 	}
+	book(s, "paris-1", 3, "new")
 	s.Verify()
 	expectBookings(s, map[int]int{1: 1, 2: 0, 3: 1, 9: 0})
 	// A token of the old history must not make a session wait for a version that will never come.
 	s.Expect("200", "rome-1", "GET /stalls/2", "", "Driftwell-Session", lost.Header.Get("Driftwell-Session"))
+	awaitSetAside(s, "london-1")
+}
+
+// awaitSetAside waits until the status says that a node keeps a copy for an operator.
+func awaitSetAside(s *rig.Service, node string) {
+	s.Cluster.T.Helper()
+	s.Await("a copy set aside at "+node, func(reported status.Service) bool {
+		return slices.ContainsFunc(reported.Warnings, func(warning string) bool { return strings.Contains(warning, node+" keeps it in") })
+	})
 }
 
 // Nothing is lost for good here, so nobody needs to accept a loss.
@@ -167,7 +177,8 @@ func TestARecoveryThatIsCutShortCanBeRepeated(t *testing.T) {
 	}
 	awaitStuck(s, "paris-1")
 	c.Run("recover", s.Name, "--yes")
-	book(s, "paris-1", 2, "between")
+	s.Expect("503 unavailable", "paris-1", "POST /stalls/9/bookings", aBooking, "Idempotency-Key", "between")
+	s.Expect("200", "paris-1", "GET /stalls/1", "")
 	c.Must(c.PowerOff(t.Context(), "paris-1"))
 	for _, node := range []string{"paris-1", "london-1", "rome-1"} {
 		c.Must(c.Start(t.Context(), node))
@@ -175,7 +186,7 @@ func TestARecoveryThatIsCutShortCanBeRepeated(t *testing.T) {
 	awaitStuck(s, "paris-1", "vouch")
 	c.Run("recover", s.Name, "--yes")
 	s.Verify()
-	expectBookings(s, map[int]int{1: 1, 2: 1, 9: 0})
+	expectBookings(s, map[int]int{1: 1, 9: 0})
 }
 
 // With f = 0 a lost log is already more than f.
@@ -190,4 +201,86 @@ func TestALoneCopyIsRecoveredWithoutItsLog(t *testing.T) {
 	awaitStuck(s, "london-1")
 	c.Run("recover", s.Name, "--yes")
 	expectBookings(s, map[int]int{1: 1, 9: 0})
+}
+
+func opsRecover(s *rig.Service) (plan operator.Recovery) {
+	c := s.Cluster
+	c.T.Helper()
+	c.Eventually("a plan", func() error { return c.TryJSON(&plan, "recover", s.Name, "--dry-run") })
+	c.Run("recover", s.Name, "--yes")
+	return plan
+}
+
+// Only one disk is lost, and every acknowledged write is in the witness's log. If the lost machine returns empty, the group
+// goes on by itself with all of them. If it never returns, `recover` is the only way on, and that throws the witness's log away.
+func TestRecoverKeepsWhatASurvivingWitnessHas(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"control": true, "the machine never returns": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const writes = 20
+			c := opsUp(t)
+			s := c.Deploy(opsSpec(nil), "--primary", "london")
+			primary, backup, witness := opsRoles(s)
+			c.Must(c.PowerOff(t.Context(), backup))
+			for i := range writes {
+				opsNote(s, primary, fmt.Sprint("note-", i))
+			}
+			c.Must(c.Wipe(t.Context(), primary))
+			c.Must(c.Start(t.Context(), backup))
+			var plan operator.Recovery
+			if returns {
+				c.Must(c.Start(t.Context(), primary))
+			} else {
+				plan = opsRecover(s)
+			}
+			if kept := len(opsNotes(s, witness)); kept != writes {
+				t.Errorf("%d of %d acknowledged writes are left, though %s never stopped and had them all. The plan said: %s", kept, writes, witness, plan.Warning)
+			}
+		})
+	}
+}
+
+func TestARecoveredServiceAcknowledgesNothingOnOneDisk(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	primary, backup, witness := opsRoles(s)
+	c.Must(c.Wipe(t.Context(), primary))
+	c.Must(c.Wipe(t.Context(), witness))
+	opsRecover(s)
+	if a := s.Send(backup, "POST /notes", "alone", "Idempotency-Key", "alone"); a.Status == 200 {
+		t.Errorf("a write to a service with f: 1 was acknowledged while %s was the only node that was up", backup)
+	}
+}
+
+// `delete` goes on at its node for ten seconds, even if it is interrupted, and looks its service up by name all that time.
+func TestADeleteThatIsRefusedStopsNoService(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	primary, backup, witness := opsRoles(s)
+	opsNote(s, primary, "kept")
+	s.Verify()
+	for _, node := range []string{primary, witness} {
+		c.Must(c.Wipe(t.Context(), node))
+	}
+	for _, node := range []string{primary, witness} {
+		c.Must(c.Start(t.Context(), node))
+	}
+	c.Eventually("a plan", func() error { _, err := c.Try("recover", s.Name, "--dry-run"); return err })
+	deleted := make(chan error, 1)
+	go func() { _, err := c.Try("delete", s.Name, "--yes"); deleted <- err }()
+	time.Sleep(time.Second)
+	_, recoverErr := c.Try("recover", s.Name, "--yes")
+	deleteErr := <-deleted
+	if deleteErr == nil {
+		return // the service is gone, as one of the two asked
+	}
+	var last rig.Answer
+	if !opsWithin(20*time.Second, func() bool { last = s.Send(backup, "GET /notes", ""); return last.Status == 200 }) {
+		reported, _ := c.Try("status", s.Name)
+		_, backupErr := c.Try("backup", s.Name, filepath.Join(t.TempDir(), "backup"))
+		t.Errorf("the service is listed, and answers %s.\ndelete: %v\nrecover: %v\nbackup: %v\n%s", last.Outcome(), deleteErr, recoverErr, backupErr, reported)
+	}
 }

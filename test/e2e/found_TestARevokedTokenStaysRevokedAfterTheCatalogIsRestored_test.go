@@ -9,6 +9,7 @@ import (
 
 // The nodes remember the revocation, and none of them tells the catalog.
 func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
+	t.Parallel()
 	c := opsUp(t)
 	acme := c.Tenant("acme")
 	s := acme.Deploy(opsSpec(nil), "--primary", "london")

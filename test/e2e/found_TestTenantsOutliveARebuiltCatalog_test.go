@@ -7,8 +7,10 @@ import (
 
 // This is the procedure in operating.md. Leaders write their services' records back, and nobody writes the tenants'.
 func TestTenantsOutliveARebuiltCatalog(t *testing.T) {
+	t.Parallel()
 	for name, rebuilt := range map[string]bool{"control": false, "rebuilt": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := opsUp(t)
 			acme := c.Tenant("acme")
 			s := acme.Deploy(opsSpec(nil), "--primary", "london")

@@ -2,7 +2,6 @@ package inprocess
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,8 +134,14 @@ func (*registry) Draining() bool                                  { return false
 func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }
 
-func (*registry) Reincarnate(context.Context, id.Service, id.Node) (catalog.Service, error) {
-	return catalog.Service{}, errors.ErrUnsupported
+func (m mirror) Reincarnate(_ context.Context, old id.Service, founder id.Node) (record catalog.Service, err error) {
+	err = m.write(func(s *catalog.Service) bool {
+		s.Ancestors, s.ID.Incarnation, s.Release = append(s.Ancestors, old.Incarnation), old.Incarnation+1, 0
+		s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, catalog.Voting{}
+		return true
+	})
+	record, _ = m.Service(old.Name)
+	return record, err
 }
 
 // Lookup implements [gateway.Directory].

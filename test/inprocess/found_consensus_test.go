@@ -8,15 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"testing/synctest"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -97,32 +94,12 @@ func (c *cluster) consensusLiveCopies(at *machine) (copies, voters int) {
 	return copies, voters
 }
 
-// consensusRecoverable is a catalog in which a service can be recovered.
-type consensusRecoverable struct {
-	member.Catalog
-	registry *registry
-}
-
-func (r consensusRecoverable) Reincarnate(_ context.Context, old id.Service, founder id.Node) (catalog.Service, error) {
-	r.registry.update(func(s *catalog.Service) bool {
-		s.Ancestors, s.ID.Incarnation, s.Release = append(s.Ancestors, old.Incarnation), old.Incarnation+1, 0
-		s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, catalog.Voting{}
-		return true
-	})
-	record, _ := r.registry.Service(old.Name)
-	return record, nil
-}
-
 // consensusRecover does what `driftwell recover` does, if the service has no primary.
 func (c *cluster) consensusRecover(at *machine) {
 	c.t.Helper()
 	time.Sleep(30 * time.Second)
 	if s, _ := at.operator.Status(c.t.Context(), serviceName); s.Primary.Node != "" {
 		return
-	}
-	synctest.Wait()
-	for _, m := range c.machines {
-		m.host.Catalog = consensusRecoverable{m.host.Catalog, c.registry}
 	}
 	plan, err := at.operator.PlanRecovery(c.t.Context(), serviceName)
 	if err != nil {

@@ -1,6 +1,7 @@
 package admintest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -143,11 +144,11 @@ func (h *Host) Placement(_ context.Context, name string, order placement.Order) 
 }
 
 // Retire only fails or succeeds.
-func (h *Host) Retire(context.Context, string) error { return h.State().Failure }
+func (h *Host) Retire(context.Context, id.Service) error { return h.State().Failure }
 
-// PlanRecovery always has a plan.
-func (h *Host) PlanRecovery(context.Context, string) (operator.Recovery, error) {
-	return operator.Recovery{From: h.State().Primary, Warning: "Later writes may be lost."}, nil
+// PlanRecoveryFrom always has a plan.
+func (h *Host) PlanRecoveryFrom(_ context.Context, _ string, from id.Node) (operator.Recovery, error) {
+	return operator.Recovery{From: cmp.Or(from, h.State().Primary), Chosen: from != "", Warning: "Later writes may be lost."}, nil
 }
 
 // Recover notes that it was called.

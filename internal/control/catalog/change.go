@@ -79,30 +79,39 @@ func (c *Catalog) Activate(ctx context.Context, service id.Service) (Service, er
 	})
 }
 
-// Abandon leaves a tombstone in place of a service that is still [Creating]. It
-// fails if the service is ready, so of Abandon and Activate at most one wins.
+// Abandon leaves a tombstone in place of a service that is still [Creating]. It fails if the service is
+// ready, so of Abandon and Activate at most one wins, unless the catalog has gone back. Then Activate does.
 func (c *Catalog) Abandon(ctx context.Context, service id.Service) (Service, error) {
-	return c.leaveTombstone(ctx, service, Creating)
+	return c.leaveTombstone(ctx, service, Creating, true)
+}
+
+// Withdraw is [Catalog.Delete] for a service that is still [Creating]. It is for an operator, and for the deploy itself.
+func (c *Catalog) Withdraw(ctx context.Context, service id.Service) (Service, error) {
+	return c.leaveTombstone(ctx, service, Creating, false)
 }
 
 // Delete leaves a tombstone in place of a ready service, and frees its name and
 // hosts.
 func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, error) {
-	return c.leaveTombstone(ctx, service, Ready)
+	return c.leaveTombstone(ctx, service, Ready, false)
 }
 
-func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State) (Service, error) {
+func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool) (Service, error) {
 	return c.update(ctx, service.Name, func(s *Service) error {
+		if s.Abandoned && s.ID == service && !abandoned {
+			s.Abandoned = false
+			return nil
+		}
 		if s.State == Deleted {
 			return errUnchanged
 		}
-		if s.ID != service {
+		if !s.Runs(service) {
 			return errEnded(service)
 		}
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
 		}
-		*s = Service{ID: s.ID, Ancestors: s.Ancestors, Revision: s.Revision, State: Deleted, Tenant: s.Tenant, TokenKey: s.TokenKey}
+		*s = Service{ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey}
 		return nil
 	})
 }
@@ -145,13 +154,22 @@ func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publ
 	return err
 }
 
-// Reincarnate gives a ready service its next incarnation, to be founded from
-// the copy at founder. Of several calls for one incarnation, one succeeds.
+// Reincarnate gives a ready service its next incarnation, to be founded from the copy at
+// founder. It displaces any rivals. Of several calls for one incarnation, one succeeds.
 func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.Node) (Service, error) {
-	return c.updateLive(ctx, old, func(s *Service) error {
-		if s.State != Ready {
+	return c.update(ctx, old.Name, func(s *Service) error {
+		heads := s.heads()
+		chosen := slices.IndexFunc(heads, func(head Service) bool { return head.Runs(old) })
+		if chosen < 0 {
+			return errEnded(old)
+		}
+		if *s = heads[chosen]; s.State != Ready {
 			return conflictf("%s is %s", old.Name, s.State)
 		}
+		for _, rival := range slices.Delete(heads, chosen, chosen+1) {
+			s.Displaced = slices.Concat(s.Displaced, rival.Displaced, rival.Ancestors, []id.Incarnation{rival.ID.Incarnation})
+		}
+		s.Displaced = s.Displaced[max(len(s.Displaced)-maxAncestors, 0):]
 		s.Release = 0
 		s.refound(founder)
 		return nil
@@ -167,19 +185,20 @@ func (s Service) CheckOwner(owner id.Tenant) error {
 }
 
 func (s *Service) refound(founder id.Node) {
-	if s.ID.Incarnation != 0 {
+	// What was only abandoned may turn out to have served, and is then a rival.
+	if s.ID.Incarnation != 0 && !s.Abandoned {
 		kept := s.Ancestors[max(len(s.Ancestors)+1-maxAncestors, 0):]
 		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
 	}
-	s.ID.Incarnation = nextIncarnation(s.ID.Incarnation)
-	s.Revision, s.LedgerAge = 0, 0
+	s.ID.Incarnation = nextIncarnation(slices.Max(append([]id.Incarnation{s.ID.Incarnation}, s.Displaced...)))
+	s.Revision, s.LedgerAge, s.Abandoned = 0, 0, false
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 
 // updateLive is [Catalog.update] for one incarnation, and fails if that has ended.
 func (c *Catalog) updateLive(ctx context.Context, service id.Service, edit func(*Service) error) (Service, error) {
 	return c.update(ctx, service.Name, func(s *Service) error {
-		if s.ID != service || s.State == Deleted {
+		if !s.Runs(service) {
 			return errEnded(service)
 		}
 		return edit(s)
@@ -239,11 +258,12 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	}
 	// An etcd that was rebuilt or restored may know less than the mirror. Going
 	// on from the later record keeps it from going back.
-	if known, _ := c.catalog.Service(c.name); known.newerThan(before) {
+	known, _ := c.catalog.Service(c.name)
+	if both, news := before.with(known); news {
 		if c.storedOnly {
 			return ErrUnstored
 		}
-		before = known
+		before = both
 	}
 
 	c.result = before
@@ -268,6 +288,9 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	for _, claim := range wanted {
 		key := claimsPrefix + claim
 		if !slices.Contains(held, claim) {
+			if holder := c.catalog.unstoredClaimant(claim, c.name); holder != "" && c.edit != nil {
+				return c.taken(claim, holder)
+			}
 			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
 			holders = append(holders, clientv3.OpGet(key))
 		}

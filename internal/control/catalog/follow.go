@@ -205,6 +205,11 @@ func (c *Catalog) mirror(s *session) error {
 		for _, change := range changes.Events {
 			c.take(change.Kv)
 			delete(c.unconfirmed, string(change.Kv.Key))
+			lacking := c.contradicted(change.Kv)
+			c.markUnstored(lacking)
+			if err := c.writeBackLeaderless(s, lacking); err != nil {
+				return err
+			}
 			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
 		}
 		c.markIfWhole()
@@ -272,7 +277,12 @@ func (c *Catalog) load(s *session) error {
 			return err
 		}
 	}
-	if err := c.writeBackTombstones(s, lacking); err != nil {
+	for name := range lacking {
+		if record := c.record(name); record.contested {
+			lacking[name] = record
+		}
+	}
+	if err := c.writeBackLeaderless(s, lacking); err != nil {
 		return err
 	}
 	c.reached = read

@@ -4,6 +4,8 @@ package catalog
 // disk. So they are drawn and not counted, and a higher number alone never means that data may be erased.
 
 import (
+	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,14 +22,12 @@ const (
 	maxStep = 1 << 20
 )
 
-// nextIncarnation is the time in microseconds, so that of two unrelated services the later keeps
-// the name. With a wrong clock the earlier one may, and nothing else depends on it (I9).
+// nextIncarnation is the time in microseconds, which makes it unlikely to have been used. No choice between two services rests on it (I9).
 func nextIncarnation(last id.Incarnation) id.Incarnation {
 	return max(id.Incarnation(max(time.Now().UnixMicro(), 0)), max(last, countedBelow)+1+rand.N[id.Incarnation](maxStep))
 }
 
-// Ends reports whether the record shows that an incarnation of its name was deleted or recovered.
-// Nothing else allows a node to erase that incarnation's data.
+// Ends reports whether the record shows that an incarnation of its name was deleted, abandoned or recovered.
 func (s Service) Ends(service id.Service) bool {
 	if service == s.ID {
 		return s.State == Deleted
@@ -36,7 +36,95 @@ func (s Service) Ends(service id.Service) bool {
 	return slices.Contains(s.Ancestors, service.Incarnation) || countedPast(s.ID.Incarnation) || slices.ContainsFunc(s.Ancestors, countedPast)
 }
 
-// ShowsDeleted is [Service.Ends] for what a recovery must keep: it reports whether the incarnation's service was deleted.
+// ShowsDeleted reports whether the incarnation's service was deleted, and not only abandoned or recovered.
 func (s Service) ShowsDeleted(service id.Service) bool {
+	if service == s.ID {
+		return s.State == Deleted && !s.Abandoned
+	}
 	return s.Ends(service) && (s.State == Deleted || service.Incarnation < s.DeployedAs)
+}
+
+// Supersedes reports whether the record is known to come after an incarnation's last.
+func (s Service) Supersedes(service id.Service) bool {
+	return s.Ends(service) || slices.Contains(s.Displaced, service.Incarnation)
+}
+
+// Contested reports whether the name was deployed twice, as it can be once the catalog has lost
+// its record. Both services may have acknowledged writes, and nothing tells which is the real one.
+func (s Service) Contested() bool { return len(s.Rivals) > 0 }
+
+// Runs reports whether an incarnation may have members that run.
+func (s Service) Runs(service id.Service) bool {
+	return service == s.ID && s.State != Deleted && !s.Contested()
+}
+
+// Sources returns the incarnations from which a recovery could begin, the latest first.
+func (s Service) Sources() (sources []id.Service) {
+	for _, head := range s.heads() {
+		if head.State != Ready {
+			continue
+		}
+		sources = append(sources, head.ID)
+		// A deploy is ready only once it is fully redundant. Until a recovery is too, it may have to be repeated.
+		if head.Revision > 1 && len(head.Voting.Voters) >= head.Spec.Voters() {
+			continue
+		}
+		for _, ancestor := range slices.Backward(head.Ancestors) {
+			if old := (id.Service{Name: s.ID.Name, Incarnation: ancestor}); !head.ShowsDeleted(old) {
+				sources = append(sources, old)
+			}
+		}
+	}
+	return sources
+}
+
+// heads returns each service that lays claim to the name.
+func (s Service) heads() []Service {
+	rivals := s.Rivals
+	s.Rivals = nil
+	return append([]Service{s}, rivals...)
+}
+
+// follows reports whether s is known to come after another incarnation's record.
+func (s Service) follows(other Service) bool {
+	listed := slices.Contains(s.Ancestors, other.ID.Incarnation) || slices.Contains(s.Displaced, other.ID.Incarnation)
+	// A name gets another key only if it is used again after the catalog has lost its record.
+	related := s.TokenKey == nil || other.TokenKey == nil || bytes.Equal(s.TokenKey, other.TokenKey)
+	tooLongAgo := len(s.Ancestors) == maxAncestors && other.ID.Incarnation < s.Ancestors[0]
+	return other.ID.Incarnation == 0 || listed || related && (tooLongAgo || s.Ends(other.ID))
+}
+
+// outranks is [Service.newerThan] for two incarnations. Of two that are unrelated, one that is ready never gives way to one that is not.
+func (s Service) outranks(other Service) bool {
+	switch {
+	case s.follows(other) || other.follows(s):
+		return s.ID.Incarnation > other.ID.Incarnation
+	case (s.State == Ready) != (other.State == Ready):
+		return s.State == Ready
+	case s.State != other.State && !bytes.Equal(s.TokenKey, other.TokenKey):
+		return s.State == Creating
+	}
+	return s.ID.Incarnation > other.ID.Incarnation
+}
+
+// with returns what two records of a name say together, and whether that is more than s does.
+func (s Service) with(other Service) (_ Service, news bool) {
+	rivals := func(a, b Service) bool {
+		return a.ID != b.ID && a.State == Ready && b.State == Ready && !a.follows(b) && !b.follows(a)
+	}
+	if other.ID.Incarnation == 0 {
+		return s, false
+	}
+	heads := s.heads()
+	for _, head := range other.heads() {
+		if !slices.ContainsFunc(heads, func(known Service) bool { return !rivals(known, head) && !head.newerThan(known) }) {
+			heads = append(slices.DeleteFunc(heads, func(known Service) bool { return !rivals(known, head) && head.newerThan(known) }), head)
+			news = true
+		}
+	}
+	slices.SortFunc(heads, func(a, b Service) int { return cmp.Compare(b.ID.Incarnation, a.ID.Incarnation) })
+	if heads[0].Rivals = nil; len(heads) > 1 {
+		heads[0].Rivals = slices.Clone(heads[1:])
+	}
+	return heads[0], news
 }

@@ -1,12 +1,14 @@
 package catalog_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestANameThatIsUsedAgainAfterALossIsAnotherService(t *testing.T) {
@@ -32,7 +34,71 @@ func TestANameThatIsUsedAgainAfterALossIsAnotherService(t *testing.T) {
 		t.Error("a record ends a service that it never knew")
 	}
 	a, _ = follow(t, away)
-	await(t, "the later service keeps the name", func() bool { record, _ := a.Service("shop"); return record.ID == second.ID })
+	for _, c := range []*catalog.Catalog{a, b} {
+		await(t, "neither keeps the name", lookupFails(c, "shop", catalog.ErrContested))
+	}
+	_, err = b.Delete(t.Context(), second.ID)
+	wantConflict(t, "deleting one of two", err)
+	chosen, err := b.Reincarnate(t.Context(), lost.ID, "a")
+	check(t, err)
+	if !bytes.Equal(chosen.TokenKey, lost.TokenKey) || chosen.ShowsDeleted(second.ID) || chosen.ShowsDeleted(lost.ID) {
+		t.Errorf("the earlier service was chosen, and the record is %+v", chosen)
+	}
+	check(t, a.Learn(second))
+	await(t, "the chosen one has the name", func() bool { record, _ := a.Service("shop"); return record.Runs(chosen.ID) })
+}
+
+// A node that remembers a deploy as unfinished abandons it in a rebuilt catalog, and then the service's own record returns.
+func TestAServiceOutranksTheAbandonmentOfItsDeploy(t *testing.T) {
+	t.Parallel()
+	for name, usedAgain := range map[string]bool{"the name stays free": false, "the name is used again": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+			member, behind := cluster.Config(node("a")), cluster.Config(node("b"))
+			b, stop := follow(t, behind)
+			served := testkit.Must(b.Create(ctx, "", declare("shop"), "sha256:0", "a")).ID
+			stop()
+			a, stop := follow(t, member)
+			testkit.Must(a.Activate(ctx, served))
+			stop()
+			cluster.Stop(0)
+			check(t, os.RemoveAll(cluster.Members[0].Dir))
+			cluster.Start(0)
+
+			b, _ = follow(t, behind)
+			record := testkit.Must(b.Abandon(ctx, served))
+			if usedAgain {
+				record = deploy(t, b, declare("shop"))
+			}
+			if record.ShowsDeleted(served) {
+				t.Error("a guess lets the copies be erased")
+			}
+			a, _ = follow(t, member)
+			if usedAgain {
+				await(t, "both wait for an operator", lookupFails(b, "shop", catalog.ErrContested))
+				return
+			}
+			await(t, "the loss is noticed", func() bool { return a.Unstored("shop") })
+			check(t, a.PublishMembers(ctx, served, "a", []id.Node{"a"}, catalog.Voting{}))
+			await(t, "the service is back", func() bool { record, _ := b.Service("shop"); return record.Runs(served) })
+		})
+	}
+}
+
+func TestAMirrorThatMissedManyDeploysContestsNothing(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	first := deploy(t, c, declare("shop"))
+	last := first
+	for range 40 {
+		testkit.Must(c.Delete(t.Context(), last.ID))
+		last = deploy(t, c, declare("shop"))
+	}
+	check(t, c.Learn(first))
+	if record, _ := c.Service("shop"); !record.Runs(last.ID) {
+		t.Errorf("the record is %+v", record)
+	}
 }
 
 func TestARecordOfAnEarlierVersionEndsTheIncarnationsThatItCounted(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 // maxRecent is how far [Mirror.ChangedSince] can look back, at least.
 const maxRecent = 1024
 
+var errDisputed = errors.New("services of two tenants claim this host, until one of them gives it up")
+
 // Mirror is a node's own copy of the catalog. It may be behind, but never goes
 // back, and its methods never wait for the network or the disk.
 type Mirror struct {
@@ -67,12 +69,18 @@ func newMirror(domain string) *Mirror {
 func (m *Mirror) Lookup(host string) (Service, error) {
 	claim := m.claim(spec.CanonicalHost(host))
 	m.mu.RLock()
-	holder, loaded := m.services[claim], m.loaded
+	holder, loaded, disputed := m.services[claim], m.loaded, false
 	if names := m.claimants[claim]; len(names) > 0 && (holder == nil || holder.State == Deleted) {
 		holder = m.services[names[len(names)-1]]
+		// Either the former holder's record is on its way, or a catalog that had lost it has given the host away.
+		disputed = slices.ContainsFunc(names, func(name string) bool { return m.services[name].Tenant != holder.Tenant })
 	}
 	m.mu.RUnlock()
 	switch {
+	case disputed:
+		return Service{}, errDisputed
+	case holder != nil && holder.contested:
+		return Service{}, ErrContested
 	case holder != nil && holder.State == Ready:
 		return m.unpacked.use(holder), nil
 	case holder != nil && holder.State == Creating:
@@ -202,8 +210,10 @@ func (m *Mirror) claims(s Service) []string {
 		return nil
 	}
 	claims := []string{s.ID.Name}
-	for _, host := range slices.Concat(s.Spec.Hosts, s.ReservedHosts) {
-		claims = append(claims, m.claim(host))
+	for _, head := range s.heads() {
+		for _, host := range slices.Concat(head.Spec.Hosts, head.ReservedHosts) {
+			claims = append(claims, m.claim(host))
+		}
 	}
 	slices.Sort(claims)
 	return slices.Compact(claims)
@@ -212,31 +222,30 @@ func (m *Mirror) claims(s Service) []string {
 // putService takes a record unless it has a later one, and reports which.
 func (m *Mirror) putService(s Service) (bool, error) {
 	name := s.ID.Name
-	earlier := m.record(name)
-	known := earlier.service()
-	if !s.newerThan(known) {
-		return false, nil
-	}
-	s, err := s.compiled()
-	if err != nil {
-		return false, err
-	}
-	record, err := pack(s)
-	if err != nil {
-		return false, err
-	}
-	m.mu.Lock()
-	// Unpacking a large record takes time, and every request needs this lock.
-	for m.services[name] != earlier {
-		earlier = m.services[name]
-		m.mu.Unlock()
+	var (
+		known  Service
+		record *packed
+	)
+	// Unpacking a large record takes time, and every request needs the lock.
+	for given := s; ; m.mu.Unlock() {
+		earlier := m.record(name)
 		known = earlier.service()
-		m.mu.Lock()
+		both, news := known.with(given)
+		if !news {
+			return false, nil
+		}
+		var err error
+		if s, err = both.compiled(); err != nil {
+			return false, err
+		}
+		if record, err = pack(s); err != nil {
+			return false, err
+		}
+		if m.mu.Lock(); m.services[name] == earlier {
+			break
+		}
 	}
 	defer m.mu.Unlock()
-	if !s.newerThan(known) {
-		return false, nil
-	}
 	for _, claim := range m.claims(known) {
 		m.claimants[claim] = slices.DeleteFunc(m.claimants[claim], func(other string) bool { return other == name })
 		if len(m.claimants[claim]) == 0 {

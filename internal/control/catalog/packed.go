@@ -35,17 +35,22 @@ type Brief struct {
 
 // Brief returns that part of s.
 func (s Service) Brief() Brief {
+	var images []string
+	for _, head := range s.heads() {
+		images = append(append(images, head.ImageDigest), head.KeptImages...)
+	}
 	return Brief{
 		ID: s.ID, State: s.State, Tenant: s.Tenant, Founder: s.Founder, Primary: s.Primary, Members: s.Members,
-		Consistency: s.Spec.Consistency, DiskBytes: s.Spec.Resources.DiskBytes, Images: append([]string{s.ImageDigest}, s.KeptImages...),
+		Consistency: s.Spec.Consistency, DiskBytes: s.Spec.Resources.DiskBytes, Images: images,
 	}
 }
 
 // packed is one revision of a record. Only its atomic fields change.
 type packed struct {
 	Brief
-	revision uint64
-	data     []byte
+	revision  uint64
+	contested bool
+	data      []byte
 	// unstored is set if etcd was found to hold an earlier revision, or none.
 	unstored atomic.Bool
 
@@ -67,7 +72,7 @@ func pack(s Service) (*packed, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &packed{Brief: s.Brief(), revision: s.Revision, data: slices.Clone(dictionary().Encode(nil, encoded))}
+	p := &packed{Brief: s.Brief(), revision: s.Revision, contested: s.Contested(), data: slices.Clone(dictionary().Encode(nil, encoded))}
 	_, err = p.unpack()
 	return p, err
 }

@@ -10,6 +10,7 @@
 //     and the absence of a record never means that data may be erased.
 //   - No incarnation is used twice, even by a catalog that has lost its records, and
 //     a record ends only those that it is known to have come from: see [Service.Ends].
+//   - Of two unrelated services that are ready under one name, only an operator chooses: see [Service.Contested].
 //   - Records carry their own order, so a mirror never goes back, by whatever
 //     way and however late a record arrives.
 //   - At most one service holds a host name.
@@ -22,7 +23,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"net/netip"
@@ -43,7 +43,7 @@ type State string
 const (
 	Creating State = "creating"
 	Ready    State = "ready"
-	// Deleted marks a tombstone: all data of this incarnation may be erased.
+	// Deleted marks a tombstone.
 	Deleted State = "deleted"
 )
 
@@ -55,6 +55,12 @@ type Service struct {
 	Ancestors []id.Incarnation `json:"ancestors,omitempty"`
 	// DeployedAs is the incarnation with which the service began. A recovery keeps it, so the ancestors below it were deleted.
 	DeployedAs id.Incarnation `json:"deployed_as,omitempty"`
+	// Displaced are the last incarnations of other services that had the name too, until an operator chose this one.
+	Displaced []id.Incarnation `json:"displaced,omitempty"`
+	// Rivals are other ready services of the same name, highest first. While there are any, none of them runs, nor does this one.
+	Rivals []Service `json:"rivals,omitempty"`
+	// Abandoned marks the tombstone of a deploy that only seemed never to have finished. It lets nothing be erased.
+	Abandoned bool `json:"abandoned,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
@@ -114,13 +120,12 @@ func (p Publication) Shows(other Publication) bool {
 
 // newerThan reports whether s supersedes other, a record of the same name.
 func (s Service) newerThan(other Service) bool {
-	// A name gets another key only if it is used again after the catalog has lost its record.
-	// The tombstone of one of those services must not take the name from the other.
-	if (s.State == Deleted) != (other.State == Deleted) && s.TokenKey != nil && other.TokenKey != nil && !bytes.Equal(s.TokenKey, other.TokenKey) {
-		return other.State == Deleted
+	if s.ID != other.ID {
+		return s.outranks(other)
 	}
-	if s.ID.Incarnation != other.ID.Incarnation {
-		return s.ID.Incarnation > other.ID.Incarnation
+	// Only a catalog that has gone back lets a deploy both finish and be abandoned. The service may hold saved writes by then.
+	if s.Abandoned && other.State != Creating || other.Abandoned && s.State != Creating {
+		return !s.Abandoned
 	}
 	// A leader that missed the deletion may have gone on counting in a catalog that had lost the tombstone.
 	if (s.State == Deleted) != (other.State == Deleted) {
@@ -180,6 +185,8 @@ var (
 	ErrNotLoaded = errors.New("this node has not read the catalog yet")
 	// ErrCreating means that the service's deploy has not finished.
 	ErrCreating = errors.New("the service is being deployed")
+	// ErrContested means that the name has two services.
+	ErrContested = errors.New("the name has been deployed twice, and both services have stopped until an operator chooses one with `driftwell recover NAME --from NODE`")
 	// ErrUnavailable means that etcd did not answer. A change that fails with it
 	// may still have been made.
 	ErrUnavailable = errors.New("the catalog is unreachable")

@@ -5,7 +5,6 @@ package catalog
 // would then vouch for a group's former members. Each service's leader does.
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,22 +35,57 @@ func (m *Mirror) snapshot() recordSet {
 // dropIfShown drops a service's record if the stored one is as late.
 func (set recordSet) dropIfShown(stored *mvccpb.KeyValue) {
 	name, isService := strings.CutPrefix(string(stored.Key), recordsPrefix+serviceKind)
-	var shown struct {
+	if known := set[name]; isService && known != nil && known.shownBy(stored.Value) {
+		delete(set, name)
+	}
+}
+
+// shownBy reports whether a stored record says all that p does.
+func (p *packed) shownBy(stored []byte) bool {
+	var brief struct {
 		ID       id.Service `json:"id"`
 		Revision uint64     `json:"revision"`
 		State    State      `json:"state"`
 		Primary  id.Node    `json:"primary"`
-		TokenKey []byte     `json:"token_key"`
-		Voting   Voting     `json:"voting"`
 	}
-	known := set[name]
-	if !isService || known == nil || json.Unmarshal(stored.Value, &shown) != nil {
-		return
+	if json.Unmarshal(stored, &brief) != nil {
+		return false
 	}
-	same := known.ID == shown.ID && known.revision == shown.Revision && known.State == shown.State && known.Primary == shown.Primary // saves unpacking
-	if same || !known.service().newerThan(Service{ID: shown.ID, Revision: shown.Revision, State: shown.State, TokenKey: shown.TokenKey, Voting: shown.Voting}) {
-		delete(set, name)
+	if p.ID == brief.ID && p.revision == brief.Revision && p.State == brief.State && p.Primary == brief.Primary && !p.contested {
+		return true // saves unpacking
 	}
+	var shown Service
+	if json.Unmarshal(stored, &shown) != nil {
+		return false
+	}
+	_, news := shown.with(p.service())
+	return !news
+}
+
+// contradicted returns the mirror's record, if one that etcd has just stored is not merely an earlier one of its history.
+func (m *Mirror) contradicted(stored *mvccpb.KeyValue) recordSet {
+	name, isService := strings.CutPrefix(string(stored.Key), recordsPrefix+serviceKind)
+	known := m.record(name)
+	if !isService || known == nil || known.shownBy(stored.Value) {
+		return nil
+	}
+	var shown Service
+	if json.Unmarshal(stored.Value, &shown) != nil || !known.contested && !shown.Abandoned && (shown.ID == known.ID || known.service().follows(shown)) {
+		return nil
+	}
+	return recordSet{name: known}
+}
+
+// unstoredClaimant returns another service that holds a host by a record which etcd has lost, and with it the claim.
+func (m *Mirror) unstoredClaimant(claim, other string) string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, name := range append([]string{claim}, m.claimants[claim]...) {
+		if record := m.services[name]; name != other && record != nil && record.State != Deleted && record.unstored.Load() {
+			return name
+		}
+	}
+	return ""
 }
 
 func (m *Mirror) noteUnwatched(name string) {
@@ -76,7 +110,7 @@ func (c *Catalog) checkUnwatched(ctx context.Context, s *session) error {
 		}
 	}
 	c.markUnstored(lacking)
-	return c.writeBackTombstones(s, lacking)
+	return c.writeBackLeaderless(s, lacking)
 }
 
 // markUnstored marks records that etcd lacks. The mark goes when a later revision replaces the record.
@@ -89,22 +123,22 @@ func (m *Mirror) markUnstored(lacking recordSet) {
 	}
 }
 
-// writeBackTombstones stores the tombstones that etcd has lost. They have no leader to do it, and vouch for nobody.
-func (c *Catalog) writeBackTombstones(s *session, lacking recordSet) error {
+// writeBackLeaderless stores the tombstones and contested records that etcd lacks. They have no leader to do it, and vouch for nobody.
+func (c *Catalog) writeBackLeaderless(s *session, lacking recordSet) error {
 	for name, record := range lacking {
-		if record.State != Deleted {
+		if record.State != Deleted && !record.contested {
 			continue
 		}
-		write := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name, result: record.service()}
-		if err := write.restoreTombstone(s); err != nil {
+		write := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name}
+		if err := write.restore(s, record.service()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// restoreTombstone spares a record with another token key, which is of a service that was created after the loss.
-func (c *change) restoreTombstone(s *session) error {
+// restore stores what a record adds to etcd's. A tombstone thus spares a service that was created after the loss.
+func (c *change) restore(s *session, known Service) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
 	for {
@@ -115,12 +149,18 @@ func (c *change) restoreTombstone(s *session) error {
 		var before Service
 		var modified int64
 		for _, stored := range reply.Kvs {
-			if json.Unmarshal(stored.Value, &before) != nil || !bytes.Equal(before.TokenKey, c.result.TokenKey) || !c.result.newerThan(before) {
+			if json.Unmarshal(stored.Value, &before) != nil {
 				return nil
 			}
 			modified = stored.ModRevision
 		}
-		if err := c.swap(ctx, s.client, before, modified); !errors.Is(err, errRaced) {
+		var news bool
+		if c.result, news = before.with(known); !news {
+			return nil
+		}
+		if err := c.swap(ctx, s.client, before, modified); errors.Is(err, ErrConflict) {
+			return nil // another service has one of its hosts by now
+		} else if !errors.Is(err, errRaced) {
 			return err
 		}
 	}

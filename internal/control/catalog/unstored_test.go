@@ -151,3 +151,41 @@ func TestASecondGroupCannotKeepTheRecord(t *testing.T) {
 	await(t, "the second group hears of the present one", func() bool { record, _ := a.Service("shop"); return record.Primary == "b" })
 	wantConflict(t, "publishing the second group again", publish(a, shop, "a", 1, 101))
 }
+
+// The catalog is rebuilt as docs/operating.md advises. Until a service's leader has written its record back, etcd
+// has no claim on its hosts. Every mirror still knows whose they are, so no other tenant may be given one.
+func TestAHostKeepsItsTenantWhileTheCatalogIsRebuilt(t *testing.T) {
+	t.Parallel()
+	for name, rebuilt := range map[string]bool{"rebuilt": true, "control, only restarted": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+			c, _ := follow(t, cluster.Config(node("a")))
+			await(t, "the catalog answers", c.Connected)
+			victim, err := c.Create(ctx, "alice", declare("shop", "shop.example"), "sha256:0", "a")
+			check(t, err)
+			_, err = c.Activate(ctx, victim.ID)
+			check(t, err)
+
+			cluster.Stop(0)
+			if rebuilt {
+				check(t, os.RemoveAll(cluster.Members[0].Dir))
+			}
+			cluster.Start(0)
+			if thief, err := c.Create(ctx, "mallory", declare("thief", "shop.example"), "sha256:0", "a"); err == nil {
+				_, err = c.Activate(ctx, thief.ID)
+				check(t, err)
+			}
+			if got, err := c.Lookup("shop.example"); err != nil || got.ID != victim.ID {
+				t.Errorf("alice's host leads to %s of %s (%v)", got.ID.Name, got.Tenant, err)
+			}
+
+			check(t, c.PublishMembers(ctx, victim.ID, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}))
+			if thief, ok := c.Service("thief"); ok {
+				check(t, c.PublishMembers(ctx, thief.ID, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 1}))
+			}
+			if got, err := c.Lookup("shop.example"); err != nil || got.ID != victim.ID {
+				t.Errorf("after both leaders have written their records, it leads to %s of %s (%v)", got.ID.Name, got.Tenant, err)
+			}
+		})
+	}
+}

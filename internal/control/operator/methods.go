@@ -12,7 +12,8 @@ const (
 	MethodLogs      = "replica.logs"      // LogsRequest, []LogLine
 	MethodPin       = "replica.pin"       // PinRequest
 	MethodDigest    = "replica.digest"    // PinRequest, DigestReply
-	MethodSurvey    = "replica.survey"    // id.Service, Remains
+	MethodSurvey    = "replica.survey"    // id.Service; only earlier versions call it
+	MethodRemains   = "replica.remains"   // RemainsRequest, []Remains
 	MethodRecover   = "replica.recover"   // Recovery
 )
 
@@ -20,5 +21,6 @@ const (
 const (
 	MethodExport   = "replica.export"   // an id.Service, as text
 	MethodSnapshot = "replica.snapshot" // a SnapshotRequest, as JSON
+	MethodLeg      = "replica.leg"      // a Leg, as JSON
 	MethodExec     = "replica.exec"     // an ExecRequest, as JSON
 )

@@ -70,8 +70,9 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 }
 
 // Retire commits a service's tombstone, after which its group answers nothing.
-func (cl *Client) Retire(ctx context.Context, name string) error {
-	_, err := askPrimary[struct{}](ctx, cl, name, MethodRetire, func(s id.Service) any { return s })
+func (cl *Client) Retire(ctx context.Context, service id.Service) error {
+	// The name may pass to another incarnation meanwhile, which must not be stopped in its place.
+	_, err := askPrimary[struct{}](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })
 	return err
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -23,31 +23,24 @@ type Recovery struct {
 	From    id.Node    `json:"from"`
 	Source  id.Service `json:"source"`
 	Version id.Version `json:"version"`
+	// Reach is the last entry to which the surviving logs take that copy.
+	Reach group.Position `json:"reach"`
+	// Chosen says that the operator has named From.
+	Chosen bool `json:"chosen,omitempty"`
 	// Lost are the members that are unreachable, or came back without their data.
 	Lost []id.Node `json:"lost"`
 	// Warning says in a few sentences what may be lost.
 	Warning string `json:"warning"`
 }
 
-// Remains is the best copy of a name that one node has.
-type Remains struct {
-	Source  id.Service
-	Version id.Version
-	// LogEnd is the last entry that the node could apply to it.
-	LogEnd  id.Index
-	LogTerm id.Term
-}
-
-// compare ranks logs as an election does. A deposed primary's may be the longest,
-// and still lack what its successor committed.
-func (r Remains) compare(other Remains) int {
-	return cmp.Or(cmp.Compare(r.Source.Incarnation, other.Source.Incarnation),
-		cmp.Compare(r.LogTerm, other.LogTerm), cmp.Compare(r.LogEnd, other.LogEnd), cmp.Compare(r.Version, other.Version))
-}
-
-// PlanRecovery says how the service could go on, and changes nothing. It refuses
-// while the group might still go on by itself.
+// PlanRecovery says how the service could go on, and changes nothing. It refuses while
+// the group might still go on by itself, and if there are two histories to choose from.
 func (cl *Client) PlanRecovery(ctx context.Context, name string) (Recovery, error) {
+	return cl.PlanRecoveryFrom(ctx, name, "")
+}
+
+// PlanRecoveryFrom is [Client.PlanRecovery] for the copy and the history of one node, if it names one.
+func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Node) (Recovery, error) {
 	c, err := cl.collect(ctx, name)
 	if err != nil {
 		return Recovery{}, err
@@ -55,56 +48,92 @@ func (cl *Client) PlanRecovery(ctx context.Context, name string) (Recovery, erro
 	if primary, err := c.Primary(); err == nil {
 		return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
 	}
-	if best := c.Reports[c.Best]; c.Best != "" && !best.Group.Stuck {
+	if from == "" && c.Best != "" && !c.Reports[c.Best].Group.Stuck {
 		return Recovery{}, fmt.Errorf("%s may yet recover by itself (%s); try again in a few seconds", name, c.WhyNoPrimary())
 	}
-	nodes := catalog.Names(cl.Catalog.Nodes())
-	found := slices.DeleteFunc(peer.CallAll[Remains](ctx, cl.Peers, nodes, MethodSurvey, c.Record.ID), func(r peer.Result[Remains]) bool { return r.Err != nil })
-	if len(found) == 0 {
+	all, err := Survey(ctx, cl.Peers, catalog.Names(cl.Catalog.Nodes()), RemainsRequest{Sources: c.Record.Sources()})
+	if err != nil {
+		return Recovery{}, err
+	}
+	copies := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Copy.Index == 0 || from != "" && r.Node != from })
+	if len(copies) == 0 && from != "" {
+		return Recovery{}, fmt.Errorf("%s cannot be reached, or holds no sound copy of %s; these do:%s", from, name, describe(all))
+	} else if len(copies) == 0 {
 		return Recovery{}, fmt.Errorf("no reachable node holds a sound copy of %s; bring one back, or delete the service and deploy it again", name)
 	}
-	best := slices.MaxFunc(found, func(a, b peer.Result[Remains]) int { return a.Value.compare(b.Value) })
-	plan := Recovery{Service: c.Record.ID, From: best.Node, Source: best.Value.Source, Version: best.Value.Version, Lost: lostMembers(c)}
-	plan.Warning = warn(c, plan, best.Value)
+	best := slices.MaxFunc(copies, func(a, b Remains) int {
+		_, reachOfA := a.Route(all)
+		_, reachOfB := b.Route(all)
+		return cmp.Or(cmp.Compare(a.Source.Incarnation, b.Source.Incarnation), CompareEnds(reachOfA, reachOfB), CompareEnds(a.Copy, b.Copy))
+	})
+	if from == "" && (c.Record.Contested() || slices.ContainsFunc(all, func(r Remains) bool { return r.Source == best.Source && forked(r, best) })) {
+		return Recovery{}, fmt.Errorf("%s has two histories, so choose one with `driftwell recover %s --from NODE`; these nodes hold a copy:%s", name, name, describe(all))
+	}
+	plan := Recovery{Service: c.Record.ID, From: best.Node, Source: best.Source, Version: best.Version, Chosen: from != "", Lost: lostMembers(c, all)}
+	if c.Record.Contested() {
+		plan.Service, plan.Lost = best.Source, nil
+	}
+	_, plan.Reach = best.Route(all)
+	plan.Warning = warn(plan, best, all)
 	return plan, nil
 }
 
 // Recover carries out a plan, which accepts its possible loss. The service goes
 // on as a new incarnation, which nothing left of the old one can join.
 func (cl *Client) Recover(ctx context.Context, name string, plan Recovery) error {
-	now, err := cl.PlanRecovery(ctx, name)
+	var from id.Node
+	if plan.Chosen {
+		from = plan.From
+	}
+	now, err := cl.PlanRecoveryFrom(ctx, name, from)
 	if err != nil {
 		return err
 	}
-	if now.Service != plan.Service || now.From != plan.From || now.Source != plan.Source {
+	if now.Service != plan.Service || now.Source != plan.Source || CompareEnds(now.Reach, plan.Reach) < 0 {
 		return fmt.Errorf("the state of %s has changed; run `driftwell recover` again", name)
 	}
-	_, err = peer.CallJSON[struct{}](ctx, cl.Peers, plan.From, MethodRecover, plan)
+	_, err = peer.CallJSON[struct{}](ctx, cl.Peers, now.From, MethodRecover, now)
 	return err
 }
 
-func lostMembers(c *status.Reports) []id.Node {
+func describe(all []Remains) (text string) {
+	for _, r := range all {
+		if r.Copy.Index != 0 {
+			text += fmt.Sprintf(" %s (%s, version %d)", r.Node, r.Source, r.Version)
+		}
+	}
+	return cmp.Or(text, " none")
+}
+
+func lostMembers(c *status.Reports, all []Remains) []id.Node {
 	lost := append(c.Reports[c.Best].Group.Nodes(), c.Record.Members...)
 	slices.Sort(lost)
 	return slices.DeleteFunc(slices.Compact(lost), func(node id.Node) bool {
-		group := c.Reports[node].Group
-		return group.HasCopy || group.Kind == driver.Witness && group.Last > 0
+		return slices.ContainsFunc(all, func(r Remains) bool { return r.Node == node && (r.Copy.Index != 0 || len(r.Log) > 0) })
 	})
 }
 
-func warn(c *status.Reports, plan Recovery, best Remains) string {
+func warn(plan Recovery, best Remains, all []Remains) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s would go on from the copy at %s: version %d, and whatever follows it in that node's log. ", plan.Service.Name, plan.From, plan.Version)
-	fmt.Fprintf(&text, "Any write that did not reach %s is lost for good, even if it was acknowledged, and a retry of it would run again. ", plan.From)
-	for _, node := range c.Asked {
-		switch log := c.Reports[node].Group; {
-		case plan.Source != plan.Service:
-		case log.LastTerm > best.LogTerm:
-			fmt.Fprintf(&text, "%s has log entries from a later primary, which would be lost. ", node)
-		case log.LastTerm == best.LogTerm && log.Last > best.LogEnd:
-			fmt.Fprintf(&text, "%s has %d later log entries, which would be lost. ", node, log.Last-best.LogEnd)
+	fmt.Fprintf(&text, "%s would go on from the copy at %s: version %d, and whatever follows it in the logs that can be reached. ", plan.Service.Name, plan.From, plan.Version)
+	text.WriteString("Any write that is in none of those is lost for good, even if it was acknowledged, and a retry of it would run again. ")
+	for _, r := range all {
+		switch {
+		case r.Source != plan.Source || forked(r, best):
+			if r.Copy.Index != 0 {
+				fmt.Fprintf(&text, "%s has a copy of another history, whose writes would not be in the service. ", r.Node)
+			}
+		case r.LogEnd.Term > plan.Reach.Term:
+			fmt.Fprintf(&text, "%s has log entries from a later primary, which would be lost. ", r.Node)
+		case CompareEnds(r.LogEnd, plan.Reach) > 0:
+			fmt.Fprintf(&text, "%s has %d later log entries, which would be lost. ", r.Node, r.LogEnd.Index-plan.Reach.Index)
+		case CompareEnds(r.Copy, plan.Reach) > 0:
+			fmt.Fprintf(&text, "%s has a later copy, of version %d. ", r.Node, r.Version)
 		}
 	}
-	fmt.Fprintf(&text, "Members that come back (%v) will be erased. Make sure that they are really gone, and not only cut off.", plan.Lost)
+	text.WriteString("All other copies will be set aside.")
+	if len(plan.Lost) > 0 {
+		fmt.Fprintf(&text, " Make sure that the lost members (%v) are really gone, and not only cut off.", plan.Lost)
+	}
 	return text.String()
 }

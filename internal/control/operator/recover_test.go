@@ -1,25 +1,48 @@
 package operator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/consensus/driver"
-	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
+func at(term id.Term, index id.Index) group.Position { return group.Position{Index: index, Term: term} }
+
+func logOf(node id.Node, after group.Position, ends ...group.Position) Remains {
+	return Remains{Node: node, Log: []Stretch{{after, ends}}, LogEnd: ends[len(ends)-1]}
+}
+
 func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
-	deposed, current := Remains{LogTerm: 2, LogEnd: 900}, Remains{LogTerm: 3, LogEnd: 500}
-	if current.compare(deposed) <= 0 {
-		t.Error("a deposed primary's uncommitted entries outrank its successor's committed ones")
+	deposed, current := logOf("deposed", at(1, 1), at(2, 900)), logOf("witness", at(1, 1), at(2, 400), at(3, 500))
+	deposed.Copy = at(2, 300)
+	if _, reach := deposed.Route([]Remains{deposed, current}); reach != current.LogEnd {
+		t.Errorf("a deposed primary's uncommitted entries outrank its successor's committed ones: %v", reach)
 	}
 
-	// A witness cannot be recovered from, but the operator must hear of what it holds.
-	c := &status.Reports{Asked: []id.Node{"witness"}, Reports: map[id.Node]status.Report{
-		"witness": {Group: driver.Status{LastTerm: current.LogTerm, Last: current.LogEnd}},
-	}}
-	if warning := warn(c, Recovery{From: "deposed"}, deposed); !strings.Contains(warning, "witness has log entries from a later primary") {
+	// If the witness's log does not continue the copy, the operator must hear of what it holds.
+	current = logOf("witness", at(3, 450), at(3, 500))
+	all := []Remains{deposed, current}
+	_, reach := deposed.Route(all)
+	if warning := warn(Recovery{From: "deposed", Reach: reach}, deposed, all); !strings.Contains(warning, "witness has log entries from a later primary") {
 		t.Errorf("the warning hides a known loss: %s", warning)
+	}
+}
+
+func TestARouteGoesFromLogToLog(t *testing.T) {
+	stale := Remains{Node: "a", Copy: at(1, 10)}
+	all := []Remains{
+		logOf("late", at(2, 40), at(2, 50), at(4, 60)),
+		logOf("deposed", at(1, 1), at(1, 30), at(2, 45), at(3, 70)),
+		logOf("beyond a gap", at(4, 61), at(4, 80)),
+		logOf("other", at(1, 1), at(1, 30), at(5, 90)),
+	}
+	all[3].Source.Incarnation = 7
+	legs, reach := stale.Route(all)
+	want := []Leg{{Node: "deposed", After: at(1, 10), Through: at(2, 40)}, {Node: "late", After: at(2, 40), Through: at(4, 60)}}
+	if !slices.Equal(legs, want) || reach != at(4, 60) {
+		t.Errorf("the route is %v, to %v", legs, reach)
 	}
 }

@@ -73,6 +73,9 @@ func (c *Reports) Primary() (id.Node, error) {
 
 // WhyNoPrimary explains that to an operator.
 func (c *Reports) WhyNoPrimary() string {
+	if c.Record.Contested() {
+		return catalog.ErrContested.Error()
+	}
 	for _, node := range c.Asked {
 		if r := c.Reports[node]; r.Group.Stuck {
 			return r.Problem + "; if the missing members cannot come back, see `driftwell recover`"

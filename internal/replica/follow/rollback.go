@@ -25,13 +25,6 @@ func (f *Follower) RollBack(log *wal.Log, applied id.Index, hasCopy func() bool)
 	return err
 }
 
-// ApplyTail applies all that a log holds beyond the volume, committed or not, and
-// drops any unfinished cut. It is for an operator's recovery.
-func (f *Follower) ApplyTail(log *wal.Log) error {
-	defer f.Reset()
-	return driver.Replay(log, f.mark, log.Last(), f.applyFromLog)
-}
-
 func (f *Follower) applyFromLog(e driver.Entry) error {
 	_, err := f.Apply(e.Term, e.Data, e.Mark)
 	return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -218,26 +217,6 @@ func (m *Member) giveWayIfSuperseded(v view) error {
 		return err
 	}
 	return m.node.Logs.Remove(m.ID.String())
-}
-
-// SetCopyAside keeps the copy, if there is one, for an operator, with all that the log holds. It must be closed.
-func (m *Member) SetCopyAside(why string) error {
-	dir := m.files.VolumeDir()
-	if !disk.HasDir(m.node.Disk, dir) {
-		return nil
-	}
-	v, err := m.files.Open(m.volumeOptions())
-	if err == nil {
-		err = errors.Join(m.applyTail(v, m.ID), v.Close())
-	}
-	// A copy that is damaged or incomplete is kept as it is.
-	if err == nil || store.IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
-		err = m.node.SetAside.Keep(m.ID, dir, why)
-	}
-	if err != nil {
-		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
-	}
-	return nil
 }
 
 func (m *Member) exit(removed bool) {

@@ -16,5 +16,10 @@ func (m *Member) Exec(ctx context.Context, caller string, transport io.ReadWrite
 	if err := m.WithLead(func(l *Lead) (err error) { p, err = l.AwaitPrimary(ctx); return err }); err != nil {
 		return err
 	}
+	if r := m.view.Load().run; r != nil {
+		if err := r.checkSpread(); err != nil {
+			return err
+		}
+	}
 	return p.Exec(ctx, caller, transport, func() error { return operator.AcceptExec(transport) })
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/layout"
@@ -39,6 +38,9 @@ type Founding struct {
 func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	if err := m.files.Make(); err != nil {
 		return err
+	}
+	if err := m.files.MarkNeverServed(); err != nil {
+		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
 	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), m.volumeOptions())
 	if err == nil {
@@ -92,38 +94,6 @@ func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 		return fmt.Errorf("restore the request IDs, which must fit limits.ledger: %w", err)
 	}
 	return nil
-}
-
-// Salvage makes an earlier incarnation's volume this member's, with all that its
-// log holds. Nobody knows which of those entries committed, so none is dropped.
-func (m *Member) Salvage(old id.Service) error {
-	n, files := m.node, m.node.Files(old)
-	v, err := volume.Open(n.Disk, files.VolumeDir(), m.volumeOptions())
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(m.applyTail(v, old), v.Close()); err != nil {
-		return err
-	}
-	if err := n.Disk.Rename(files.Dir, m.files.Dir); err != nil {
-		return err
-	}
-	return n.Disk.SyncDir(n.ServicesDir())
-}
-
-func (m *Member) applyTail(v *volume.Volume, old id.Service) error {
-	logs, err := m.node.Logs.Get()
-	if err != nil {
-		return err
-	}
-	follower, err := follow.New(v)
-	if err != nil {
-		return err
-	}
-	if err := follower.ApplyTail(logs.Log(old.String())); err != nil {
-		m.Record("recovered", fmt.Sprintf("the log is of no use past version %d: %v", follower.Version(), err))
-	}
-	return follow.Found(v, driver.FoundingMark())
 }
 
 // AwaitHealthy gives the app of a member that has just founded its group one chance to start.

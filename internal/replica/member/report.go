@@ -82,6 +82,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		r.Problem = "writes are refused: " + err.Error()
 	} else if stats.AppError != nil {
 		r.Problem = stats.AppError.Error()
+	} else if err := v.run.checkSpread(); err != nil && stats.Healthy && !m.Sandbox.Creating() {
+		r.Problem = err.Error()
 	} else if stats.Healthy {
 		r.Problem = ""
 	}

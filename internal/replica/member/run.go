@@ -43,6 +43,10 @@ type run struct {
 	// lastLeader is the leader at the last reading, or empty if there was none.
 	lastLeader id.Node
 
+	// recovered is set if the run began with an operator's recovery, and spread once the group may acknowledge writes.
+	recovered bool
+	spread    atomic.Bool
+
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
 	offer   atomic.Pointer[offer]
@@ -99,7 +103,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	}
 	start := driver.Start
 	if r.imported = found; found {
-		start = driver.Found
+		start, r.recovered = driver.Found, !r.Sandbox.Creating()
 	}
 	r.driver, err = start(config)
 	r.observer.Raise()
@@ -138,6 +142,7 @@ func (r *run) observe() {
 		s.Reader.ExpectNewPrimary()
 	}
 	r.lastLeader = group.Leader
+	_ = r.checkSpread() // while the new copies are sure to be up
 	r.step(func() {
 		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
 		if len(s.nodes) == 0 {

@@ -60,6 +60,11 @@ func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.An
 			return nil, err
 		}
 		if p := v.primary(); p != nil && p != ended {
+			if req.Write || req.Subscribes() {
+				if err := v.run.checkSpread(); err != nil {
+					return nil, err
+				}
+			}
 			noStreams := p.Streams() == 0
 			answer, err := v.serveAsPrimary(ctx, p, req)
 			// Only an answer for which the primary was confirmed shows that no other has streams.

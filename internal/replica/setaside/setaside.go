@@ -1,6 +1,6 @@
-// Package setaside keeps the copies that a node may neither serve nor erase: that of a service
-// whose name an unrelated one has taken, and that of a second group which former members formed.
-// Both can hold acknowledged writes, and only an operator may accept their loss (I8).
+// Package setaside keeps the copies that a node may neither serve nor erase: those that a recovery did not go on
+// from, and those of a service that has lost its name in any way but by an operator's deletion.
+// They can hold acknowledged writes, and only an operator may accept their loss (I8).
 //
 // A node tells its peers for which names it has any, so that the status finds it from
 // anywhere. Each telling has a goroutine, which [Register.Stop] waits for.
@@ -106,7 +106,7 @@ func (r *Register) Notices(name string) (notices []string) {
 		}
 		copies, _ := r.cfg.Disk.List(r.dirOf(service)) // an operator may just have removed it
 		for _, kept := range copies {
-			notices = append(notices, fmt.Sprintf("There seem to have been two groups under this name, and the other has stopped. %s keeps its copy in %s, which may have "+
+			notices = append(notices, fmt.Sprintf("A copy has been set aside, after a recovery or because this name has had two groups. %s keeps it in %s, and it may have "+
 				"acknowledged writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), filepath.Join(r.dirOf(service), kept)))
 		}
 	}

@@ -70,3 +70,24 @@ func (f *Files) Trust() error {
 	}
 	return f.Disk.SyncDir(f.Dir)
 }
+
+func (f *Files) deploying() string { return filepath.Join(f.Dir, "deploying") }
+
+// MarkNeverServed is for the founder of a first deploy.
+func (f *Files) MarkNeverServed() error {
+	if err := f.Disk.MkdirAll(f.deploying()); err != nil {
+		return err
+	}
+	return f.Disk.SyncDir(f.Dir)
+}
+
+// MayServe takes that mark away, durably.
+func (f *Files) MayServe() error {
+	if err := f.Disk.RemoveAll(f.deploying()); err != nil {
+		return err
+	}
+	return f.Disk.SyncDir(f.Dir)
+}
+
+// NeverServed reports whether the copy is sure to hold no acknowledged write.
+func (f *Files) NeverServed() bool { return disk.HasDir(f.Disk, f.deploying()) }

@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+// RemainsRequest asks a node what it has of some incarnations of one name.
+type RemainsRequest struct {
+	Sources  []id.Service
+	LogsOnly bool
+}
+
+// Remains is what one node has of one incarnation.
+type Remains struct {
+	Node   id.Node
+	Source id.Service
+	// Copy is where its copy stands in the log, or zero if it has no sound one.
+	Copy    group.Position
+	Version id.Version
+	// Log has the stretches of its log that could be read, and LogEnd is its last entry, readable or not.
+	Log    []Stretch
+	LogEnd group.Position
+	// Configuration is the last that its log knows to be committed, or nil.
+	Configuration *group.Configuration
+}
+
+// Stretch is consecutive entries of a log.
+type Stretch struct {
+	After group.Position
+	// Ends has the last entry of each term. It is never empty.
+	Ends []group.Position
+}
+
+func (s Stretch) end() group.Position { return s.Ends[len(s.Ends)-1] }
+
+// continues reports whether the stretch has entries that follow p.
+func (s Stretch) continues(p group.Position) bool {
+	if p.Index <= s.After.Index {
+		return p == s.After
+	}
+	i := slices.IndexFunc(s.Ends, func(end group.Position) bool { return end.Index >= p.Index })
+	return i >= 0 && s.Ends[i].Term == p.Term && p != s.end()
+}
+
+// Leg is the entries that one node's log adds to a copy.
+type Leg struct {
+	Node           id.Node
+	Source         id.Service
+	After, Through group.Position
+}
+
+// CompareEnds ranks logs as an election does. A deposed primary's may be the longest,
+// and still lack what its successor committed.
+func CompareEnds(a, b group.Position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// Route returns how far the logs of its own history can take a copy, and by which legs. Two logs of
+// one history that share an entry agree on all before it, so one may take over wherever another leaves off.
+func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
+	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source || forked(r, other) })
+	var stops []group.Position
+	for _, other := range all {
+		for _, s := range other.Log {
+			stops = append(stops, s.After, s.end())
+		}
+	}
+	routes := map[group.Position][]Leg{r.Copy: nil}
+	reach = r.Copy
+	for next := []group.Position{r.Copy}; len(next) > 0; next = next[1:] {
+		from := next[0]
+		for _, other := range all {
+			for _, s := range other.Log {
+				if !s.continues(from) {
+					continue
+				}
+				for _, to := range stops {
+					if _, known := routes[to]; known || to.Index <= from.Index || to != s.end() && !s.continues(to) {
+						continue
+					}
+					routes[to] = append(slices.Clone(routes[from]), Leg{other.Node, r.Source, from, to})
+					if next = append(next, to); CompareEnds(to, reach) > 0 {
+						reach = to
+					}
+				}
+			}
+		}
+	}
+	return routes[reach], reach
+}
+
+// forked reports whether two nodes' logs of one incarnation are known to be of two histories.
+func forked(a, b Remains) bool {
+	return false
+}
+
+// Survey asks the nodes for their remains. A node that is up and cannot say is an error, since it may have the most.
+func Survey(ctx context.Context, peers *peer.Mesh, nodes []id.Node, request RemainsRequest) (all []Remains, err error) {
+	for _, r := range peer.CallAll[[]Remains](ctx, peers, nodes, MethodRemains, request) {
+		if r.Err != nil && (r.Node == peers.Self() || peers.Alive(r.Node)) {
+			return nil, fmt.Errorf("%s cannot say what it holds (%w); try again, upgrade it if it is old, or stop it to go on without it", r.Node, r.Err)
+		}
+		all = append(all, r.Value...)
+	}
+	return all, nil
+}

@@ -1,0 +1,151 @@
+package replica
+
+// These answer an operator's recovery.
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/store"
+)
+
+func (h *Host) surveyRemains(ctx context.Context, request operator.RemainsRequest) (all []operator.Remains, _ error) {
+	for _, source := range request.Sources {
+		r, err := h.SurveyLog(source)
+		if err == nil && !request.LogsOnly {
+			err = h.surveyCopy(ctx, &r)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if r.Copy.Index != 0 || r.LogEnd.Index != 0 {
+			all = append(all, r)
+		}
+	}
+	return all, nil
+}
+
+func (h *Host) surveyCopy(ctx context.Context, r *operator.Remains) error {
+	if m := h.member(r.Source); m != nil {
+		err := m.WithStore(func(s *store.Store) error {
+			// What is only in memory would have to be read from a log again.
+			mark, err := s.Checkpoint()
+			if err != nil {
+				mark = s.Mark()
+			}
+			r.Version = s.Stats().Version
+			r.Copy, err = group.ParseMark(mark)
+			return err
+		})
+		if !errors.Is(err, lifecycle.ErrNoCopy) {
+			return err
+		} else if role := m.Report().Role; role != "" {
+			return nil // it is a witness, or its copy is on its way
+		}
+	}
+	if !disk.HasDir(h.Disk, h.Files(r.Source).VolumeDir()) {
+		return nil
+	}
+	// A member that cannot run may still have a sound copy. It starts again afterwards.
+	release, err := h.reserve(r.Source.Name)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := h.stop(ctx, r.Source); err != nil {
+		return err
+	}
+	return h.SurveyCopy(r)
+}
+
+// oldRemains is the best copy on one node, as 5eba9b2 ranks them.
+type oldRemains struct {
+	Source  id.Service
+	Version id.Version
+	LogEnd  id.Index
+	LogTerm id.Term
+}
+
+// surveyForOldNode keeps a node that has not been upgraded from overlooking this one's copy.
+func (h *Host) surveyForOldNode(ctx context.Context, service id.Service) (oldRemains, error) {
+	record, _ := h.Catalog.Service(service.Name)
+	all, err := h.surveyRemains(ctx, operator.RemainsRequest{Sources: record.Sources()})
+	for _, r := range all {
+		if _, reach := r.Route(nil); r.Copy.Index != 0 {
+			return oldRemains{r.Source, r.Version, reach.Index, reach.Term}, nil
+		}
+	}
+	return oldRemains{}, errors.Join(err, lifecycle.ErrNoCopy)
+}
+
+// refound carries out a recovery, in which the service goes on as a new incarnation.
+func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, error) {
+	m, err := h.found(plan.Service.Name, func() (*member.Member, error) {
+		record, err := h.Catalog.Reincarnate(ctx, plan.Service, h.Self)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(h.stop(ctx, plan.Service), h.stop(ctx, plan.Source)); err != nil {
+			return nil, err
+		}
+		logs, err := operator.Survey(ctx, h.Peers, catalog.Names(h.Catalog.Nodes()), operator.RemainsRequest{Sources: []id.Service{plan.Source}, LogsOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		m := member.New(h.Node, record)
+		return m, m.Salvage(plan, logs, func(leg operator.Leg, visit func(driver.Entry) error) error { return h.readLeg(ctx, leg, visit) })
+	})
+	if err != nil {
+		return nothing{}, err
+	}
+	m.Record("recovered", "an operator accepted a possible loss: "+plan.Warning)
+	return nothing{}, m.AwaitHealthy(ctx)
+}
+
+func (h *Host) readLeg(ctx context.Context, leg operator.Leg, visit func(driver.Entry) error) error {
+	if leg.Node == h.Self {
+		return h.ReadLeg(leg, visit)
+	}
+	subject, _ := json.Marshal(leg) // plain data
+	stream, err := h.Peers.StreamAbout(ctx, leg.Node, operator.MethodLeg, string(subject))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }() // all that matters has been read
+	for entries, at := json.NewDecoder(stream), leg.After; at != leg.Through; {
+		var e driver.Entry
+		if err := entries.Decode(&e); err != nil {
+			return fmt.Errorf("read entry %d: %w", at.Index+1, err)
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+		at = e.Position()
+	}
+	return nil
+}
+
+func (h *Host) sendLeg(_ context.Context, subject string, stream io.ReadWriteCloser) error {
+	var leg operator.Leg
+	if err := json.Unmarshal([]byte(subject), &leg); err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(stream, streamBufferBytes)
+	entries := json.NewEncoder(w)
+	if err := h.ReadLeg(leg, func(e driver.Entry) error { return entries.Encode(e) }); err != nil {
+		return err
+	}
+	return w.Flush()
+}

@@ -1,0 +1,128 @@
+package e2e_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// opsWithCatalogDown stops the catalog, gives change the directory of each member, and starts them again.
+func opsWithCatalogDown(c *rig.Cluster, change func(dir string) error) {
+	ctx := c.T.Context()
+	c.Must(c.Kill(ctx, devcluster.Catalog))
+	machines, err := c.Status(ctx)
+	c.Must(err)
+	for _, member := range machines.Catalog {
+		c.Must(change(member.Dir))
+	}
+	c.Must(c.Start(ctx, devcluster.Catalog))
+}
+
+// opsReplaceDisk gives a node an empty disk, and waits until it knows of the service again.
+func opsReplaceDisk(s *rig.Service, node string) {
+	c := s.Cluster
+	c.Must(c.Wipe(c.T.Context(), node))
+	c.Must(c.Start(c.T.Context(), node))
+	opsNotes(s, node)
+}
+
+// The catalog is rebuilt while the only node that knows a service is off, and its name is deployed again.
+func TestANameThatIsDeployedTwiceWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
+	for chosen, other := range map[string]string{"london-1": "paris-1", "paris-1": "london-1"} {
+		t.Run(chosen, func(t *testing.T) {
+			t.Parallel()
+			c, ctx := opsUp(t), t.Context()
+			at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+			s := c.Deploy(at("london"))
+			opsNote(s, "london-1", "london-1")
+			c.Must(c.PowerOff(ctx, "london-1"))
+			c.Must(c.Wipe(ctx, "paris-1"))
+			c.Must(c.Wipe(ctx, "rome-1"))
+			opsWithCatalogDown(c, os.RemoveAll)
+			c.Must(c.Start(ctx, "paris-1"))
+			c.Must(c.Start(ctx, "rome-1"))
+			c.Eventually("a deploy", func() error { _, err := c.At("paris-1").Try(deployArgs(c, at("paris"))...); return err })
+			opsNote(s, "paris-1", "paris-1")
+
+			c.Must(c.Start(ctx, "london-1"))
+			for _, node := range c.Nodes() {
+				opsAwait(s, "503 unavailable", node.Name, "GET /notes", "")
+			}
+			s.Await("the reason", func(reported status.Service) bool { return strings.Contains(reported.Problem, "--from") })
+			expectFailure(c, []string{"delete", s.Name, "--yes"}, "--from")
+			c.Eventually("both copies to be offered", func() error {
+				if _, err := c.Try("recover", s.Name, "--yes"); err == nil {
+					t.Fatal("a service was chosen without --from")
+				} else if !strings.Contains(err.Error(), "london-1 (") || !strings.Contains(err.Error(), "paris-1 (") {
+					return err
+				}
+				return nil
+			})
+			c.Run("recover", s.Name, "--from", chosen, "--yes")
+			for _, node := range c.Nodes() {
+				if notes := opsNotes(s, node.Name); !slices.Equal(notes, []string{chosen}) {
+					t.Errorf("%s shows %q", node.Name, notes)
+				}
+			}
+			awaitSetAside(s, other)
+		})
+	}
+}
+
+// One node loses power during a first deploy, and so remembers the service as `creating`. It returns to a rebuilt catalog before the service's
+// leader has written the record back, takes the deploy for one that was never finished, and writes a tombstone on which all members erase their copies.
+func TestAnOldMirrorCannotAbandonAServiceThatHasServed(t *testing.T) {
+	t.Parallel()
+	for name, rebuilt := range map[string]bool{"control": false, "rebuilt": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			asia := []string{"tokyo", "seoul", "osaka"}
+			c := opsUp(t, slices.Concat(asia, []string{"oslo"})...)
+			s := &rig.Service{Cluster: c, Name: "notes", Spec: opsSpec(rig.Spec{"sites": asia, "health": "/notes"}).WithEnv("WARMUP", "3s")}
+			args, deployed := deployArgs(c, s.Spec, "--primary", "tokyo"), make(chan error, 1)
+			go func() { _, err := c.Try(args...); deployed <- err }()
+			c.Eventually("oslo to hear of the deploy", func() error {
+				if listed := string(c.At("oslo-1").Run("list")); !strings.Contains(listed, "creating") {
+					return errors.New(listed)
+				}
+				return nil
+			})
+			time.Sleep(time.Second)
+			c.Must(c.PowerOff(t.Context(), "oslo-1"))
+			c.Must(<-deployed)
+			opsNote(s, "tokyo-1", "acknowledged")
+
+			for _, site := range asia {
+				for _, other := range slices.Concat(opsEurope, []string{"oslo"}) {
+					c.Must(c.Cut(t.Context(), site, other, false))
+				}
+			}
+			if rebuilt {
+				opsWithCatalogDown(c, os.RemoveAll)
+			}
+			c.Must(c.Start(t.Context(), "oslo-1"))
+			time.Sleep(25 * time.Second)
+			c.Must(c.Heal(t.Context()))
+			time.Sleep(10 * time.Second)
+			if a := s.Send("tokyo-1", "GET /notes", ""); !strings.Contains(a.Body, "acknowledged") {
+				var left []string
+				for _, node := range c.Nodes() {
+					for _, dir := range []string{"services", "set-aside", "spares"} {
+						found, _ := filepath.Glob(filepath.Join(node.Dir, dir, "*"))
+						left = append(left, found...)
+					}
+				}
+				t.Errorf("nobody deleted the service, and it answers %s. Its copies are now %v.\n%s", a.Outcome(), left, c.Run("events", s.Name, "--limit", "3"))
+			}
+		})
+	}
+}

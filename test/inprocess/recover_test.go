@@ -1,0 +1,174 @@
+package inprocess
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// The surviving backup has five writes in its log and not yet in its checkpoint. One read fails, once.
+// The recovery may fail and be repeated, but it must not succeed without them.
+func TestRecoverKeepsTheLogsTailDespiteOneFailedRead(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+				c.create(disksSpec("never", ""))
+				saved := c.disksBookMany(backup, "saved", 5)
+				time.Sleep(200 * time.Millisecond)
+				for _, m := range c.machines {
+					c.powerOff(m)
+				}
+				primary.disk, witness.disk = crashdisk.New(1), crashdisk.New(2)
+				for _, m := range c.machines {
+					c.boot(m)
+				}
+				time.Sleep(20 * time.Second)
+
+				if fails {
+					backup.disk.SetFault(disksFailOneLogRead())
+				}
+				if err := c.disksRecover(primary); err != nil {
+					time.Sleep(20 * time.Second)
+					testkit.Check(t, c.disksRecover(primary))
+				}
+				if lost := c.disksMissing(primary, saved); len(lost) > 0 {
+					t.Errorf("recover succeeded, and %d of %d writes that this node had are lost", len(lost), len(saved))
+				}
+			})
+		})
+	}
+}
+
+// All nodes lose power, and one never returns. The two sound disks hold every acknowledged write between them (I7).
+func TestRecoverKeepsTheWritesThatOnlyAWitnessHas(t *testing.T) {
+	for name, backupLags := range map[string]bool{"the backup was behind": true, "control, it was not": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+				c.create(consensusSpec(""))
+				if s := c.consensusRedundantAt(primary); s.Member(witness.Name).Role != status.RoleWitness {
+					t.Fatalf("want the witness at c: %+v", s)
+				}
+				c.sever(primary, backup, backupLags)
+				c.consensusBook(primary, "saved")
+				for _, m := range c.machines {
+					c.powerOff(m)
+				}
+				c.boot(backup)
+				c.boot(witness)
+				c.consensusRecover(backup)
+				if customers := c.consensusCustomers(backup); !slices.Contains(customers, "saved") {
+					t.Errorf("an acknowledged write is lost, though the witness had it: the bookings are %q", customers)
+				}
+			})
+		})
+	}
+}
+
+// With f = 0, one bit of the primary's log rots, and its copy is sound. Another copy has been off for a while.
+func TestRecoverPrefersTheNewerCopyToTheSounderLog(t *testing.T) {
+	for name, staleCopyIsUp := range map[string]bool{"a stale copy is up": true, "control, it stays off": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				primary, stale := c.machines[0], c.machines[1]
+				c.create(consensusSpec("f: 0\n"))
+				c.consensusAsk(primary, mover.AddCopyAt, stale.Site)
+				time.Sleep(10 * time.Second)
+				c.powerOff(stale)
+				for i := range 20 {
+					c.consensusBook(primary, fmt.Sprint("saved ", i))
+				}
+				primary.stop()
+				<-primary.stopped
+				for _, path := range primary.disk.Files() {
+					if strings.HasSuffix(path, ".wal") {
+						testkit.Check(t, primary.disk.FlipBit(path, 2000, 0))
+					}
+				}
+				c.boot(primary)
+				if staleCopyIsUp {
+					c.boot(stale)
+				}
+				c.consensusRecover(primary)
+				if customers := c.consensusCustomers(primary); len(customers) != 20 {
+					t.Errorf("%d of 20 acknowledged writes are left, though a sound copy had them all", len(customers))
+				}
+			})
+		})
+	}
+}
+
+// After a recovery, the other old copy must stay until the new incarnation has a second one.
+func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
+	for name, sites := range map[string]int{"there is a spare site": 4, "control, there is none": 3} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newClusterOn(t, 1, sites, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 40 * time.Millisecond })
+				time.Sleep(2 * time.Second)
+				c.create(consensusSpec(""))
+				c.consensusBook(c.machines[0], "saved")
+				time.Sleep(10 * time.Second)
+				for _, m := range c.machines {
+					c.powerOff(m)
+					if m.Name != "c" { // the witness never returns
+						c.boot(m)
+					}
+				}
+				c.consensusRecover(c.machines[0])
+				var record catalog.Service
+				testkit.Polling{Every: time.Millisecond, For: patience}.Await(t, "new members", func() bool {
+					record, _ = c.registry.Service(serviceName)
+					return len(record.Members) == sites-1
+				})
+				// The founder is lost while it is being copied.
+				founder, other := c.machines[record.Founder[0]-'a'], c.machines['b'-record.Founder[0]]
+				c.powerOff(founder)
+				time.Sleep(30 * time.Second)
+				if _, err := other.operator.PlanRecovery(t.Context(), serviceName); err != nil {
+					t.Errorf("the old copy at %s went before a new one was made, which leaves it %q: %v", other.Name, testkit.Must(other.disk.List("services")), err)
+				}
+			})
+		})
+	}
+}
+
+// A copy that is set aside must have all that its log held, even if one read of that fails, once.
+func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				a, b := c.machines[0], c.machines[1]
+				c.create(disksSpec("never", "f: 0\n"))
+				c.disksBookMany(b, "saved", 5)
+				version := testkit.Must(b.operator.Status(t.Context(), serviceName)).Version
+				if fails {
+					a.disk.SetFault(disksFailOneLogRead())
+				}
+				c.registry.update(func(r *catalog.Service) bool { r.ID.Incarnation, r.Members = 1<<50, []id.Node{b.Name}; return true })
+				time.Sleep(20 * time.Second)
+				dir := filepath.Join("set-aside", serviceName+"@1")
+				kept := testkit.Must(volume.Open(a.disk, filepath.Join(dir, testkit.Must(a.disk.List(dir))[0]), volume.Options{}))
+				if kept.Stats().Version < version {
+					t.Errorf("version %d of %d is kept", kept.Stats().Version, version)
+				}
+				testkit.Check(t, kept.Close())
+			})
+		})
+	}
+}
