@@ -39,10 +39,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Queued writes
 
-- **A queued write can expire early if the node that accepted it is lost,** or its machine restarts. Its 12 hours then count from the last age of the ledger that this node had heard of
-  ([queued-writes.md](queued-writes.md#age-without-a-wall-clock)). So a site that has been cut off from the catalog for over eight hours, and then loses power, may have all its writes listed as expired.
-  To try: let the other holders count from the offer too, by a reading of their own clocks that the gateway took beforehand.
-- While any node is down, the `Location` of a write whose key has been forgotten says 202, since that node might hold it. A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
+- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run.
+- A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.

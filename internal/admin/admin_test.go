@@ -256,8 +256,12 @@ func TestDeleteNeedsTheGroupsWordOrForce(t *testing.T) {
 func TestDrain(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("b")
-	wantError(t, f.client.Drain(t.Context(), "z", nil), admin.NotFound, "z")
-	check(t, f.client.Drain(t.Context(), "b", func(operator.Progress) {
+	drain := func(node id.Node, progress func(operator.Progress)) error {
+		_, err := f.client.Drain(t.Context(), node, progress)
+		return err
+	}
+	wantError(t, drain("z", nil), admin.NotFound, "z")
+	check(t, drain("b", func(operator.Progress) {
 		f.Host.Edit(func(s *admintest.State) { s.Primary, s.Members = "c", []id.Node{"c"} })
 	}))
 	if f.Host.State().Primary != "c" {
@@ -274,7 +278,7 @@ func TestDrain(t *testing.T) {
 		}
 	}
 	await(t, "b is draining", draining(true))
-	wantError(t, f.client.Drain(t.Context(), "c", nil), admin.Conflict, "for want of another site")
+	wantError(t, drain("c", nil), admin.Conflict, "for want of another site")
 	check(t, f.client.Undrain(t.Context(), "b"))
 	await(t, "b is not draining", draining(false))
 }

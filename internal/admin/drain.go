@@ -22,9 +22,15 @@ const (
 	maxStatusCalls = 32
 )
 
+// Drained is what a drain that has ended could not make sure of.
+type Drained struct {
+	// Unasked names the services with queued routes, if the node cannot be reached. It may hold writes of theirs that no other node has.
+	Unasked string `json:"unasked,omitempty"`
+}
+
 // drain marks a node, and watches its services leave. Each primary moves its own
 // members, so the drain goes on if this node or the operator does not.
-func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done struct{}, err error) {
+func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done Drained, err error) {
 	ctx := r.Context()
 	node, err := s.setDraining(r, true)
 	if err != nil {
@@ -34,7 +40,8 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	canLeave := func(service catalog.Service) bool {
 		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
 	}
-	held, copying, err := s.heldBy(ctx, node, s.Catalog.Select(func(b catalog.Brief) bool { return b.State != catalog.Deleted }))
+	services := s.Catalog.Select(func(b catalog.Brief) bool { return b.State != catalog.Deleted })
+	held, copying, err := s.heldBy(ctx, node, services)
 	for err == nil && slices.ContainsFunc(held, canLeave) {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
 		progress(copying)
@@ -45,6 +52,14 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	}
 	if err == nil && len(held) > 0 {
 		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
+	}
+	queueing := slices.DeleteFunc(services, func(service catalog.Service) bool { return len(service.Spec.Queues) == 0 })
+	if err == nil && len(queueing) > 0 {
+		if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
+			done.Unasked = names(queueing)
+		} else if slices.ContainsFunc(queueing, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
+			return s.drain(r, progress) // It has come back meanwhile.
+		}
 	}
 	return done, err
 }

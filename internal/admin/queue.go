@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -44,12 +45,18 @@ func (s *Server) clearQueue(r *http.Request) (unreachable []id.Node, err error) 
 }
 
 // queuedAt returns a function that reports whether a node holds queued writes of a service.
-// A node that is down counts as holding none, because it can hand nothing on and the other holders replace it.
+// A node that is down is not waited for, because it can hand nothing on. See [Drained].
 func (s *Server) queuedAt(ctx context.Context, node id.Node) func(name string) bool {
+	depths, err := s.depthsAt(ctx, node)
+	return func(name string) bool {
+		return depths[name].Bytes > 0 || err != nil && !errors.Is(err, queue.ErrUnread) && s.Peers.Alive(node)
+	}
+}
+
+func (s *Server) depthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	depths, err := s.Queue.DepthsAt(ctx, node)
-	return func(name string) bool { return depths[name].Bytes > 0 || err != nil && s.Peers.Alive(node) }
+	return s.Queue.DepthsAt(ctx, node)
 }
 
 // Queue returns what waits in a service's queue, and all that has ended there.

@@ -32,11 +32,10 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 }
 
 // Drain marks a node as draining, and waits until it holds nothing.
-func (c *Client) Drain(ctx context.Context, node id.Node, progress func(operator.Progress)) error {
-	_, err := atAnyNode(ctx, c, func(address string) (struct{}, error) {
-		return follow[struct{}](ctx, c, address, drainPath(node), nil, progress)
+func (c *Client) Drain(ctx context.Context, node id.Node, progress func(operator.Progress)) (Drained, error) {
+	return atAnyNode(ctx, c, func(address string) (Drained, error) {
+		return follow[Drained](ctx, c, address, drainPath(node), nil, progress)
 	})
-	return err
 }
 
 // Undrain lets a node take requests and members again.

@@ -60,8 +60,11 @@ func newDrainCommand() *cobra.Command {
 		if *undo {
 			return client.Undrain(cmd.Context(), node)
 		}
-		err := drain(cmd, client, node)
-		if err == nil {
+		drained, err := drain(cmd, client, node)
+		if drained.Unasked != "" {
+			return fmt.Errorf("%s has no members left, but cannot say whether it holds queued writes of %s; "+
+				"bring it back and drain it again, or use `driftwell node remove` if it is lost for good", node, drained.Unasked)
+		} else if err == nil {
 			note(cmd, "%s holds nothing, and can be stopped.", node)
 		}
 		return err
@@ -69,7 +72,7 @@ func newDrainCommand() *cobra.Command {
 	return cmd
 }
 
-func drain(cmd *cobra.Command, client *admin.Client, node id.Node) error {
+func drain(cmd *cobra.Command, client *admin.Client, node id.Node) (admin.Drained, error) {
 	progress := newDisplay(cmd)
 	defer progress.close()
 	return client.Drain(cmd.Context(), node, progress.show)

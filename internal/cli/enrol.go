@@ -166,8 +166,12 @@ func newRemoveCommand() *cobra.Command {
 		if err := confirmed(string(node)); err != nil {
 			return err
 		}
-		if err := drain(cmd, client, node); err != nil {
+		drained, err := drain(cmd, client, node)
+		if err != nil {
 			return err
+		}
+		if drained.Unasked != "" {
+			note(cmd, "%s cannot say whether it holds queued writes of %s. Any that it has now depend on their other holders.", node, drained.Unasked)
 		}
 		return o.revoke(cmd, node)
 	})

@@ -57,6 +57,8 @@ const (
 	// TooLate means that the ledger has no record of a [Request.Queued], but may have forgotten one. That is
 	// committed, so no attempt with the same AcceptedAt will run from now on. The refusal carries a LedgerAge.
 	TooLate Code = "too-late"
+	// Undone means that a [Request.Queued] was running when the app wrote more than it may. That ended the primary, and was undone.
+	Undone Code = "undone"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"
 )

@@ -26,6 +26,8 @@ const (
 	AsksForStreams Flag = "Driftwell-Asks-Streams"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
+	// GivenUp is on a queued write that has been [Undone]. Unless it has run since, the ledger records it as in doubt, and the app is not given it.
+	GivenUp Flag = "Driftwell-Given-Up"
 )
 
 // Set adds the flag to h.

@@ -197,6 +197,8 @@ func (d *delivery) catchUp(refused *exchange.Refused) *problem {
 
 func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange.Refused) *problem {
 	switch {
+	case refused.Code == exchange.Undone: // Only a holder hears of this, and another attempt would end the next primary.
+		return refusal(refused.Code, refused.Reason)
 	case len(d.choice.pending) > 0:
 		// Whether the request had an effect is not known until those have ended.
 		return nil

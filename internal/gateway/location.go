@@ -118,7 +118,7 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 	defer admitted.leave()
 	// One search can miss a write that moves meanwhile, to a holder that has already been asked or into the ledger.
 	// It is very unlikely to move during each of three searches.
-	for range 3 {
+	for search := range 3 {
 		recall := queue.Recall(v.svc.ID, t.key, t.request)
 		recall.Host, recall.Release = req.Host, v.svc.Release
 		answer, p := v.tryPrimary(recall)
@@ -127,17 +127,26 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 		}
 		state, complete := v.cfg.Queue.Find(v.r.Context(), id.Service{Name: v.svc.ID.Name, Incarnation: t.incarnation}, t.request)
 		switch {
+		case state == queue.Orphaned:
+			p = newProblem(http.StatusConflict, codeExpired,
+				"The write was accepted for a service that has been deleted, and is kept for its owner. It ran at most once, and will never run again.")
+			p.Key = t.key
+			return nil, p
 		case state == queue.Expired:
 			p = newProblem(http.StatusConflict, codeExpired,
 				"The write waited for too long to be delivered safely, and is kept for the service's owner. It ran at most once, and will never run again.")
 			p.Key = t.key
 			return nil, p
-		case state == queue.InDoubt, state == queue.KeyReused, state == queue.CallerChanged:
+		case state == queue.InDoubt, state == queue.KeyReused, state == queue.CallerChanged, state == queue.AnswerGone:
 			return nil, settled(exchange.Code(state), t.key)
-		case state == queue.Waiting, p.Code == exchange.NoRecord && !complete:
+		case state == queue.Failed && p.Code == exchange.NoRecord && search > 0: // The ledger has forgotten it.
+			return nil, settled(exchange.AnswerGone, t.key)
+		case state == queue.Waiting:
 			return nil, nil
+		case state == "" && p.Code == exchange.NoRecord && !complete && search > 0:
+			return nil, refusal(codeUnavailable, "The primary has no record of the write, and a node that may hold it cannot be reached.")
 		case p.Code != exchange.NoRecord:
-			return nil, refusal(codeUnavailable, "Neither the primary nor a node that holds the write can be reached.")
+			return nil, refusal(codeUnavailable, "The primary cannot be reached, and no node that can has the write waiting.")
 		}
 	}
 	// It ran and its key is forgotten, or it ended and was cleared.

@@ -172,6 +172,9 @@ func (g *Gateway) DeliverQueued(ctx context.Context, req *exchange.Request, with
 	d.host, d.patience = svc.ID.Name, within // The spec may no longer have the request's host.
 	answer, p := d.run(ctx)
 	switch {
+	case answer != nil && queue.AsksForAnotherTry(answer.Status):
+		answer.Close()
+		return 0, &queue.TurnedAway{Status: answer.Status}
 	case answer != nil:
 		answer.Close()
 		// Even at an idle primary a write may wait for a cut, which waits for the writes that are in the app.

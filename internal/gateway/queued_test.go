@@ -118,9 +118,11 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 		"answered meanwhile":      {inTurn(none, primaryAt("a", 1)), fakeQueue{complete: true}, 200, ""},
 		"waiting":                 {none, fakeQueue{state: queue.Waiting}, 202, ""},
 		"waiting, cut off":        {down, fakeQueue{state: queue.Waiting}, 202, ""},
-		"its holders are cut off": {none, fakeQueue{}, 202, ""},
+		"its holders are cut off": {none, fakeQueue{}, 503, codeUnavailable},
 		"all are cut off":         {down, fakeQueue{}, 503, codeUnavailable},
 		"expired":                 {none, fakeQueue{state: queue.Expired}, 409, codeExpired},
+		"orphaned":                {none, fakeQueue{state: queue.Orphaned}, 409, codeExpired},
+		"failed, and forgotten":   {none, fakeQueue{state: queue.Failed}, 409, exchange.AnswerGone},
 		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{}, 409, exchange.KeyReused},
 		"forgotten":               {none, fakeQueue{complete: true}, 409, exchange.InDoubt},
 	} {

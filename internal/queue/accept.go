@@ -84,7 +84,14 @@ func (o *outcome) add(more outcome) {
 // offer asks some nodes at once to hold a request.
 func (q *Queue) offer(ctx context.Context, nodes []id.Node, service id.Service, r record, fresh bool) (o outcome) {
 	r.since -= q.cfg.Clock()
-	for i, reply := range q.callAll(ctx, nodes, holdMethod, &message{service: service, record: r, fresh: fresh}) {
+	replies := atOnce(nodes, func(node id.Node) (_ string, err error) {
+		m := &message{service: service, record: r, fresh: fresh}
+		if m.record.origin, err = q.originFor(ctx, node, r.origin); err != nil {
+			return "", fmt.Errorf("%w: %w", peer.ErrNotSent, err)
+		}
+		return q.call(ctx, node, holdMethod, m)
+	})
+	for i, reply := range replies {
 		switch node := nodes[i]; {
 		case reply.err == nil && reply.text == "":
 			o.holding = append(o.holding, node)
@@ -105,7 +112,8 @@ func (q *Queue) offer(ctx context.Context, nodes []id.Node, service id.Service, 
 // In an offer, the time of acceptance counts from the moment of sending.
 func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, err error) {
 	r, svc, now := m.record, q.cfg.Service(m.service.Name), q.cfg.Clock()
-	if svc.Deleted || svc.ID.Incarnation < m.service.Incarnation || m.fresh && svc.ID != m.service {
+	if svc.Deleted || svc.ID.Incarnation < m.service.Incarnation || m.fresh && svc.ID != m.service ||
+		svc.ShowsDeleted(m.service) && r.state != Orphaned {
 		return "the node knows of no such service", nil
 	}
 	v := q.view(svc)
@@ -120,7 +128,9 @@ func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, 
 	if err == nil {
 		err = b.hold(r, m.fresh, svc, v.stampOf(r.holders))
 	}
-	if err != nil {
+	if errors.Is(err, errMaybeLogged) {
+		return "", err
+	} else if err != nil {
 		return err.Error(), nil
 	}
 	return "", b.wal.Sync()

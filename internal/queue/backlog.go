@@ -22,6 +22,8 @@ const (
 	kindDrop
 	// kindExpire is the ID of a request that has expired.
 	kindExpire
+	// kindOrphan is the ID of a request that has been orphaned.
+	kindOrphan
 )
 
 var errFull = errors.New("the queue is full")
@@ -42,6 +44,8 @@ type entry struct {
 	// late is set once the ledger has refused it as too late. The node that accepted it may yet redate it, until its lifetime ends.
 	// unasked is set if that node could not be reached then.
 	late, unasked bool
+	// undone is set once a delivery has ended the primary. Another would do so again.
+	undone bool
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
 }
@@ -62,6 +66,8 @@ type backlog struct {
 	entries map[ID]*entry
 	// records has the entry of each record in the log, in order, and nil for those that no longer count.
 	records []*entry
+	// first is the index of the first of those. The log begins later if it has dropped a record that rotted.
+	first id.Index
 	// bytes is the sum of the entries'. Of those, pooledBytes are counted in the node's pool, which may have had no room at a restart.
 	bytes, pooledBytes int64
 	// clientBytes is that sum for each client.
@@ -71,6 +77,11 @@ type backlog struct {
 	unreported map[id.Node]*report
 	sweepAt    time.Duration
 	repairing  bool
+	// The scrub goes on from the record scrubNext, once scrubAt has come.
+	scrubNext id.Index
+	scrubAt   time.Duration
+	// deletedAt is when the node learnt that the service was deleted, or zero.
+	deletedAt time.Duration
 }
 
 // loadBacklog reads a service's log. The other holders make up for any record that is damaged.
@@ -81,7 +92,8 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 		entries: map[ID]*entry{}, clientBytes: map[string]int64{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
 	}
 	now := q.cfg.Clock()
-	for index, last := b.log.First(), b.log.Last(); index <= last; index++ {
+	b.first, b.scrubAt = b.log.First(), now+scrubInterval
+	for index, last := b.first, b.log.Last(); index <= last; index++ {
 		b.records = append(b.records, nil)
 		stored, err := b.log.Entries(index, index+1, 0)
 		var r record
@@ -95,6 +107,10 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
 				b.entries[r.id].state = Expired
 			}
+		case stored[0].Type == kindOrphan:
+			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
+				b.entries[r.id].state = Orphaned
+			}
 		case decode(stored[0].Data, &r) == nil && len(r.holders) > 0:
 			if r.boot != q.cfg.Boot || r.since > now {
 				r.since = 0
@@ -105,7 +121,7 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 			b.remember(r, index)
 		}
 		if err != nil {
-			q.cfg.Logger.Error("a queued write is damaged at this node", "service", service.Name, "error", err)
+			b.noteDamage(err)
 		}
 	}
 	if q.room.Take(b.owner, b.bytes) {
@@ -124,17 +140,19 @@ func (b *backlog) close() {
 	b.closed, b.pooledBytes = true, 0
 }
 
-// hold adds a request, or what another holder knows of it, without syncing. After an error the backlog is as it was.
+// hold adds a request, or what another holder knows of it, without syncing. After any error but errMaybeLogged the backlog is as it was.
 // fresh marks one that a client has just sent.
 func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.closed {
+	if b.closed || b.wal.Err() != nil {
 		return errNoLog
 	}
+	b.noteTenant(svc)
 	if e := b.entries[r.id]; e != nil {
 		e.private = false
-		if merged := merge(e.status, r.status, fresh); !merged.equal(e.status) {
+		if merged := b.q.merge(e.status, r.status, fresh); !merged.equal(e.status) {
+			e.late = e.late && merged.origin == e.origin
 			return b.update(e, merged, r.content)
 		}
 		return nil
@@ -182,14 +200,16 @@ func (b *backlog) idle() bool {
 }
 
 // merge returns what a holder knows of a request once it has been sent it again.
-func merge(mine, theirs status, fresh bool) status {
+func (q *Queue) merge(mine, theirs status, fresh bool) status {
 	mine.holders = union(mine.holders, theirs.holders)
 	switch {
 	case mine.state.final():
 	case theirs.state.final():
 		mine.state = theirs.state
-	case fresh && mine.state == Expired: // A client's retry begins a new lifetime.
-		mine.state, mine.origin, mine.since = Waiting, theirs.origin, theirs.since
+	case fresh: // A client's retry begins a new lifetime.
+		mine.state, mine.origin, mine.since = Waiting, q.later(mine.origin, theirs.origin), theirs.since
+	case mine.state == Waiting && theirs.state == Waiting && q.dates(theirs.origin) && !q.dates(mine.origin):
+		mine.origin = q.later(mine.origin, theirs.origin)
 	}
 	return mine
 }
@@ -243,12 +263,17 @@ func (b *backlog) load(e *entry) (r record, err error) {
 	if err == nil {
 		err = decode(stored[0].Data, &r)
 	}
-	if errors.Is(err, wal.ErrDamaged) {
-		b.q.cfg.Logger.Error("a queued write is damaged at this node", "service", b.service.Name, "error", err)
+	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrCompacted) {
+		b.noteDamage(err)
 		b.drop(e)
 	}
 	r.status = e.status
 	return r, err
+}
+
+func (b *backlog) noteDamage(err error) {
+	b.q.cfg.Logger.Error("a queued write is damaged at this node", "service", b.service.Name, "error", err)
+	b.q.announceLoss()
 }
 
 func sizeOf(r record) int64 { return int64(len(r.content)) + entryBytes }
@@ -256,7 +281,7 @@ func sizeOf(r record) int64 { return int64(len(r.content)) + entryBytes }
 func (b *backlog) append(kind byte, value coder) (id.Index, error) {
 	index := b.log.Last() + 1
 	if err := b.log.Append([]wal.Entry{{Index: index, Type: kind, Data: encode(value)}}); err != nil {
-		return 0, fmt.Errorf("%w: %w", errNoLog, err)
+		return 0, fmt.Errorf("%w: %w", errMaybeLogged, err)
 	}
 	b.records = append(b.records, nil)
 	return index, nil
@@ -267,7 +292,7 @@ func (b *backlog) put(r record) (id.Index, error) {
 	return b.append(kindPut, &r)
 }
 
-func (b *backlog) slot(index id.Index) **entry { return &b.records[index-b.log.First()] }
+func (b *backlog) slot(index id.Index) **entry { return &b.records[index-b.first] }
 
 func (b *backlog) remember(r record, index id.Index) *entry {
 	e := &entry{status: r.status, index: index, bytes: sizeOf(r)}
@@ -333,15 +358,20 @@ func (b *backlog) inOrder(yield func(*entry) bool) {
 // all that came after them, so they are written again at the end, a bounded amount at a time.
 func (b *backlog) compact() {
 	const slackBytes, maxMovedBytes = 1 << 20, 4 << 20
+	for i := 0; i < len(b.records) && b.first+id.Index(i) < b.log.First(); i++ {
+		if e := b.records[i]; e != nil {
+			_, _ = b.load(e) // which finds that it is lost
+		}
+	}
 	for movedBytes := int64(0); len(b.records) > 0; {
 		unused := slices.IndexFunc(b.records, func(e *entry) bool { return e != nil })
 		if unused < 0 {
 			unused = len(b.records)
 		}
-		if b.log.Compact(b.log.First()+id.Index(unused)-1) != nil {
+		if b.log.Compact(b.first+id.Index(unused)-1) != nil {
 			return
 		}
-		b.records = b.records[unused:]
+		b.records, b.first = b.records[unused:], b.first+id.Index(unused)
 		if len(b.records) == 0 || movedBytes > maxMovedBytes || b.log.Bytes(0) <= 2*b.bytes+slackBytes {
 			return
 		}

@@ -33,6 +33,8 @@ type cluster struct {
 	ledger     map[string]ledgerRecord
 	runs       map[string]int
 	deliveries int
+	// app, if set, gives the answer to a write that runs.
+	app func() error
 	// beforeDelivery, if set, is called when a holder has sent a request, and the primary has yet to get it.
 	beforeDelivery func(from id.Node)
 	// intercept, if set, wraps each call between nodes.
@@ -43,6 +45,8 @@ type ledgerRecord struct {
 	request ID
 	at      time.Time
 	inDoubt bool
+	// answer is what a delivery is told.
+	answer error
 }
 
 // machine is a node's end of the network, and what outlasts its process.
@@ -55,6 +59,7 @@ type machine struct {
 	stop             func()
 	handlers         map[string]func(context.Context, id.Node, []byte) ([]byte, error)
 	up, draining     bool
+	hidesClock       bool
 	process, machine uint64
 	booted           time.Time
 }
@@ -151,7 +156,9 @@ func (m *machine) Boot(other id.Node) (process uint64) {
 }
 
 func (m *machine) Handle(method string, fn func(context.Context, id.Node, []byte) ([]byte, error)) {
-	m.c.change(func() { m.handlers[method] = fn })
+	if method != clockMethod || !m.hidesClock {
+		m.c.change(func() { m.handlers[method] = fn })
+	}
 }
 
 func (m *machine) ShareBy(string, func([]byte) string) {}
@@ -201,14 +208,17 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	case !known && req.Queued && age >= keep && req.AcceptedAt <= age-keep+keys:
 		return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: age}
 	case !known:
-		c.ledger[req.Key] = ledgerRecord{request: ID(sum[:]), at: time.Now()}
+		if r = (ledgerRecord{request: ID(sum[:]), at: time.Now()}); c.app != nil {
+			r.answer = c.app()
+		}
+		c.ledger[req.Key] = r
 		c.runs[req.Key]++
 	case r.inDoubt:
 		return 0, &exchange.Final{Code: exchange.InDoubt}
 	case r.request != ID(sum[:]):
 		return 0, &exchange.Final{Code: exchange.KeyReused}
 	}
-	return 0, nil
+	return 0, r.answer
 }
 
 // publishAge does what the primary does now and then.
@@ -288,5 +298,16 @@ func (c *cluster) expectEnded(at id.Node, state State, body string) {
 	c.t.Helper()
 	if e := c.ended(at); len(e) != 1 || e[0].State != state || string(e[0].Body) != body || e[0].Header.Get("Authorization") != "" {
 		c.t.Fatalf("the writes that ended are %+v, want one that is %s with the body %q and no credentials", e, state, body)
+	}
+}
+
+// hideClocks makes the nodes of a version that does not tell others its clock.
+func (c *cluster) hideClocks() {
+	for name, m := range c.machines {
+		c.crash(name)
+		m.hidesClock = true
+	}
+	for name := range c.machines {
+		c.start(name)
 	}
 }

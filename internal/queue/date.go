@@ -2,6 +2,7 @@ package queue
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -12,7 +13,8 @@ import (
 type origin struct {
 	// ledgerAge is at most the age that the service's ledger had then.
 	ledgerAge time.Duration
-	// at is a reading of the clock of one boot of one node. It means nothing to any other.
+	// at is a reading of the clock of one boot of one node, from no later than then. It means nothing to any other.
+	// Each holder is given one of its own clock, if the node that offers it the request can tell.
 	node id.Node
 	boot uint64
 	at   time.Duration
@@ -34,7 +36,7 @@ type heardAge struct {
 	age         time.Duration
 }
 
-// redate raises an origin's ledgerAge, if this node accepted the request and has since learnt a much later age.
+// redate raises an origin's ledgerAge, if its reading is of this node's clock, and the node has since learnt a much later age.
 // A ledger ages no faster than time passes, so the node can count back from that. The age is read
 // before the clock, so a pause at any point cannot make the result too high.
 func (q *Queue) redate(service id.Service, o origin) origin {
@@ -47,13 +49,13 @@ func (q *Queue) redate(service id.Service, o origin) origin {
 		reached = max(reached, heard.age)
 	}
 	q.heardMu.Unlock()
-	if passed := q.cfg.Clock() - o.at; o.node == q.self && o.boot == q.cfg.Boot && passed < o.lifetime {
+	if passed := q.cfg.Clock() - o.at; q.dates(o) && passed < o.lifetime {
 		o.ledgerAge = max(o.ledgerAge, reached-passed)
 	}
 	return o
 }
 
-// askOrigin has the node that accepted a request redate it, by an age that the ledger has reached.
+// askOrigin has the node whose clock dates a request redate it, by an age that the ledger has reached.
 // That makes up for the node's having been out of touch with the catalog.
 func (q *Queue) askOrigin(service id.Service, o origin, reached time.Duration) (redated origin, err error) {
 	reply, err := q.call(q.ctx, o.node, dateMethod, &message{service: service, record: record{status: status{origin: o}}, ledgerAge: reached})
@@ -71,4 +73,78 @@ func (q *Queue) date(_ context.Context, _ id.Node, m *message) (string, error) {
 	q.heardMu.Unlock()
 	o := q.redate(m.service, m.record.origin)
 	return string(encode(&o)), nil
+}
+
+// dates reports whether an origin's reading is of this node's clock.
+func (q *Queue) dates(o origin) bool { return o.node == q.self && o.boot == q.cfg.Boot }
+
+// later returns the better of two origins of one request, which may be of two of its client's attempts.
+func (q *Queue) later(mine, theirs origin) origin {
+	if q.dates(mine) && q.dates(theirs) {
+		theirs.at = max(theirs.at, mine.at)
+	}
+	theirs.ledgerAge = max(theirs.ledgerAge, mine.ledgerAge)
+	return theirs
+}
+
+const (
+	// readClocksEvery keeps the allowance for drift small.
+	readClocksEvery = 5 * time.Minute
+	// Two machines' clocks drift apart by less than one part in driftPart.
+	driftPart = 500
+)
+
+// reading says that another node's clock had passed theirs.at by the time that this node's showed mine.
+type reading struct {
+	theirs  origin // empty if that node is of a version that does not tell
+	mine    time.Duration
+	process uint64
+}
+
+// clocks has a reading of each other node's clock.
+type clocks struct {
+	mu       sync.Mutex
+	readings map[id.Node]reading
+}
+
+func (q *Queue) clock(context.Context, id.Node, *message) (string, error) {
+	return string(encode(&origin{node: q.self, boot: q.cfg.Boot, at: q.cfg.Clock()})), nil
+}
+
+// readingOf asks a node for its clock, unless its present process has told it within maxAge.
+func (q *Queue) readingOf(ctx context.Context, node id.Node, maxAge time.Duration) (reading, error) {
+	process := q.cfg.Peers.Boot(node)
+	q.clocks.mu.Lock()
+	r, ok := q.clocks.readings[node]
+	q.clocks.mu.Unlock()
+	if ok && r.process == process && q.cfg.Clock()-r.mine < maxAge {
+		return r, nil
+	}
+	reply, err := q.call(ctx, node, clockMethod, new(message))
+	r = reading{mine: q.cfg.Clock(), process: process}
+	if err == nil {
+		err = decode([]byte(reply), &r.theirs)
+	}
+	if err != nil && !isUnhandled(err) {
+		return r, err
+	}
+	q.clocks.mu.Lock()
+	defer q.clocks.mu.Unlock()
+	q.clocks.readings[node] = r
+	return r, nil
+}
+
+// originFor returns an origin by which another node can date a request, even if this one is lost.
+// It does not rest on when the offer arrives, which may be at any time.
+func (q *Queue) originFor(ctx context.Context, node id.Node, o origin) (origin, error) {
+	if node == q.self || !q.dates(o) {
+		return o, nil
+	}
+	r, err := q.readingOf(ctx, node, 2*readClocksEvery)
+	if err != nil || r.theirs.node != node {
+		return o, err
+	}
+	apart := o.at - r.mine
+	o.node, o.boot, o.at = node, r.theirs.boot, r.theirs.at+apart-apart.Abs()/driftPart
+	return o, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -23,6 +24,21 @@ var (
 	errUnasked = fmt.Errorf("%w, and the node that accepted it cannot be reached", errTooLate)
 )
 
+// TurnedAway is the error of a delivery that the app answered with a status which [AsksForAnotherTry].
+type TurnedAway struct{ Status int }
+
+func (e *TurnedAway) Error() string { return fmt.Sprintf("the app answered with status %d", e.Status) }
+
+// appIsDown reports whether the next request is likely to fare no better.
+func (e *TurnedAway) appIsDown() bool {
+	return e.Status == http.StatusBadGateway || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusGatewayTimeout
+}
+
+// AsksForAnotherTry reports whether a status says that the app could not take a request, and not that it would not.
+func AsksForAnotherTry(status int) bool {
+	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+}
+
 // Recall returns a request for the saved outcome of a queued write.
 func Recall(service id.Service, key string, request ID) *exchange.Request {
 	return &exchange.Request{
@@ -40,15 +56,17 @@ func (b *backlog) pump() {
 			return
 		}
 		e.private = false
+		dated, undone := e.origin, e.undone
 		b.q.work.Go(func() {
-			waited, err := b.deliver(e)
-			b.finish(e, began, waited, err)
+			waited, err := b.deliver(e, undone)
+			b.finish(e, dated, began, waited, err)
 		})
 	}
 }
 
 // deliver gives a request to the primary. If that finds it too late, it tries again for as long as the request can be redated.
-func (b *backlog) deliver(e *entry) (waited time.Duration, err error) {
+// One that has been undone is only recorded there, so that no holder runs it again.
+func (b *backlog) deliver(e *entry, undone bool) (waited time.Duration, err error) {
 	giveBack, err := b.q.reserve(b.owner, e.bytes)
 	if err != nil {
 		return 0, err
@@ -64,6 +82,9 @@ func (b *backlog) deliver(e *entry) (waited time.Duration, err error) {
 	}
 	req := &c.Request
 	req.Service, req.Write, req.Body = b.service, true, exchange.NewBody(c.body)
+	if undone {
+		exchange.GivenUp.Set(req.Header)
+	}
 	for o := b.q.redate(b.service, r.origin); ; {
 		req.Queued, req.AcceptedAt = true, o.ledgerAge
 		waited, err = b.q.cfg.Deliver(b.q.ctx, req, maxAttemptTime)
@@ -80,21 +101,28 @@ func (b *backlog) deliver(e *entry) (waited time.Duration, err error) {
 	}
 }
 
-func (b *backlog) finish(e *entry, began, waited time.Duration, err error) {
+// finish takes in the end of a delivery, at whose beginning the request had the origin dated.
+func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	final, isFinal := errors.AsType[*exchange.Final](err)
+	turnedAway, isTurnedAway := errors.AsType[*TurnedAway](err)
+	refused, isRefusal := errors.AsType[*exchange.Refused](err)
 	failed := false
 	switch {
 	case b.closed || e.gone:
-	case err == nil, isFinal && final.Code == exchange.AnswerGone:
+	case err == nil:
 		e.delivered = true
 		b.drop(e)
 		b.noteDelivered(e.id, e.holders)
+	case isTurnedAway: // Each request that meets an app which is down is spent, so the rest wait.
+		failed = b.end(e, Failed) != nil || turnedAway.appIsDown()
+	case e.state.final():
 	case isFinal:
-		next := e.status
-		next.state, e.stamp = State(final.Code), 0 // so the other holders are sent it again
-		failed = b.update(e, next, nil) != nil
+		failed = b.end(e, State(final.Code)) != nil
+	case isRefusal && refused.Code == exchange.Undone:
+		e.undone = true
+	case errors.Is(err, errTooLate) && e.origin != dated:
 	case errors.Is(err, errTooLate) && e.outlived(began):
 		b.expire(e)
 	case errors.Is(err, errTooLate):
@@ -104,6 +132,13 @@ func (b *backlog) finish(e *entry, began, waited time.Duration, err error) {
 	}
 	b.schedule.finished(e, began, b.q.cfg.Clock(), waited, failed)
 	b.pump()
+}
+
+// end needs b.mu.
+func (b *backlog) end(e *entry, state State) error {
+	next := e.status
+	next.state, e.stamp = state, 0 // so the other holders are sent it again
+	return b.update(e, next, nil)
 }
 
 // report is the deliveries that another holder has yet to hear of.
@@ -160,7 +195,8 @@ func (q *Queue) delivered(_ context.Context, from id.Node, m *message) (reply st
 	now := q.cfg.Clock()
 	for _, request := range m.ids {
 		e := b.entries[request]
-		if b.schedule.heard(from, e, now); e != nil && !b.closed {
+		// A holder of an earlier version reports whatever the app has answered.
+		if b.schedule.heard(from, e, now); e != nil && !b.closed && e.state != Failed {
 			e.delivered = true
 			b.drop(e)
 		}

@@ -102,7 +102,7 @@ func (q *Queue) Find(ctx context.Context, service id.Service, request ID) (state
 
 // combine returns the state of a request from those that two holders give.
 func combine(a, b State) State {
-	if a == "" || b.final() || a == Expired && b == Waiting {
+	if a == "" || b.final() && a != Failed || a == Expired && b == Waiting {
 		return b
 	}
 	return a
@@ -111,7 +111,7 @@ func combine(a, b State) State {
 func (q *Queue) state(_ context.Context, _ id.Node, m *message) (string, error) {
 	b := q.find(m.service)
 	if b == nil || len(m.ids) != 1 {
-		return "", nil
+		return "", q.known()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -169,7 +169,8 @@ func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 // held is a request, with the backlog that it is in.
 type held struct {
 	*backlog
-	*entry
+	entry *entry
+	id    ID
 }
 
 // list returns this node's part of a page.
@@ -182,9 +183,9 @@ func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
 		b.mu.Lock()
 		for e := range b.inOrder {
 			if e.state == Waiting && after == (ID{}) && len(waiting) < maxListedWaiting {
-				waiting = append(waiting, held{b, e})
+				waiting = append(waiting, held{b, e, e.id})
 			} else if e.state != Waiting && compareIDs(e.id, after) > 0 {
-				ended = append(ended, held{b, e})
+				ended = append(ended, held{b, e, e.id})
 			}
 		}
 		b.mu.Unlock()
@@ -197,7 +198,7 @@ func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
 	page.Waiting, _ = describeSome(waiting)
 	page.Ended, page.Next = describeSome(ended)
 	text, err := json.Marshal(page)
-	return string(text), err
+	return string(text), cmp.Or(err, q.known())
 }
 
 // describeSome stops when a page is full, and then returns the last ID that it came to.
@@ -248,7 +249,7 @@ func (q *Queue) clear(_ context.Context, _ id.Node, m *message) (reply string, e
 		b.mu.Unlock()
 		err = cmp.Or(err, b.wal.Sync())
 	}
-	return "", err
+	return "", cmp.Or(err, q.known())
 }
 
 // Depths returns how much this node holds, for each service of which it holds anything.
@@ -267,6 +268,8 @@ func (q *Queue) DepthsAt(ctx context.Context, node id.Node) (depths map[string]D
 	text, err := q.call(ctx, node, depthsMethod, new(message))
 	if isUnhandled(err) {
 		return nil, nil
+	} else if err == nil && text == "" {
+		return nil, ErrUnread
 	} else if err == nil {
 		err = json.Unmarshal([]byte(text), &depths)
 	}
@@ -275,5 +278,8 @@ func (q *Queue) DepthsAt(ctx context.Context, node id.Node) (depths map[string]D
 
 func (q *Queue) depths(context.Context, id.Node, *message) (string, error) {
 	text, err := json.Marshal(q.Depths())
+	if q.known() != nil {
+		return "", nil
+	}
 	return string(text), err
 }

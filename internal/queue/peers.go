@@ -22,6 +22,8 @@ const (
 	listMethod      = "queue.list"
 	clearMethod     = "queue.clear"
 	depthsMethod    = "queue.depths"
+	clockMethod     = "queue.clock"
+	lostMethod      = "queue.lost"
 
 	// callTimeout is for a node that answers heartbeats but not the call. It is long enough for the largest request on a slow link.
 	callTimeout = 10 * time.Second
@@ -51,6 +53,7 @@ func (q *Queue) handlePeers() {
 	q.handlers = map[string]handler{
 		holdMethod: (*Queue).hold, releaseMethod: (*Queue).released, withdrawMethod: (*Queue).withdraw, deliveredMethod: (*Queue).delivered,
 		dateMethod: (*Queue).date, stateMethod: (*Queue).state, listMethod: (*Queue).list, clearMethod: (*Queue).clear, depthsMethod: (*Queue).depths,
+		clockMethod: (*Queue).clock, lostMethod: (*Queue).lost,
 	}
 	for method, handle := range q.handlers {
 		q.cfg.Peers.Handle(method, func(ctx context.Context, from id.Node, data []byte) ([]byte, error) {
@@ -93,10 +96,14 @@ func (q *Queue) call(ctx context.Context, to id.Node, method string, m *message)
 
 // callAll makes a call to several nodes at once. The replies are in the order of the nodes.
 func (q *Queue) callAll(ctx context.Context, nodes []id.Node, method string, m *message) []reply {
+	return atOnce(nodes, func(node id.Node) (string, error) { return q.call(ctx, node, method, m) })
+}
+
+func atOnce(nodes []id.Node, call func(id.Node) (string, error)) []reply {
 	replies := make([]reply, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
-		calls.Go(func() { replies[i].text, replies[i].err = q.call(ctx, node, method, m) })
+		calls.Go(func() { replies[i].text, replies[i].err = call(node) })
 	}
 	calls.Wait()
 	return replies

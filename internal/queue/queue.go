@@ -8,8 +8,8 @@
 //
 //   - [Queue.Accept] succeeds only once the request is on disk at f+1 of the spec's sites. It refuses
 //     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
-//   - A holder forgets a request only when the ledger has its answer, f+1 other holders have
-//     it, the service is deleted, or its owner clears it after it has ended.
+//   - A holder forgets a request only when the app has taken it or refused it for good, f+1 other holders have
+//     it, the service is deleted, or its owner clears it after it has ended. One that it loses to damage is sent to it again.
 //   - Each delivery names an age that the ledger had reached when the request was accepted, so that the
 //     ledger can refuse one whose key it may have forgotten (I13). Only then can a request expire.
 //   - No one client can fill a service's queue.
@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -100,7 +101,7 @@ type Config struct {
 	Nodes   func() []Node
 	Service func(name string) Service
 	// Deliver gives a write to the primary, and begins no attempt once the time within has passed. It returns how
-	// long the write waited there behind others. Its errors are those of [exchange.Server].
+	// long the write waited there behind others. Its errors are [*TurnedAway] and those of [exchange.Server].
 	Deliver func(ctx context.Context, req *exchange.Request, within time.Duration) (waited time.Duration, err error)
 	// Clock is the boot clock, and Boot tells its readings from those of the machine's other boots. Boot is not zero.
 	Clock  func() time.Duration
@@ -123,7 +124,10 @@ type Queue struct {
 	work      sync.WaitGroup
 	wake      chan struct{}
 	nodes     nodeHistory
-	handlers  map[string]handler
+	clocks    clocks
+	// losses counts the times that the node may have lost requests.
+	losses   atomic.Uint64
+	handlers map[string]handler
 
 	heardMu sync.Mutex
 	heard   map[string]heardAge // by service
@@ -137,6 +141,7 @@ type Queue struct {
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1), heard: map[string]heardAge{}}
+	q.clocks.readings = map[id.Node]reading{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
 	q.reopen()
@@ -148,6 +153,7 @@ func New(cfg Config) *Queue {
 func (q *Queue) Run(ctx context.Context) {
 	q.running.Store(true)
 	var upkeep sync.WaitGroup
+	upkeep.Go(func() { q.keepInTouch(ctx) })
 	upkeep.Go(func() {
 		for notify.Sleep(ctx, idleTick) {
 			q.maintainLog()
@@ -173,11 +179,17 @@ func (q *Queue) Run(ctx context.Context) {
 	q.work.Wait()
 }
 
-// tend erases the backlog of a service that was deleted, and otherwise does what is due in it.
+// tend does what is due in a backlog, or erases it if its service was deleted.
 func (q *Queue) tend(b *backlog) {
 	svc := q.cfg.Service(b.service.Name)
 	if !svc.ShowsDeleted(b.service) {
 		b.tend(svc)
+		return
+	}
+	if !b.outlive(svc) {
+		if !svc.Deleted {
+			b.tend(svc)
+		}
 		return
 	}
 	q.mu.Lock()
@@ -202,6 +214,7 @@ func (q *Queue) maintainLog() {
 		q.cfg.Logger.Error("the log of queued writes has failed, and is read again", "error", log.Err())
 		q.closeLog()
 		q.reopen()
+		q.announceLoss()
 	default:
 		if err := log.Reclaim(); err != nil {
 			q.cfg.Logger.Warn("cannot reclaim the space of queued writes", "error", err)
@@ -228,10 +241,10 @@ func (q *Queue) measureDisk() {
 func (q *Queue) reopen() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if disk.HasDir(q.cfg.FS, q.cfg.Dir) {
-		if err := q.open(); err != nil {
-			q.cfg.Logger.Error("this node can hold no queued writes", "error", err)
-		}
+	if _, err := q.cfg.FS.List(q.cfg.Dir); errors.Is(err, fs.ErrNotExist) {
+		q.backlogs = nil // The next offer tries to make it.
+	} else if err := q.open(); err != nil {
+		q.cfg.Logger.Error("this node can hold no queued writes", "error", err)
 	}
 }
 
@@ -268,7 +281,12 @@ func (q *Queue) closeLog() {
 var (
 	errNoLog    = errors.New("the node cannot write to its log of queued writes")
 	errNoMemory = errors.New("this node is working on too many large queued writes")
+	// errMaybeLogged is the failure of an append, which may have reached the disk, and so may yet be read back.
+	errMaybeLogged = errors.New("the log of queued writes has failed")
 )
+
+// ErrUnread is the answer of a node that cannot tell what it holds.
+var ErrUnread = errors.New("the node cannot read its log of queued writes")
 
 // reserve takes the memory for a request, until giveBack is called.
 func (q *Queue) reserve(owner fair.Holder, bytes int64) (giveBack func(), err error) {
@@ -296,6 +314,16 @@ func (q *Queue) ensure(service id.Service) (*backlog, error) {
 		q.backlogs[service] = loadBacklog(q, service)
 	}
 	return q.backlogs[service], nil
+}
+
+// known returns an error while the node may hold requests that it has not read. It must not say then that it has none.
+func (q *Queue) known() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.wal == nil && q.backlogs != nil {
+		return ErrUnread
+	}
+	return nil
 }
 
 func (q *Queue) find(service id.Service) *backlog {

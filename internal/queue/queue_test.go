@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -238,7 +239,7 @@ func TestANodeThatWasLongOutOfTouchDeliversWhatItAcceptedLately(t *testing.T) {
 		c.expect(202, "a", "early", "x")
 		time.Sleep(time.Hour)
 		c.expect(202, "a", "lately", "y")
-		c.settle() // so that the other holder, which cannot date it, tries too
+		c.settle() // so that the other holder tries too
 		c.heal()
 		c.expectRuns("early", 0)
 		c.expectRuns("lately", 1)
@@ -255,6 +256,7 @@ func TestANodeThatWasLongOutOfTouchDeliversWhatItAcceptedLately(t *testing.T) {
 
 func TestHoldersAskTheNodeThatAcceptedAWriteToDateIt(t *testing.T) {
 	inCluster(t, "abc", func(s *spec.Spec) { shortKeys(s); s.Sites = []id.Site{"b", "c"} }, func(c *cluster) {
+		c.hideClocks()
 		time.Sleep(time.Hour) // without the catalog
 		c.expect(202, "a", "one", "x")
 		c.settle()
@@ -296,6 +298,7 @@ func TestAMachineThatHasRestartedDoesNotGoByItsClock(t *testing.T) {
 
 func TestAWriteExpiresOnlyOnceNoHolderCanDeliverIt(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.hideClocks()
 		time.Sleep(time.Hour)
 		c.expect(202, "a", "one", "x")
 		c.crash("a")
@@ -605,4 +608,60 @@ func FuzzMessage(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		const writes = 100
+		for i := range writes {
+			c.expect(202, "a", fmt.Sprint(i), "x")
+		}
+		ready, turnedAway := time.Now().Add(3*time.Second), 0
+		c.change(func() {
+			c.app = func() error {
+				if time.Now().After(ready) {
+					return nil
+				}
+				turnedAway++
+				return &TurnedAway{Status: 503}
+			}
+		})
+		c.heal()
+		c.destroy("a")
+		if ended := c.ended("b"); len(ended) != turnedAway || turnedAway == 0 || turnedAway > writes/4 || ended[0].State != Failed {
+			c.t.Errorf("the app turned %d writes away, and %d are listed", turnedAway, len(ended))
+		}
+	})
+}
+
+func TestAWriteWhoseAnswerNoHolderSawIsListed(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &exchange.Final{Code: exchange.AnswerGone} } })
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectEnded("b", AnswerGone, "x")
+	})
+}
+
+func TestWritesThatOutliveTheirServiceAreKeptOnlyForItsTenant(t *testing.T) {
+	for tenant, holders := range map[id.Tenant]string{"": "bc", "another": ""} {
+		inCluster(t, "abc", nil, func(c *cluster) {
+			c.expect(202, "a", "one", "x")
+			old := c.service.ID
+			c.change(func() {
+				c.service.Deleted, c.service.ShowsDeleted = true, func(s id.Service) bool { return s == old }
+			})
+			time.Sleep(time.Second) // as the mirror catches up
+			c.change(func() { c.service.Deleted, c.service.Tenant, c.service.ID.Incarnation = false, tenant, 2 })
+			c.heal()
+			c.crash("b")
+			c.start("b")
+			c.destroy("a")
+			c.settle()
+			c.expectRuns("one", 0)
+			if c.expectHolders(holders); holders != "" {
+				c.expectEnded("c", Orphaned, "x")
+			}
+		})
+	}
 }

@@ -45,10 +45,16 @@ const (
 	InDoubt       = State(exchange.InDoubt)
 	KeyReused     = State(exchange.KeyReused)
 	CallerChanged = State(exchange.CallerChanged)
+	// Failed means that the app's answer asked for another try, and no client was there to make one. See [TurnedAway].
+	Failed = State(exchange.AppFailed)
+	// AnswerGone means that it ran, and that this holder cannot learn whether it failed.
+	AnswerGone = State(exchange.AnswerGone)
+	// Orphaned means that it still waited when its service was deleted, or was accepted afterwards, and that its tenant uses the name again.
+	Orphaned State = "orphaned"
 )
 
-// final reports whether the state is the ledger's, and so the same for every holder.
-func (s State) final() bool { return s == InDoubt || s == KeyReused || s == CallerChanged }
+// final reports whether no delivery can change the state, which is then the same for every holder.
+func (s State) final() bool { return s != "" && s != Waiting && s != Expired }
 
 // status is what a holder knows of a request, apart from its content.
 type status struct {

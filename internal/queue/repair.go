@@ -1,13 +1,18 @@
 package queue
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -15,6 +20,10 @@ const (
 	sweepInterval, sweepIntervalPerEntry = 500 * time.Millisecond, 5 * time.Microsecond
 	// maxCopying is how many requests of one service are copied at once.
 	maxCopying = 256
+	// A backlog is read again after scrubInterval, scrubBytes at a time.
+	scrubInterval, scrubBytes = 10 * time.Minute, 64 << 10
+	// eraseAfter lets a mirror that is catching up get past a tombstone, to the service that has been restored since.
+	eraseAfter = 3 * time.Second
 )
 
 // tend does what has become due with time.
@@ -24,6 +33,8 @@ func (b *backlog) tend(svc Service) {
 	if b.closed {
 		return
 	}
+	b.noteTenant(svc)
+	b.scrub(b.q.cfg.Clock())
 	// A mirror that is behind cannot say where the requests belong.
 	if now := b.q.cfg.Clock(); now >= b.sweepAt && svc.ID.Incarnation >= b.service.Incarnation && len(b.entries) > 0 {
 		b.sweepAt = now + sweepInterval + time.Duration(len(b.entries))*sweepIntervalPerEntry
@@ -32,6 +43,99 @@ func (b *backlog) tend(svc Service) {
 	b.compact()
 	b.sendReports()
 	b.pump()
+}
+
+// scrub reads some of the requests that nothing else may read for days, so that one which is damaged is replaced in time. It needs b.mu.
+func (b *backlog) scrub(now time.Duration) {
+	if now < b.scrubAt {
+		return
+	}
+	b.scrubNext = max(b.scrubNext, b.first)
+	for read := int64(0); read < scrubBytes; b.scrubNext++ {
+		if int(b.scrubNext-b.first) >= len(b.records) {
+			b.scrubNext, b.scrubAt = 0, now+scrubInterval
+			return
+		}
+		if e := *b.slot(b.scrubNext); e != nil {
+			_, _ = b.load(e) // which deals with damage
+			read += e.bytes
+		}
+	}
+}
+
+// noteTenant records whose the requests are, since the catalog will not say once the name is used again. It needs b.mu.
+func (b *backlog) noteTenant(svc Service) {
+	if b.log.State() == nil && svc.ID.Incarnation >= b.service.Incarnation && !svc.Deleted && (len(b.entries) == 0 || !svc.ShowsDeleted(b.service)) {
+		_ = b.log.SetState(tenantMark(svc))
+	}
+}
+
+func tenantMark(svc Service) []byte { return []byte("tenant " + svc.Tenant) }
+
+// outlive deals with the deletion of the backlog's service, and reports whether all that is left is to be erased.
+// A site that is cut off goes on accepting writes for a service that has been deleted and restored. So those
+// that wait are kept for their tenant to see, if the name is that tenant's again.
+func (b *backlog) outlive(svc Service) (erase bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed || len(b.entries) == 0 {
+		return true
+	}
+	if now := b.q.cfg.Clock(); svc.Deleted {
+		b.deletedAt = cmp.Or(b.deletedAt, now)
+		return now-b.deletedAt >= eraseAfter
+	}
+	if b.deletedAt = 0; !bytes.Equal(b.log.State(), tenantMark(svc)) {
+		return true
+	}
+	for e := range b.inOrder {
+		if e.state == Waiting {
+			e.state, e.stamp = Orphaned, 0
+			_, _ = b.append(kindOrphan, &e.id)
+		} else if e.state != Orphaned {
+			b.drop(e)
+		}
+	}
+	return len(b.entries) == 0
+}
+
+// announceLoss has every other node told that this one may have lost requests, so that they send it theirs again.
+func (q *Queue) announceLoss() { q.losses.Add(1) }
+
+func (q *Queue) lost(_ context.Context, from id.Node, _ *message) (reply string, err error) {
+	q.nodes.noteLoss(from)
+	return "", nil
+}
+
+// keepInTouch tells the other nodes of losses, and reads their clocks ahead of need, until ctx ends.
+func (q *Queue) keepInTouch(ctx context.Context) {
+	type contact struct {
+		busy atomic.Bool
+		told uint64
+	}
+	contacts := map[id.Node]*contact{}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for ok := true; ok; ok = notify.Sleep(ctx, idleTick) {
+		for _, node := range q.cfg.Nodes() {
+			if contacts[node.Name] == nil {
+				contacts[node.Name] = new(contact)
+			}
+			c := contacts[node.Name]
+			if node.Name == q.self || !q.cfg.Peers.Answers(node.Name) || c.busy.Swap(true) {
+				continue
+			}
+			calls.Go(func() {
+				defer c.busy.Store(false)
+				if losses := q.losses.Load(); losses > c.told {
+					if _, err := q.call(ctx, node.Name, lostMethod, new(message)); err == nil || isUnhandled(err) {
+						c.told = losses
+					}
+				}
+				_, _ = q.readingOf(ctx, node.Name, readClocksEvery) // An offer asks again.
+			})
+		}
+	}
 }
 
 // destination is where some requests should be.
@@ -131,7 +235,11 @@ func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
 	defer b.mu.Unlock()
 	failed = slices.Concat(result.refused, result.unsure)
 	next := e.status
-	next.holders = union(e.holders, result.holding)
+	// A holder that refuses it, as one whose disk has failed does, gives its place to another.
+	next.holders = slices.DeleteFunc(slices.Clone(union(e.holders, result.holding)), func(node id.Node) bool { return slices.Contains(result.refused, node) })
+	if len(next.holders) == 0 {
+		next.holders = []id.Node{b.q.self}
+	}
 	switch {
 	case b.closed:
 	case e.delivered:

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ type candidate struct {
 	answers bool
 	avoided bool
 	rtt     time.Duration
-	// boot changes whenever the node restarts, which it may have done with an older disk or an empty one.
+	// boot changes whenever the node restarts, which it may have done with an older disk or an empty one, or says that it has lost a request.
 	boot uint64
 }
 
@@ -105,6 +106,17 @@ type nodeHistory struct {
 	mu          sync.Mutex
 	silentSince map[id.Node]time.Duration
 	avoidUntil  map[avoidance]time.Duration
+	// lastLoss is drawn anew whenever a node says that it has lost a request.
+	lastLoss map[id.Node]uint64
+}
+
+func (h *nodeHistory) noteLoss(node id.Node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.lastLoss == nil {
+		h.lastLoss = map[id.Node]uint64{}
+	}
+	h.lastLoss[node] = rand.Uint64()
 }
 
 type avoidance struct {
@@ -121,10 +133,11 @@ func (h *nodeHistory) avoid(service string, node id.Node, now time.Duration) {
 	h.avoidUntil[avoidance{service, node}] = now + avoidFor
 }
 
-// assess sets c.avoided, and reports whether c is lost.
+// assess sets c.avoided, adds its losses to c.boot, and reports whether c is lost.
 func (h *nodeHistory) assess(service string, c *candidate, now time.Duration) (lost bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	c.boot += h.lastLoss[c.name]
 	key := avoidance{service, c.name}
 	if c.avoided = now < h.avoidUntil[key]; !c.avoided {
 		delete(h.avoidUntil, key)

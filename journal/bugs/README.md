@@ -25,3 +25,9 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [An old mirror erased every copy of a live service](an-old-mirror-erased-a-live-service.md)
 - [Wall clocks chose between two services of one name](wall-clocks-chose-between-two-services.md)
 - [A `delete` that failed stopped the service](a-refused-delete-stopped-the-service.md)
+- [A queued write that met a 5xx vanished](a-queued-write-that-met-a-5xx-vanished.md)
+- [A fresh queued write expired with its gateway](a-fresh-queued-write-expired-with-its-gateway.md)
+- [A write that was queued after a restore was erased](a-write-queued-after-a-restore-was-erased.md)
+- [A bad disk under the queue lost writes, ran refused ones, and crashed the node](a-bad-disk-under-the-queue.md)
+- [One queued write kept ending the primary](one-queued-write-kept-ending-the-primary.md)
+- [A node that could not be asked about queued writes was guessed at](a-node-that-could-not-be-asked-was-guessed-at.md)

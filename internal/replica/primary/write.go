@@ -70,7 +70,15 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	case step == pipeline.Replay:
 		return p.replay(ctx, a, req, sum, record)
 	}
-	return p.runWrite(a, req)
+	if req.Queued && exchange.GivenUp.In(req.Header) {
+		a.finish(ledger.Record{State: ledger.Running})
+		return p.release(a, nil, exchange.InDoubt)
+	}
+	answer, err := p.runWrite(a, req)
+	if refused, ok := errors.AsType[*exchange.Refused](err); ok && req.Queued && refused.Reason == errNoSpace.Error() {
+		refused.Code = exchange.Undone // Its holders would send it again for ever.
+	}
+	return answer, err
 }
 
 // refuseLate waits until it is committed that the ledger has reached an age, and may have forgotten a queued write's key (I13).

@@ -1,0 +1,65 @@
+package queue
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// No node has heard the ledger's age for an hour, and the machines' clocks are far apart.
+func TestEveryHolderDatesAWrite(t *testing.T) {
+	for name, lose := range map[string]func(*cluster){
+		"its gateway at once":        func(c *cluster) { c.destroy("a") },
+		"one holder after the other": func(c *cluster) { c.destroy("a"); c.settle(); c.destroy("b") },
+		"a clock, and then a holder": func(c *cluster) { c.crash("a"); c.boot("a"); c.settle(); c.destroy("b") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abc", shortKeys, func(c *cluster) {
+				for _, node := range []id.Node{"b", "c"} {
+					time.Sleep(30 * time.Minute)
+					c.crash(node)
+					c.boot(node)
+				}
+				c.expect(202, "a", "one", "x")
+				lose(c)
+				c.heal()
+				c.expectRuns("one", 1)
+			})
+		})
+	}
+}
+
+func TestAnOfferThatArrivesLateDoesNotRunAWriteAgain(t *testing.T) {
+	inCluster(t, "abc", shortKeys, func(c *cluster) {
+		c.heal()
+		late := make(chan func() ([]byte, error), 1)
+		c.change(func() {
+			c.intercept = func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if to == "b" && method == holdMethod && len(late) == 0 {
+					late <- call
+					return nil, context.DeadlineExceeded
+				}
+				return call()
+			}
+		})
+		c.expect(202, "a", "one", "x")
+		time.Sleep(10 * time.Minute)
+		_, _ = (<-late)()
+		c.change(func() { c.intercept = nil })
+		time.Sleep(2 * time.Minute)
+		c.expectRuns("one", 1)
+		c.expectEnded("b", Expired, "x")
+	})
+}
+
+func TestARetryOfAWriteThatHasLongWaitedBeginsANewLifetime(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}

@@ -1,0 +1,11 @@
+# A queued write that met a 5xx vanished
+
+**How it showed.** A backlog of 200 writes was delivered as a sleeping app opened its port. The app answered 503 to all, and none was saved or listed.
+
+**Cause.** Any answer counted as a delivery. So did `answer-gone`, which says nothing of what the answer was.
+
+**Fix.** A 5xx, 408 or 429 ends the write as `app-failed`, and `answer-gone` as that. Both are kept with their bodies. After a 502, 503 or 504 the holder pauses, so most of a backlog waits for the app.
+
+**Cost.** A holder that was away for longer than answers are kept may list writes that ran well.
+
+**Tests.** `TestAQueuedWriteThatMeetsA5xxIsSavedOrListed`, `TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait`, `TestAWriteWhoseAnswerNoHolderSawIsListed`.
