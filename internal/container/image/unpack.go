@@ -15,7 +15,6 @@ import (
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -40,12 +39,12 @@ type unpacker struct {
 }
 
 // pathSet keeps hashes, so that a long path takes no more memory than a short one.
-type pathSet map[xxh3.Uint128]struct{}
+type pathSet map[[sha256.Size]byte]struct{}
 
-func (s pathSet) add(path string) { s[xxh3.HashString128(path)] = struct{}{} }
+func (s pathSet) add(path string) { s[sha256.Sum256([]byte(path))] = struct{}{} }
 
 func (s pathSet) has(path string) bool {
-	_, ok := s[xxh3.HashString128(path)]
+	_, ok := s[sha256.Sum256([]byte(path))]
 	return ok
 }
 

@@ -106,8 +106,9 @@ func (m *Member) load() (*run, *store.Store, error) {
 
 func (m *Member) volumeOptions() volume.Options {
 	return volume.Options{
-		QuotaBytes: m.Spec().Resources.DiskBytes,
-		MaySpill:   func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
+		QuotaBytes:   m.Spec().Resources.DiskBytes,
+		HasOldCopies: func() bool { return !m.node.Peers.Upgraded() },
+		MaySpill:     func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
 	}
 }
 

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -28,12 +29,16 @@ const (
 	sayCompressed
 	// sayError gives the reason why the source is ending the stream.
 	sayError
+
+	// askDigests carries a request, and is answered by the SHA-256 of each of its extents.
+	askDigests
 )
 
 const (
 	headerBytes      = 5
 	maxBodyBytes     = volume.MaxFrameBytes
 	maxRequestBlocks = 64
+	maxDigestBlocks  = 1024
 )
 
 func writeMessage(w io.Writer, buffer *[]byte, kind byte, body []byte) error {
@@ -69,6 +74,7 @@ func unexpected(err error) error {
 
 // request asks for blocks: of a version that another stream pins, or else the newest.
 type request struct {
+	kind    byte // askBlocks or askDigests
 	pinned  bool
 	version id.Version
 	extents []volume.Extent
@@ -93,12 +99,32 @@ func (q request) encode() []byte {
 	return w
 }
 
-func decodeRequest(body []byte) (request, error) {
+func (q request) maxBlocks() int64 {
+	if q.kind == askDigests {
+		return maxDigestBlocks
+	}
+	return maxRequestBlocks
+}
+
+// split returns requests like q that between them have all the extents.
+func (q request) split(extents []volume.Extent) (requests []request) {
+	for len(extents) > 0 {
+		n := 0
+		for blocks := int64(0); n < len(extents) && blocks+extents[n].Count <= q.maxBlocks(); n++ {
+			blocks += extents[n].Count
+		}
+		q.extents, extents = extents[:n], extents[n:]
+		requests = append(requests, q)
+	}
+	return requests
+}
+
+func decodeRequest(kind byte, body []byte) (request, error) {
 	r := wire.NewReader(body)
-	q := request{pinned: r.Bool(), version: id.Version(r.Uint())}
-	for room := uint64(maxRequestBlocks); r.Len() > 0; {
+	q := request{kind: kind, pinned: r.Bool(), version: id.Version(r.Uint())}
+	for room := uint64(q.maxBlocks()); r.Len() > 0; {
 		ino, first, count := r.Uint(), r.Uint(), r.Uint()
-		if first > volume.MaxFileBytes/volume.BlockSize || count == 0 || count > room {
+		if first > volume.MaxFileBytes/volume.BlockSize || count == 0 || count > min(room, maxRequestBlocks) {
 			r.Fail()
 		}
 		room -= count
@@ -130,6 +156,12 @@ func compress(dst, body []byte) []byte {
 	encoder := encoders.Take()
 	defer encoders.Put(encoder)
 	return encoder.EncodeAll(body, dst)
+}
+
+func digestOf(data []byte) [sha256.Size]byte {
+	codecTurns <- struct{}{}
+	defer func() { <-codecTurns }()
+	return sha256.Sum256(data)
 }
 
 func decompress(dst, body []byte) ([]byte, error) {

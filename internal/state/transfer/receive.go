@@ -3,9 +3,11 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -45,6 +47,9 @@ type Options struct {
 	// Streams is the most that are opened; zero means 16. Too few leave a long,
 	// fast link idle. Each takes about 1 MiB at either end.
 	Streams int
+	// OldSource says that the source may be unable to give digests. Nothing that is at hand
+	// can then be trusted, so all is fetched, in one round.
+	OldSource bool
 	// Pace may be nil.
 	Pace Pace
 	// Stored, if set, is shown each extent that has arrived. It is called in parallel, and must not
@@ -77,7 +82,7 @@ func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial
 		return nil, fmt.Errorf("receive a copy: %w", err)
 	}
 	r := receiver{
-		restorer: restorer, dial: dial, pace: o.Pace, show: o.Stored, report: progress,
+		restorer: restorer, oldSource: o.OldSource, dial: dial, pace: o.Pace, show: o.Stored, report: progress,
 		links: make([]*link, cmp.Or(max(o.Streams, 0), defaultStreams)), syncDue: make(chan struct{}, 1),
 	}
 	var v *volume.Volume
@@ -92,6 +97,7 @@ func Receive(ctx context.Context, fsys disk.FS, dir string, o Options, dial Dial
 
 type receiver struct {
 	restorer    *volume.Restorer
+	oldSource   bool
 	dial        Dial
 	pace        Pace
 	show        func(volume.Extent, []byte)
@@ -105,6 +111,7 @@ type receiver struct {
 
 	mu            sync.Mutex
 	progress      Progress
+	doubted       []volume.Extent // at hand, and to be fetched again
 	unsyncedBytes int
 	wireShare     float64 // of its blocks' size, how much the last answer took
 }
@@ -149,17 +156,37 @@ func (r *receiver) rounds(ctx context.Context) (err error) {
 			return err
 		}
 		stalled := round > 1 && plan.MissingBytes > previous.MissingBytes*3/4
-		last := stalled || round == maxRounds || plan.MissingBytes <= max(pinnedBytes, plan.TotalBytes/pinnedShare)
-		if !last {
-			if err := r.links[0].ask(askUnpin, nil); err != nil {
-				return err
-			}
+		if r.oldSource || stalled || round == maxRounds || plan.MissingBytes <= max(pinnedBytes, plan.TotalBytes/pinnedShare) {
+			return r.lastRound(ctx, plan)
 		}
-		if err := r.fetch(ctx, split(plan, last)); err != nil || last {
+		if err := r.links[0].ask(askUnpin, nil); err != nil {
+			return err
+		}
+		if err := r.fetch(ctx, request{kind: askBlocks, version: plan.Version}.split(plan.Missing)); err != nil {
 			return err
 		}
 		previous = plan
 	}
+}
+
+// lastRound fetches from the pinned version what is missing, and what is at hand but cannot be shown to be right.
+func (r *receiver) lastRound(ctx context.Context, plan volume.Plan) error {
+	q := request{kind: askDigests, pinned: true, version: plan.Version}
+	if r.oldSource {
+		r.doubt(r.restorer.Held()...)
+	} else if err := r.fetch(ctx, q.split(r.restorer.Held())); err != nil {
+		return err
+	}
+	q.kind = askBlocks
+	return r.fetch(ctx, q.split(slices.Concat(plan.Missing, r.doubted)))
+}
+
+func (r *receiver) doubt(extents ...volume.Extent) {
+	r.update(func(p *Progress) {
+		r.doubted = append(r.doubted, extents...)
+		p.DoneBytes -= int64(request{extents: extents}.bytes())
+		p.ReusedBytes = min(p.ReusedBytes, p.DoneBytes)
+	})
 }
 
 // plan has the source pin and describe its committed version.
@@ -219,19 +246,6 @@ func (r *receiver) update(change func(*Progress)) {
 	}
 }
 
-// split packs what a plan lacks into requests.
-func split(plan volume.Plan, pinned bool) (requests []request) {
-	for rest := plan.Missing; len(rest) > 0; {
-		n := 0
-		for blocks := int64(0); n < len(rest) && blocks+rest[n].Count <= maxRequestBlocks; n++ {
-			blocks += rest[n].Count
-		}
-		requests = append(requests, request{pinned: pinned, version: plan.Version, extents: rest[:n]})
-		rest = rest[n:]
-	}
-	return requests
-}
-
 // fetch shares the requests among the streams, each taking more as it has room.
 func (r *receiver) fetch(ctx context.Context, requests []request) error {
 	queue := make(chan request, len(requests))
@@ -265,7 +279,7 @@ func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, aske
 	}
 	for q := range queue {
 		arrived := func() {}
-		if r.pace != nil {
+		if r.pace != nil && q.kind == askBlocks {
 			if arrived, err = r.pace(ctx, r.expectedWireBytes(q)); err != nil {
 				return err
 			}
@@ -276,7 +290,7 @@ func (r *receiver) askAll(ctx context.Context, i int, queue <-chan request, aske
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := r.links[i].ask(askBlocks, q.encode()); err != nil {
+		if err := r.links[i].ask(q.kind, q.encode()); err != nil {
 			return err
 		}
 	}
@@ -296,6 +310,12 @@ func (r *receiver) storeAll(i int, asked <-chan pending) error {
 			return err
 		}
 		q.arrived()
+		if q.kind == askDigests {
+			if err := r.compare(q.extents, data, wireBytes); err != nil {
+				return err
+			}
+			continue
+		}
 		if len(data) != q.bytes() {
 			return fmt.Errorf("%d bytes in answer to a request for %d: %w", len(data), q.bytes(), wire.ErrMalformed)
 		}
@@ -310,6 +330,22 @@ func (r *receiver) storeAll(i int, asked <-chan pending) error {
 		}
 		r.stored(q.bytes(), wireBytes)
 	}
+	return nil
+}
+
+// compare doubts the extents that do not have the source's digests, or cannot be read.
+func (r *receiver) compare(extents []volume.Extent, digests []byte, wireBytes int) error {
+	if len(digests) != len(extents)*sha256.Size {
+		return fmt.Errorf("%d bytes as the digests of %d extents: %w", len(digests), len(extents), wire.ErrMalformed)
+	}
+	buffer := make([]byte, volume.MaxExtentBlocks*volume.BlockSize)
+	for i, e := range extents {
+		data := buffer[:e.Count*volume.BlockSize]
+		if r.restorer.Read(e, data) != nil || digestOf(data) != [sha256.Size]byte(digests[i*sha256.Size:]) {
+			r.doubt(e)
+		}
+	}
+	r.update(func(p *Progress) { p.WireBytes += int64(wireBytes) })
 	return nil
 }
 

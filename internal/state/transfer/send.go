@@ -59,6 +59,8 @@ func (s *sender) serve() error {
 			s.unpin()
 		case kind == askBlocks:
 			err = s.sendBlocks(body)
+		case kind == askDigests:
+			err = s.sendDigests(body)
 		default:
 			err = fmt.Errorf("a request of kind %d: %w", kind, wire.ErrMalformed)
 		}
@@ -76,7 +78,7 @@ func (s *sender) unpin() {
 }
 
 func (s *sender) sendBlocks(body []byte) error {
-	q, err := decodeRequest(body)
+	q, err := decodeRequest(askBlocks, body)
 	if err != nil {
 		return err
 	}
@@ -84,6 +86,22 @@ func (s *sender) sendBlocks(body []byte) error {
 		return err
 	}
 	return s.answer(s.blocks)
+}
+
+func (s *sender) sendDigests(body []byte) error {
+	q, err := decodeRequest(askDigests, body)
+	if err != nil {
+		return err
+	}
+	var digests []byte
+	for _, e := range q.extents {
+		if err := s.readBlocks(request{pinned: q.pinned, version: q.version, extents: []volume.Extent{e}}); err != nil {
+			return err
+		}
+		digest := digestOf(s.blocks)
+		digests = append(digests, digest[:]...)
+	}
+	return writeMessage(s.stream, &s.out, sayPlain, digests)
 }
 
 // readBlocks holds its view only for the reading, not while a slow link drains.

@@ -95,8 +95,8 @@ func (w *View) ReadExtent(e Extent, p []byte) error {
 // readBatch fills p, which is at most batchBlocks whole blocks.
 //
 // It first reads with no lock held, so that a slow disk stalls no writer. A write
-// may then reuse a slot under it, which the checksum shows. Only a second failure,
-// with writers held off, is damage.
+// may then reuse a slot under it, even for bytes with the same checksum, so the read counts
+// only if the blocks are still where they were. Only a failure with writers held off is damage.
 func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 	var space [batchBlocks]ref
 	refs := space[:len(p)/BlockSize]
@@ -104,16 +104,20 @@ func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 	err := w.usable()
 	w.draft.locate(ino, first, refs)
 	w.mu.RUnlock()
-	if err != nil || w.volume.store.read(refs, p) == nil {
+	if err != nil {
 		return err
 	}
+	sound := w.volume.store.read(refs, p) == nil
 
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	if err := w.usable(); err != nil {
 		return err
 	}
-	w.draft.locate(ino, first, refs)
+	before := space
+	if w.draft.locate(ino, first, refs); sound && space == before {
+		return nil
+	}
 	if err := w.volume.store.read(refs, p); err != nil {
 		return w.volume.failRead(ino, first, err)
 	}

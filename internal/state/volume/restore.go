@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -33,8 +34,11 @@ func (w *View) Describe(since Outline, emit func(frame []byte) error) (Outline, 
 // from any version, for only their checksums decide whether they are kept. Once a
 // plan lacks nothing, Finish makes the volume.
 //
+// Checksums can be steered, so a block that was not put from the last manifest's own version
+// may be the wrong one. The caller must compare all that is [Restorer.Held] with that version.
+//
 // The directory may hold an old volume, a damaged one or half a copy. Its blocks
-// are matched by content, so nothing else in it has to be trusted and no progress
+// are matched by checksum, so nothing else in it has to be trusted and no progress
 // has to be recorded. From the first Plan until Finish, [Open] finds no volume.
 type Restorer struct {
 	index   *index
@@ -170,6 +174,23 @@ func (r *Restorer) start() error {
 	}
 	r.have.store, r.salvage, r.first = r.store, nil, r.want.freeze()
 	return nil
+}
+
+// Held returns the blocks at hand, in order, in extents of at most MaxExtentBlocks.
+func (r *Restorer) Held() []Extent {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(r.have.extents(0, 0))
+}
+
+// Read fills p with an extent from Held. Calls may run in parallel, but not with a Put of the same blocks.
+func (r *Restorer) Read(e Extent, p []byte) error {
+	var refs [batchBlocks]ref
+	r.mu.Lock()
+	store := r.store
+	r.have.locate(e.Inode, e.First, refs[:e.Count])
+	r.mu.Unlock()
+	return store.read(refs[:e.Count], p)
 }
 
 // Put stores the bytes of an extent from a plan. Calls may run in parallel.

@@ -11,7 +11,7 @@ import (
 // salvageBlocks is how many blocks are read, and perhaps synced, at a time.
 const salvageBlocks = 1024
 
-// salvage is what a block file durably holds, by content.
+// salvage is what a block file durably holds, by checksum.
 type salvage struct {
 	last    slot
 	empty   slotSet  // zeros, or unreadable

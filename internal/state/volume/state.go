@@ -9,17 +9,24 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// checksum identifies a block's bytes; zero stands for a block of zeros. It has
-// 96 bits because a Restorer matches millions of blocks against millions by
-// checksum alone, where 64 would now and then be wrong.
+// checksum finds damage to a block; zero stands for a block of zeros, and for no other.
+//
+// Whoever chooses a block's bytes can give it any checksum, so equal checksums never
+// show that two blocks are equal. They only say which are worth comparing.
 type checksum [12]byte
+
+// standIn is the checksum of a block whose hash is zero although its bytes are not.
+var standIn = checksum{1}
 
 var zeroBlock [BlockSize]byte
 
 func checksumOf(block []byte) (c checksum) {
-	if !bytes.Equal(block, zeroBlock[:]) {
-		hash := xxh3.Hash128(block).Bytes()
-		copy(c[:], hash[:])
+	if bytes.Equal(block, zeroBlock[:]) {
+		return c
+	}
+	hash := xxh3.Hash128(block).Bytes()
+	if copy(c[:], hash[:]); c == (checksum{}) {
+		return standIn
 	}
 	return c
 }

@@ -167,7 +167,7 @@ func (s *store) freeOnlyIn(gone, older, newer *state) {
 }
 
 // read fills p with the blocks of at most batchBlocks refs, and verifies them.
-// It is safe, though it fails with ErrDamaged, if a slot is freed meanwhile.
+// If a slot is freed meanwhile, it may fail with ErrDamaged or return other bytes.
 func (s *store) read(refs []ref, p []byte) error { return s.readWith(s.file.ReadAt, refs, p) }
 
 // readAt is one of a file's ways of reading.

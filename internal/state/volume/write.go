@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"errors"
 	"syscall"
 )
 
@@ -100,6 +101,8 @@ func (w *View) planBatch(ino Inode, first int64, b *batch) (grownBlocks int64, e
 	for i, r := range b.refs() {
 		old := w.draft.block(ino, first+int64(i))
 		switch {
+		case r.checksum == standIn && w.volume.hasOldCopies != nil && w.volume.hasOldCopies():
+			return 0, errors.New("a block cannot be replicated until every node has been upgraded")
 		case r.isHole() && old.isHole():
 		case r.isHole():
 			grownBlocks--

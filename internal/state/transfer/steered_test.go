@@ -1,0 +1,54 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (s *source) write(block []byte, n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	must(s.head.WriteAt(s.file, block, n*volume.BlockSize, 2))
+	s.commit()
+	must(s.Checkpoint())
+}
+
+func TestAnOldBlockIsNotTakenForItsTwin(t *testing.T) {
+	for _, o := range []Options{{}, {OldSource: true}} {
+		t.Run(fmt.Sprint("old source ", o.OldSource), func(t *testing.T) {
+			plain, steered := testkit.TwinBlocks()
+			sourceDisk := crashdisk.New(1)
+			s := newSource(t, sourceDisk, 4*mib)
+			s.write(steered, 7)
+			target := sourceDisk.Clone()
+			s.write(plain, 7)
+			if _, p, err := s.copyTo(target, o); err != nil || p.DoneBytes != p.TotalBytes || !o.OldSource && p.WireBytes > mib/4 {
+				t.Fatalf("%+v, %v", p, err)
+			}
+			s.expectCopy(target)
+		})
+	}
+}
+
+// The block is fetched in the first round, and is then replaced by its twin.
+func TestAChangeThatKeepsItsChecksumReachesACopy(t *testing.T) {
+	plain, steered := testkit.TwinBlocks()
+	s, target := newSource(t, crashdisk.New(1), 16*mib), crashdisk.New(2)
+	s.write(steered, 0)
+	var once sync.Once
+	_, p, err := s.copyTo(target, Options{Stored: func(e volume.Extent, data []byte) {
+		if bytes.HasPrefix(data, steered) {
+			once.Do(func() { s.write(plain, e.First) })
+		}
+	}})
+	if err != nil || p.Round < 2 {
+		t.Fatalf("%+v, %v", p, err)
+	}
+	s.expectCopy(target)
+}
