@@ -119,7 +119,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
 - The catalog's ports do not limit strangers' handshakes.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
-- Routes match case and a final slash exactly. If the app does not, as in Express, `GET /BUMP/` passes by `writes: [GET /bump]` and runs as a read.
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The extra container in which a reader's files or start-up are [tested](tampering.md) is not counted in placement. Accepting its disposable files takes time that is quadratic in their number.

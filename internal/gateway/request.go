@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -68,13 +70,14 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 }
 
 // malformed returns a problem for a request whose target is neither a path nor an
-// HTTP URL. An app might find a path in it that the spec's routes did not see.
+// HTTP URL. An app might find a path in it that the spec's routes did not see. So it might
+// after a space, which HTTP/2 lets into the target and the method.
 func malformed(r *http.Request) *problem {
 	isURL := (r.URL.Scheme == "http" || r.URL.Scheme == "https") && r.URL.Host != ""
-	if (isURL || strings.HasPrefix(r.RequestURI, "/")) && !strings.Contains(r.RequestURI, "#") {
+	if (isURL || strings.HasPrefix(r.RequestURI, "/")) && !strings.ContainsAny(r.RequestURI, "# ") && httpguts.ValidHeaderFieldName(r.Method) {
 		return nil
 	}
-	return newProblem(http.StatusBadRequest, codeBadRequest, "The request's target must be a path that begins with a slash, with no fragment.")
+	return newProblem(http.StatusBadRequest, codeBadRequest, "The request's target must be a path that begins with a slash, with no fragment or space, and its method must be one word.")
 }
 
 // readBody buffers the whole body, so that a slow client never holds up the app

@@ -61,37 +61,57 @@ func (s Spec) Router() (*Router, error) {
 
 // Route classifies a request by its method, host and path.
 //
-// A write taken for a read could be lost, so a request is a read only if it is one
-// both as it was sent and in each of its [otherReadings]. The same goes for a queued write.
+// A write taken for a read could be lost, and a read at too weak a level be stale. So a request gets
+// the strictest route of its path as it was sent, and of each of its [otherReadings].
 func (r *Router) Route(req *http.Request) Route {
 	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
 	route := r.match(req.Method, host, sent)
-	if route.Write && route.Queue == "" {
+	if route == r.fallback {
 		return route
 	}
 	for reading := range otherReadings(req.URL.Path) {
 		cleaned := url.URL{Path: cleanPath(reading)}
 		if other := cleaned.EscapedPath(); other != sent {
-			if then := r.match(req.Method, host, other); then.Write != route.Write || then.Queue != route.Queue {
-				return r.fallback
-			}
+			route = r.strictest(route, r.match(req.Method, host, other))
 		}
 	}
 	return route
+}
+
+// strictest returns a route that is right for a request, whichever of two the app takes it for.
+func (r *Router) strictest(a, b Route) Route {
+	switch {
+	case a.Write != b.Write, a.Queue != b.Queue:
+		return r.fallback
+	case a.Level == b.Level, b.Level == consistency.Eventual:
+		return a
+	case a.Level == consistency.Eventual:
+		return b
+	}
+	a.Level = consistency.Linearizable // which meets every level
+	return a
 }
 
 var pathParameters = regexp.MustCompile(`;[^/]*`)
 
 // otherReadings yields what apps may take a decoded path to mean, before it is cleaned.
 // Some take a backslash for a slash, the "a" in "//a/b" for a host, or drop the ";c" of "/b;c".
+// Python takes the last bytes of a request's target for white space, if they are that in Latin-1.
 func otherReadings(decoded string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		readings := append(make([]string, 0, 3), decoded)
+		readings := append(make([]string, 0, 8), decoded)
+		if trimmed := trimLatinSpace(decoded); trimmed != decoded {
+			readings = append(readings, trimmed)
+		}
 		if strings.Contains(decoded, `\`) {
-			readings = append(readings, strings.ReplaceAll(decoded, `\`, "/"))
+			for _, reading := range readings {
+				readings = append(readings, strings.ReplaceAll(reading, `\`, "/"))
+			}
 		}
 		if strings.Contains(decoded, ";") {
-			readings = append(readings, pathParameters.ReplaceAllString(decoded, ""))
+			for _, reading := range readings {
+				readings = append(readings, pathParameters.ReplaceAllString(reading, ""))
+			}
 		}
 		for _, reading := range readings {
 			if !yield(reading) {
@@ -106,10 +126,27 @@ func otherReadings(decoded string) iter.Seq[string] {
 	}
 }
 
+func trimLatinSpace(text string) string {
+	for strings.HasSuffix(text, "\x85") || strings.HasSuffix(text, "\xa0") {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+// match returns the route of the most specific rule that matches, made as strict as any more specific one that the path resembles.
 func (r *Router) match(method, host, escapedPath string) Route {
+	var resembled []Route
 	for i := range r.rules {
-		if rule := &r.rules[i]; rule.matches(method, host, escapedPath) {
-			return rule.route
+		switch rule := &r.rules[i]; {
+		case !rule.covers(method, host):
+		case rule.matches(escapedPath):
+			route := rule.route
+			for _, other := range resembled {
+				route = r.strictest(route, other)
+			}
+			return route
+		case rule.resembles(escapedPath):
+			resembled = append(resembled, rule.route)
 		}
 	}
 	return r.fallback
@@ -198,13 +235,14 @@ func (r *rule) methodRank() int {
 	return 0
 }
 
-func (r *rule) matches(method, host, escapedPath string) bool {
+func (r *rule) covers(method, host string) bool {
 	if method == http.MethodHead && r.method == http.MethodGet {
 		method = http.MethodGet
 	}
-	if r.method != "" && r.method != method || r.host != "" && r.host != host {
-		return false
-	}
+	return (r.method == "" || r.method == method) && (r.host == "" || r.host == host)
+}
+
+func (r *rule) matches(escapedPath string) bool {
 	rest, more := strings.CutPrefix(escapedPath, "/")
 	for _, want := range r.segments {
 		if !more || want.kind == anyRest {
@@ -217,6 +255,38 @@ func (r *rule) matches(method, host, escapedPath string) bool {
 		}
 	}
 	return !more
+}
+
+// resembles is matches for an app that minds neither case nor a final slash, as Express does not. It may
+// also take "/order.json" for "/order", as Rails does, or "/order.php/7" for "/order.php", as PHP does.
+func (r *rule) resembles(escapedPath string) bool {
+	rest := strings.TrimPrefix(escapedPath, "/")
+	for i, want := range r.segments {
+		if want.kind == anyRest {
+			return true
+		}
+		var text string
+		text, rest, _ = strings.Cut(rest, "/")
+		if want.kind == anySegment {
+			if text == "" {
+				return false
+			}
+			continue
+		}
+		isLast, dot := i == len(r.segments)-1, strings.LastIndexByte(text, '.')
+		if !spellsInAnyCase(text, want.text) && (!isLast || dot <= 0 || !spellsInAnyCase(text[:dot], want.text)) {
+			return false
+		}
+		if isLast && strings.Contains(want.text, ".") {
+			return true
+		}
+	}
+	return rest == ""
+}
+
+// spellsInAnyCase allows for a letter whose other case takes three times the bytes.
+func spellsInAnyCase(escaped, plain string) bool {
+	return len(escaped) <= 3*len("%00")*len(plain) && strings.EqualFold(unescape(escaped), plain)
 }
 
 // spells reports whether escaped stands for plain. It spends little on a long one.

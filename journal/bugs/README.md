@@ -32,3 +32,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [One queued write kept ending the primary](one-queued-write-kept-ending-the-primary.md)
 - [A node that could not be asked about queued writes was guessed at](a-node-that-could-not-be-asked-was-guessed-at.md)
 - [An upload turned to zeros, or replaced another file](an-upload-turned-to-zeros-or-replaced-another-file.md)
+- [Another spelling of a path passed by the routes](another-spelling-passed-by-the-routes.md)

@@ -153,3 +153,18 @@ func TestWritesThatTheAppNeverAnswersCostOtherClientsNothing(t *testing.T) {
 		t.Errorf("the app was restarted: %s", why)
 	}
 }
+
+// Many apps mind neither case nor a final slash.
+func TestAKeyProtectsAWriteWhoseSpellingMakesItARead(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"writes": []any{"GET /order"}}), "--primary", "london")
+	for name, path := range map[string]string{"control": "/order", "slash": "/order/", "capitals": "/Order"} {
+		for range 2 {
+			s.Expect("200", "paris-1", "GET "+path+"?name="+name, "", "Idempotency-Key", name)
+		}
+		if count := tillCount(s, "paris-1", name); count != 1 {
+			t.Errorf("GET %s, sent twice with one key, ran %d times", path, count)
+		}
+	}
+}
