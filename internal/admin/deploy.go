@@ -98,6 +98,11 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.receiveImage(ctx, service, request, payload); err != nil {
 		return err
 	}
+	if request.Restore {
+		if err := s.Catalog.RecordSources(ctx, service.ID, request.Sources); err != nil {
+			return err
+		}
+	}
 	founding := member.Founding{First: first}
 	if request.Import {
 		founding.State, founding.Restored = payload, request.Restore

@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -35,6 +36,7 @@ type backupSummary struct {
 
 func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) error {
 	if asJSON {
+		b.Sources = catalog.Sources{} // which has keys
 		return printJSON(cmd, b)
 	}
 	note(cmd, "%s %s: %s, of %s at version %d and release %d, taken %s.",
@@ -173,6 +175,9 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
+	}
+	if request.Sources = r.Sources; len(r.Sources.Incarnations) == 0 { // as in a backup of an earlier version
+		request.Sources.Incarnations = []id.Incarnation{r.Service.Incarnation}
 	}
 	if request.Secrets, err = r.secrets(); err != nil {
 		return deployed, err

@@ -24,6 +24,9 @@ const (
 	SkipsReader Flag = "Driftwell-Skips-Reader"
 	// AsksForStreams is on a linearizable request whose answer is to have [NoStreams] if that is true.
 	AsksForStreams Flag = "Driftwell-Asks-Streams"
+	// InheritedKey is on a write whose key is an [OwnKey] from before the service was recovered or restored. Any other
+	// of another incarnation is one that a different service has passed on.
+	InheritedKey Flag = "Driftwell-Inherited-Key"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
 	// GivenUp is on a queued write that has been [Undone]. Unless it has run since, the ledger records it as in doubt, and the app is not given it.

@@ -38,7 +38,7 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	} else if exchange.NoStreams.In(a.Header) {
 		v.session.streamMark = 0
 	}
-	v.session.write(h)
+	v.writeSession()
 }
 
 // relay sends the client a whole answer, whose head is set.

@@ -14,6 +14,8 @@ import (
 const (
 	// attemptGrace is added to the app's own deadline, for the network and the commit.
 	attemptGrace = 5 * time.Second
+	// refusalGrace lets this node's own member say that an attempt whose time is up has had no effect.
+	refusalGrace = 500 * time.Millisecond
 	// minSpacing and maxSpacing bound the time from the start of one attempt to
 	// the start of the next at the same node, which doubles each time.
 	minSpacing = 2 * time.Millisecond
@@ -175,9 +177,34 @@ func (d *delivery) launch(ctx context.Context, t target) {
 	}()
 }
 
-func (a *attempt) make(ctx context.Context) (o outcome) {
+func (a *attempt) make(ctx context.Context) outcome {
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
+	if a.target.node != a.cfg.Self {
+		return a.call(ctx)
+	}
+	// A member goes on with a request that has reached the app, whatever becomes of ctx. A call to another node ends all the same.
+	outcomes, overdue := make(chan outcome), make(chan struct{})
+	defer time.AfterFunc(a.timeout+refusalGrace, func() { close(overdue) }).Stop()
+	a.req.Body = a.req.Body.Retain()
+	go func(body *exchange.Body) {
+		o := a.call(ctx)
+		body.Close()
+		select {
+		case outcomes <- o:
+		case <-overdue:
+			o.answer.Close()
+		}
+	}(a.req.Body)
+	select {
+	case o := <-outcomes:
+		return o
+	case <-overdue:
+		return outcome{target: a.target, err: &exchange.Unknown{Reason: context.DeadlineExceeded.Error()}}
+	}
+}
+
+func (a *attempt) call(ctx context.Context) (o outcome) {
 	o.target = a.target
 	// A bug that one service's request meets must not take down the node and its other services.
 	defer func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -72,6 +73,9 @@ func newDelivery(cfg *Config, isolation *isolation, svc Service, state *serviceS
 		d.mintKey()
 	} else if req.Write {
 		req.Header.Set(headerKey, req.Key) // even if Connection named it
+		if incarnation, _, own := exchange.ParseOwnKey(req.Key); own && slices.Contains(svc.Predecessors, incarnation) {
+			exchange.InheritedKey.Set(req.Header)
+		}
 	}
 	return d
 }

@@ -64,6 +64,10 @@ type Service struct {
 	Router  *spec.Router
 	// TokenKey signs tokens, and stays the same across incarnations.
 	TokenKey []byte
+	// SourceKeys are those of the services that it was restored from.
+	SourceKeys [][]byte
+	// Predecessors are the incarnations whose ledger it may have taken over.
+	Predecessors []id.Incarnation
 	// Members and Primary are hints, and may be out of date.
 	Members []id.Node
 	Primary id.Node
@@ -184,6 +188,7 @@ type Gateway struct {
 	isolation isolation
 	room      room
 	transfers transfers
+	bursts    bursts
 	cpu       saturation
 	// refusingUntil is a time since began. See [Gateway.Refusing].
 	began         time.Time
@@ -264,10 +269,10 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, state: g.stateOf(svc.ID), transfers: &g.transfers}
+	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, state: g.stateOf(svc.ID), transfers: &g.transfers, bursts: &g.bursts}
 	if p := v.serve(); p != nil {
 		g.transfers.shed() // The cause may be that another tenant has taken the spool's room since they began.
-		v.session.write(w.Header())
+		v.writeSession()
 		p.write(w, r)
 		linger(w, r)
 		v.seen.Status, v.seen.Code = p.Status, p.Code

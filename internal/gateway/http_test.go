@@ -142,7 +142,7 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 		{"POST / HTTP/1.1\nHost: shop\nTransfer-Encoding: chunked", "zz\n", 400, codeBadRequest},
 		{"POST / HTTP/1.1\nHost: shop\nIdempotency-Key: a\nIdempotency-Key: b", "", 400, codeBadRequest},
 		{"POST / HTTP/1.1\nHost: shop\nIdempotency-Key: " + strings.Repeat("k", 256), "", 400, codeBadRequest},
-		{"GET / HTTP/1.1\nHost: shop\nCookie: Driftwell-Session.2.9=forged", "", 400, codeForgedToken},
+		{"GET / HTTP/1.1\nHost: shop\nDriftwell-Session: forged", "", 400, codeForgedToken},
 	} {
 		resp, _ := send(test.head + "\nDriftwell-Session: " + w.token(2, 5) + "\n\n" + test.body)
 		expect(t, resp, test.status, test.code)
@@ -206,10 +206,13 @@ func TestSlowAnswerCannotSetABrowserBack(t *testing.T) {
 	}
 
 	jar.SetCookies(site, []*http.Cookie{{Name: "Driftwell-Session.7.7", Value: "of-another-cluster"}})
-	refused := send(9)
-	expect(t, refused, 400, codeForgedToken)
-	jar.SetCookies(site, refused.Cookies())
+	replaced := send(9)
+	expect(t, replaced, 200, "")
+	jar.SetCookies(site, replaced.Cookies())
 	expect(t, send(9), 200, "")
+	if with, after := w.attempts[3].req.Need, w.attempts[4].req.Need; !with.Linearizable || after.Linearizable || after.MinVersion != 9 {
+		t.Errorf("a read with a foreign cookie needed %+v, and the next %+v", with, after)
+	}
 }
 
 func TestHealth(t *testing.T) {

@@ -39,8 +39,6 @@ func (p *problem) Advice() string {
 		return "There is no service at this address. Please check it."
 	case p.Status == http.StatusRequestEntityTooLarge:
 		return "What you sent is too large, and nothing was changed. Please go back and send less."
-	case p.Code == codeForgedToken:
-		return "A cookie was damaged, and nothing was changed. Please try again."
 	}
 	return "The request could not be accepted, and nothing was changed. If this goes on, please tell the site's owner."
 }

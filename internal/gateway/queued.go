@@ -143,7 +143,7 @@ func (v *clientRequest) sayWaiting(t ticket, location string) {
 	h.Set("Location", location)
 	h.Set("Content-Type", "application/json")
 	h.Set("Cache-Control", "no-store")
-	v.session.write(h)
+	v.writeSession()
 	v.seen.Status = http.StatusAccepted
 	v.w.WriteHeader(http.StatusAccepted)
 	_ = json.NewEncoder(v.w).Encode(struct { // fails only if the client has gone

@@ -18,6 +18,7 @@ type clientRequest struct {
 	svc       Service
 	state     *serviceState
 	transfers *transfers
+	bursts    *bursts
 	session   session
 	seen      Observation
 	// stream is an answer that is one. It is relayed once the request has been counted.
@@ -98,6 +99,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 		return nil, p
 	}
 	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
+	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true

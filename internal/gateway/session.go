@@ -19,6 +19,8 @@ const (
 	// answer would set the session back. With a name for each version it can only
 	// add an older cookie, which the next answer expires.
 	cookiePrefix = headerSession
+	// ceilingInfix comes before a last number, in the name of a cookie that several versions share. See [bursts].
+	ceilingInfix = ".upto."
 	// maxExpired keeps an answer's head small. Later answers expire the rest.
 	maxExpired = 32
 	// blankToken covers nothing, so it needs no signature and suits every service.
@@ -29,6 +31,8 @@ const (
 type session struct {
 	service id.Service
 	key     []byte
+	// sourceKeys signed the tokens of the services that this one was restored from, which count as absent.
+	sourceKeys [][]byte
 	// token is the latest of the valid ones that were sent, and at least the
 	// beginning of the service's incarnation: an earlier one counts as absent.
 	token consistency.Token
@@ -36,16 +40,19 @@ type session struct {
 	// of a second token, of incarnation zero. A new value gives its cookie a new name, so that a
 	// slow answer which drops one mark cannot expire a later one.
 	streamMark id.Version
-	cookies    []string // the names of those that were sent
-	forged     bool
-	secure     bool
+	// ceiling is the highest version that a shared cookie stands for. Until token reaches it, the client may have seen more than token says.
+	ceiling id.Version
+	cookies []string // the names of those that were sent
+	// forged is set by a header that cannot be verified, and foreign by such a cookie. Any page in the domain may have set that.
+	forged, foreign bool
+	secure          bool
 }
 
 func readSession(svc Service, r *http.Request) session {
-	s := session{service: svc.ID, key: svc.TokenKey, token: consistency.Token{Service: svc.ID}}
+	s := session{service: svc.ID, key: svc.TokenKey, sourceKeys: svc.SourceKeys, token: consistency.Token{Service: svc.ID}}
 	for _, list := range r.Header[headerSession] {
 		for text := range strings.SplitSeq(list, ",") {
-			s.add(strings.TrimSpace(text))
+			s.forged = !s.add(strings.TrimSpace(text)) || s.forged
 		}
 	}
 	for _, line := range r.Header["Cookie"] {
@@ -53,26 +60,44 @@ func readSession(svc Service, r *http.Request) session {
 			if isSessionCookie(pair) {
 				name, text, _ := strings.Cut(strings.TrimSpace(pair), "=")
 				s.cookies = append(s.cookies, name)
-				s.add(text)
+				s.foreign = !s.add(text) || s.foreign
+				s.addCeiling(name)
 			}
 		}
 	}
 	return s
 }
 
-func (s *session) add(text string) {
+func (s *session) add(text string) (verified bool) {
 	if text == "" || text == blankToken {
-		return
+		return true
 	}
 	token, err := consistency.Verify(s.key, s.service.Name, text)
 	switch {
 	case err != nil:
-		s.forged = true
+		return slices.ContainsFunc(s.sourceKeys, func(key []byte) bool {
+			_, err := consistency.Verify(key, s.service.Name, text)
+			return err == nil
+		})
 	case token.Service.Incarnation == 0 && token.Version != s.streamMark:
 		s.streamMark += token.Version // two different marks become a third, whose answer expires both cookies
 	case token.After(s.token):
 		s.token = token
 	}
+	return true
+}
+
+// addCeiling needs no signature, since a ceiling can only make reads fresher.
+func (s *session) addCeiling(name string) {
+	if before, number, shared := strings.Cut(name, ceilingInfix); shared && before == cookieStem(s.service) {
+		ceiling, _ := strconv.ParseUint(number, 10, 64) // A malformed one is expired like any other cookie.
+		s.ceiling = max(s.ceiling, id.Version(ceiling))
+	}
+}
+
+// mayHaveSeenMore reports whether only a linearizable read is sure to show the client all that it has seen.
+func (s *session) mayHaveSeenMore(level consistency.Level) bool {
+	return s.foreign || s.ceiling > s.token.Version && level.HasSession()
 }
 
 // markStream notes that the client is given a stream.
@@ -93,31 +118,50 @@ func (s *session) problem() *problem {
 
 func (s *session) cover(version id.Version) { s.token.Version = max(s.token.Version, version) }
 
-// write gives the client its token, and expires the cookies that it replaces.
-// Forged ones go too, or a browser could never get past them.
-func (s *session) write(h http.Header) {
-	text, name := s.setCookie(h, s.token)
-	var markName string
+// writeSession gives the client its token, and expires the cookies that it replaces.
+func (v *clientRequest) writeSession() {
+	s, h := &v.session, v.w.Header()
+	text, name := s.token.Sign(s.key), cookieName(s.token)
+	if !slices.Contains(s.cookies, name) && s.token.Service == s.service {
+		if ceiling := v.bursts.ceiling(v.cfg.Clock(), v.cfg.Proxies.clientOf(v.r), s); ceiling != 0 {
+			name = s.sharedName(ceiling)
+		}
+	}
+	s.setCookie(h, name, text)
+	var markName, sharedName string
 	if s.streamMark != 0 {
-		var mark string
-		mark, markName = s.setCookie(h, consistency.Token{Service: id.Service{Name: s.service.Name}, Version: s.streamMark})
-		text += "," + mark
+		mark := consistency.Token{Service: id.Service{Name: s.service.Name}, Version: s.streamMark}
+		markText := mark.Sign(s.key)
+		markName, text = cookieName(mark), text+","+markText
+		s.setCookie(h, markName, markText)
+	}
+	if s.ceiling > s.token.Version { // A slow answer may yet set it to a later version than this.
+		sharedName = s.sharedName(s.ceiling)
 	}
 	h[headerSession] = []string{text}
 	for _, old := range s.cookies[:min(len(s.cookies), maxExpired)] {
 		expired := http.Cookie{Name: old, Path: "/", MaxAge: -1}
-		if old != name && old != markName && expired.Valid() == nil {
+		if old != name && old != markName && old != sharedName && expired.Valid() == nil {
 			h.Add("Set-Cookie", expired.String())
 		}
 	}
 }
 
-func (s *session) setCookie(h http.Header, token consistency.Token) (text, name string) {
-	text = token.Sign(s.key)
-	name = cookiePrefix + "." + strconv.FormatUint(uint64(token.Service.Incarnation), 10) + "." + strconv.FormatUint(uint64(token.Version), 10)
+func cookieStem(service id.Service) string {
+	return cookiePrefix + "." + strconv.FormatUint(uint64(service.Incarnation), 10)
+}
+
+func cookieName(token consistency.Token) string {
+	return cookieStem(token.Service) + "." + strconv.FormatUint(uint64(token.Version), 10)
+}
+
+func (s *session) sharedName(ceiling id.Version) string {
+	return cookieStem(s.service) + ceilingInfix + strconv.FormatUint(uint64(ceiling), 10)
+}
+
+func (s *session) setCookie(h http.Header, name, text string) {
 	cookie := http.Cookie{Name: name, Value: text, Path: "/", HttpOnly: true, Secure: s.secure, SameSite: http.SameSiteLaxMode}
 	h.Add("Set-Cookie", cookie.String())
-	return text, name
 }
 
 // echoToken hands back all the tokens that were sent, when there is no service to

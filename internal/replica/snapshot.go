@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -56,7 +57,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 		}
 		view, w := s.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
 		defer view.Close()
-		if err := writeCode(ctx, m.Sandbox, view, w); err != nil {
+		if err := writeCode(ctx, m.Sandbox, view, request.Sources, w); err != nil {
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
@@ -74,7 +75,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 }
 
 // writeCode writes the manifest and the image of the release that goes with a view.
-func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, w io.Writer) (err error) {
+func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, sources catalog.Sources, w io.Writer) (err error) {
 	history, err := release.Load(view)
 	if err != nil {
 		return err
@@ -96,7 +97,7 @@ func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, w i
 	stateBytes, _, _ := view.Usage()
 	manifest, err := json.Marshal(operator.Manifest{
 		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
-		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(),
+		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes, Secrets: current.SecretNames(), Sources: sources,
 		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()),
 	})
 	if err != nil {

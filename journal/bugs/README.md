@@ -33,3 +33,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A node that could not be asked about queued writes was guessed at](a-node-that-could-not-be-asked-was-guessed-at.md)
 - [An upload turned to zeros, or replaced another file](an-upload-turned-to-zeros-or-replaced-another-file.md)
 - [Another spelling of a path passed by the routes](another-spelling-passed-by-the-routes.md)
+- [Sessions logged browsers out, or locked them out](sessions-logged-browsers-out.md)
+- [A key that another service passed on never ran](a-key-from-another-service-never-ran.md)
+- [A write at the primary's own gateway had no deadline](a-write-at-the-primarys-gateway-had-no-deadline.md)
+- [Long polls kept a gateway refusing after an overload](long-polls-kept-a-gateway-refusing.md)

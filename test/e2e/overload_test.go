@@ -3,8 +3,11 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -129,4 +133,95 @@ func TestAnOverloadedServiceAnswersSaysSoMovesAndRecovers(t *testing.T) {
 	if why := lastEvent(s, "app-failed"); why != "" {
 		t.Errorf("the app was restarted: %s", why)
 	}
+}
+
+// Long polls cost the app nothing. So once an overload has ended, ordinary reads must be served again.
+func TestReadsAreServedBesideLongPollsOnceAnOverloadHasEnded(t *testing.T) {
+	t.Parallel()
+	for _, overload := range []bool{false, true} {
+		t.Run(fmt.Sprint("overload=", overload), func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, threeSites())
+			s := c.Deploy(rig.Hostile("cached").With(rig.Spec{"readers": "none", "reads": []any{"GET /", "POST /faults/dawdle"}}), "--primary", "london")
+			gateway := c.Gateway("paris-1")
+			var clients sync.WaitGroup
+			ctx, stop := context.WithCancel(t.Context())
+			defer func() { stop(); clients.Wait() }()
+
+			const pollers = 400
+			var waiting atomic.Int32
+			poll := func(number int) {
+				client := clientWithOwnAddress(number)
+				for ctx.Err() == nil {
+					waiting.Add(1)
+					_, pause := sendForStatus(ctx, client, "GET", gateway+"/live/poll", s.Name, "")
+					waiting.Add(-1)
+					notify.Sleep(ctx, pause)
+				}
+			}
+			time.Sleep(5 * time.Second) // Nothing is refused in an app's first seconds.
+			writes := c.Gateway("rome-1") + "/stalls/1/bookings"
+			clients.Go(func() { // Each booking answers all the polls, within the default request_timeout.
+				for notify.Sleep(ctx, 25*time.Second) {
+					sendForStatus(ctx, clientWithOwnAddress(2999), "POST", writes, s.Name, aBooking)
+				}
+			})
+			flood, endFlood := context.WithTimeout(ctx, 12*time.Second)
+			defer endFlood()
+			for number := range pollers {
+				clients.Go(func() {
+					if notify.Sleep(ctx, 8*time.Second) {
+						poll(number)
+					}
+				})
+			}
+			for i := 0; overload && flood.Err() == nil; i++ { // slow reads, whose clients give up after a while
+				clients.Go(func() {
+					patience, cancel := context.WithTimeout(flood, 500*time.Millisecond)
+					defer cancel()
+					sendForStatus(patience, clientWithOwnAddress(1000+i%1000), "POST", gateway+"/faults/dawdle", s.Name, "")
+				})
+				time.Sleep(2 * time.Millisecond)
+			}
+			<-flood.Done()
+
+			visitor, refused := clientWithOwnAddress(3000), 0
+			for period := range 6 {
+				sent := 0
+				refused = 0
+				for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(500 * time.Millisecond) {
+					sent++
+					if status, _ := sendForStatus(ctx, visitor, "GET", gateway+"/stalls/1", s.Name, ""); status != http.StatusOK {
+						refused++
+					}
+				}
+				other := s.Send("rome-1", "GET /stalls/1", "").Outcome()
+				t.Logf("%d s after: %d of %d reads refused, %d of %d polls waiting; another gateway says %s", 10*period+10, refused, sent, waiting.Load(), pollers, other)
+				if refused == 0 {
+					return
+				}
+			}
+			t.Errorf("a minute after the overload, with the app idle, %d reads in 10 s were still refused", refused)
+		})
+	}
+}
+
+// clientWithOwnAddress has an address of its own on the loopback network.
+func clientWithOwnAddress(number int) *http.Client {
+	from := &net.TCPAddr{IP: net.IPv4(127, 1, byte(number/250), byte(1+number%250))}
+	return &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{LocalAddr: from}).DialContext}}
+}
+
+// sendForStatus returns a request's status, or zero, and how long its client is told to wait.
+func sendForStatus(ctx context.Context, client *http.Client, method, url, host, body string) (int, time.Duration) {
+	req, _ := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	req.Host = host
+	resp, err := client.Do(req)
+	if err != nil {
+		return 0, time.Second
+	}
+	defer resp.Body.Close()
+	_, _ = io.Copy(io.Discard, resp.Body)
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	return resp.StatusCode, time.Duration(seconds) * time.Second
 }

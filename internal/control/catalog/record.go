@@ -70,6 +70,8 @@ type Service struct {
 	// TokenKey signs session tokens. It stays with the name across incarnations,
 	// so that a token from an earlier one is seen as old rather than forged.
 	TokenKey []byte `json:"token_key"`
+	// RestoredFrom is set if it began as a backup.
+	RestoredFrom Sources `json:"restored_from,omitzero"`
 	// Founder is the node that founds this incarnation's group.
 	Founder id.Node `json:"founder,omitempty"`
 	// Members and Primary are hints of whom to contact. The group's log decides.

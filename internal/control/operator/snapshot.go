@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -33,12 +34,16 @@ type Manifest struct {
 	Callers [][]string `json:"callers,omitempty"`
 	// Secrets are only named. No snapshot holds their values, in any form.
 	Secrets []string `json:"secrets,omitempty"`
+	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
+	Sources catalog.Sources `json:"sources,omitzero"`
 }
 
 // SnapshotRequest asks a full copy for a snapshot that is no older than AtLeast.
 type SnapshotRequest struct {
 	Service id.Service
 	AtLeast id.Version
+	// Sources is for the manifest.
+	Sources catalog.Sources
 }
 
 // Export writes a service's state as a tar archive. It is one committed version,
@@ -57,7 +62,7 @@ func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error 
 		if err != nil {
 			return nil, err
 		}
-		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version}) // a string and numbers
+		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version, c.Record.AsSource()}) // strings and numbers
 		return cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
 	})
 }

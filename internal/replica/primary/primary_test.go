@@ -390,3 +390,41 @@ func TestOnlyARetryWithOtherCookiesIsToldThatItsCallerChanged(t *testing.T) {
 		r.expect(post("with", "/", alice), "replayed 1")
 	})
 }
+
+// docs/http.md invites an app to pass its key on, and the service that it calls may run on Driftwell too.
+func TestAKeyThatAnotherServicesGatewayMadeIsANewKeyHere(t *testing.T) {
+	withRig(t, func(r *rig) {
+		other := r.service.Incarnation + 1000
+		r.expect(r.post(exchange.OwnKey(other, 1), "/"), "1")
+		// Some hours of ordinary use, with one write that had no key.
+		r.expect(r.post(exchange.OwnKey(r.service.Incarnation, 1), "/"), "2")
+		time.Sleep(time.Hour)
+		r.expect(r.post("a", "/"), "3")
+		time.Sleep(time.Hour)
+		r.expect(r.post("b", "/"), "4")
+
+		r.expect(r.post(exchange.OwnKey(other, 1000), "/"), "5")
+		// The gateway turns a refusal of this one into 409 in-doubt.
+		r.expect(r.post(exchange.OwnKey(other, 2), "/"), "6")
+	})
+}
+
+// Versions begin again at a recovery or a restore, so an earlier key may seem later than all that have been forgotten.
+func TestAnInheritedKeyThatIsForgottenDoesNotRunAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		key, inherited := exchange.OwnKey(r.service.Incarnation, 1000), http.Header{}
+		exchange.InheritedKey.Set(inherited)
+		retry := func() *call {
+			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Header: inherited})
+		}
+		r.expect(r.post(key, "/"), "1")
+		r.service.Incarnation++
+		r.failOver()
+		r.expect(retry(), "replayed 1")
+		time.Sleep(time.Hour)
+		r.expect(r.post("a", "/"), "2")
+		time.Sleep(time.Hour)
+		r.expect(r.post("b", "/"), "3")
+		r.expect(retry(), "refused stale-key")
+	})
+}

@@ -40,7 +40,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	}
 
 	p.lookUps <- struct{}{}
-	record, err := p.lookUp(a.Key)
+	record, err := p.lookUp(req, a.Key)
 	if record.State == ledger.Answered {
 		defer func() { <-p.lookUps }() // The saved answer is in memory until it has been spooled.
 	} else {
@@ -109,7 +109,7 @@ func (p *Primary) ledgerKey(text, client string) ledger.Key {
 }
 
 // lookUp also finds a gateway's key from before a recovery, which was recorded as its own.
-func (p *Primary) lookUp(key ledger.Key) (ledger.Record, error) {
+func (p *Primary) lookUp(req *exchange.Request, key ledger.Key) (ledger.Record, error) {
 	record, err := p.ledger.Lookup(key)
 	if err != nil || record.State != ledger.Absent || key.Own {
 		return record, err
@@ -117,7 +117,15 @@ func (p *Primary) lookUp(key ledger.Key) (ledger.Record, error) {
 	if _, _, key.Own = exchange.ParseOwnKey(key.Text); !key.Own {
 		return record, nil
 	}
-	return p.ledger.Lookup(key)
+	inherited := exchange.InheritedKey.In(req.Header)
+	if inherited {
+		key.Born = 0 // Its version cannot show that it is later than the keys that have been forgotten.
+	}
+	record, err = p.ledger.Lookup(key)
+	if record.State == ledger.Stale && !inherited && p.oldestProgram() == ThisProgram { // An older gateway does not say.
+		record.State = ledger.Absent // It is another service's, which was never among this one's own.
+	}
+	return record, err
 }
 
 func (p *Primary) room(req *exchange.Request) error {

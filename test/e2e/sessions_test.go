@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-// Each answer at a new version sets a cookie of a new name, and a browser keeps 180 for a host. It drops the oldest, which are the app's.
+// A browser keeps 180 cookies for a host. It drops the oldest, which are the app's.
 func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
@@ -38,4 +39,25 @@ func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
 			t.Fatalf("the app's login cookie is gone %s", got)
 		}
 	}
+}
+
+// docs/deploying.md: a backup "needs nothing of its cluster", and "Old session tokens count as absent."
+func TestOldTokensCountAsAbsentAfterARestoreIntoANewCluster(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "backup")
+	var token string
+	t.Run("the same cluster", func(t *testing.T) {
+		c := rig.Up(t, threeSites())
+		s := c.Deploy(errandSpec(), "--primary", "london")
+		token = s.Expect("200", "london-1", "POST /noise/1", "").Header.Get("Driftwell-Session")
+		c.Run("backup", s.Name, path)
+		c.Run("delete", s.Name, "--yes")
+		c.Run("restore", path, "--primary", "london")
+		s.Expect("200", "london-1", "GET /", "", "Driftwell-Session", token)
+	})
+	t.Run("a new cluster", func(t *testing.T) {
+		c := rig.Up(t, threeSites())
+		c.Run("restore", path, "--primary", "london")
+		(&rig.Service{Cluster: c, Name: "errand"}).Expect("200", "london-1", "GET /", "", "Driftwell-Session", token)
+	})
 }

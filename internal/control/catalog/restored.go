@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// maxSourceKeys bounds a record. Tokens from more restores ago than this count as forged.
+const maxSourceKeys = 8
+
+// Sources describes the services whose backup, or backup's backup, a service was restored from. Their clients may
+// still hold their session tokens, and the keys that their gateways gave to writes. Each list has the oldest first.
+type Sources struct {
+	Incarnations []id.Incarnation `json:"incarnations,omitempty"`
+	TokenKeys    [][]byte         `json:"token_keys,omitempty"`
+}
+
+// bounded keeps the latest of each list, and only such keys as a catalog makes.
+func (s Sources) bounded() Sources {
+	keys := slices.DeleteFunc(slices.Clone(s.TokenKeys), func(key []byte) bool { return len(key) != tokenKeyBytes })
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	return Sources{s.Incarnations[max(len(s.Incarnations)-maxAncestors, 0):], keys[max(len(keys)-maxSourceKeys, 0):]}
+}
+
+// Predecessors returns the earlier incarnations, of any name, whose ledger this one may have taken over.
+func (s Service) Predecessors() []id.Incarnation {
+	if len(s.RestoredFrom.Incarnations) == 0 {
+		return s.Ancestors
+	}
+	return slices.Concat(s.Ancestors, s.RestoredFrom.Incarnations)
+}
+
+// AsSource returns the Sources of a service that is restored from this one's backup.
+func (s Service) AsSource() Sources {
+	return Sources{
+		Incarnations: slices.Concat(s.Predecessors(), []id.Incarnation{s.ID.Incarnation}),
+		TokenKeys:    slices.Concat(s.RestoredFrom.TokenKeys, [][]byte{s.TokenKey}),
+	}.bounded()
+}
+
+// RecordSources says what a service is being restored from.
+func (c *Catalog) RecordSources(ctx context.Context, service id.Service, sources Sources) error {
+	_, err := c.updateLive(ctx, service, func(s *Service) error {
+		s.RestoredFrom = sources.bounded()
+		return nil
+	})
+	return err
+}

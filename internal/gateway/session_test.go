@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestABurstLeavesFewCookiesAndSetsNoBrowserBack(t *testing.T) {
+	const requests, mostCookies = 800, 2 * exactNames
+	for seed := range uint64(10) {
+		testkit.Bubble(t, func(t *testing.T) {
+			w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+			jar, shop := testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
+			var need consistency.Need
+			version, seen := id.Version(1), id.Version(0)
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				need = req.Need
+				return primaryAt("a", version)(ctx, req)
+			})
+			// browse returns what the browser does when the answer arrives.
+			browse := func() (arrive func()) {
+				r := request(http.MethodGet, "/session", "")
+				for _, cookie := range jar.Cookies(shop) {
+					r.AddCookie(cookie)
+				}
+				answer, shown := w.do(r), version
+				if !need.Linearizable && need.MinVersion < seen {
+					t.Fatalf("seed %d: a browser that has seen %d reads with %+v", seed, seen, need)
+				}
+				return func() { jar.SetCookies(shop, answer.Cookies()); seen = max(seen, shown) }
+			}
+			if seed%2 == 0 {
+				browse()()
+			}
+			var onTheirWay []func()
+			for range requests {
+				version += id.Version(random.IntN(4))
+				onTheirWay = append(onTheirWay, browse())
+			}
+			random.Shuffle(requests, func(i, j int) { onTheirWay[i], onTheirWay[j] = onTheirWay[j], onTheirWay[i] })
+			for _, arrive := range onTheirWay {
+				if arrive(); len(jar.Cookies(shop)) > mostCookies {
+					t.Fatalf("seed %d: the browser has %d cookies", seed, len(jar.Cookies(shop)))
+				}
+				if next := browse(); seed >= 5 && random.IntN(50) == 0 {
+					next()
+				}
+			}
+
+			version *= 3
+			browse()()
+			if browse()(); need.Linearizable || len(jar.Cookies(shop)) != 1 {
+				t.Errorf("seed %d: afterwards it reads with %+v, and has %v", seed, need, jar.Cookies(shop))
+			}
+		})
+	}
+}
+
+func TestWhatIsMadeOfATokenFromElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 5))
+	w.svc.SourceKeys = [][]byte{[]byte("the source's")}
+	later := consistency.Token{Service: id.Service{Name: "shop", Incarnation: 3}, Version: 9}
+	source, stranger := later.Sign(w.svc.SourceKeys[0]), later.Sign([]byte("a stranger's"))
+
+	expect(t, w.do(request(http.MethodGet, "/session", "", headerSession, stranger)), http.StatusBadRequest, codeForgedToken)
+	expect(t, w.do(request(http.MethodGet, "/session", "", headerSession, source)), http.StatusOK, "")
+	answer := w.do(request(http.MethodGet, "/session", "", "Cookie", cookieName(later)+"="+stranger))
+	expect(t, answer, http.StatusOK, "")
+	if absent, foreign := w.attempts[0].req.Need, w.attempts[1].req.Need; absent != (consistency.Need{}) || !foreign.Linearizable {
+		t.Errorf("the source's token needs %+v, and a stranger's cookie %+v", absent, foreign)
+	}
+	if set := strings.Join(answer.Header["Set-Cookie"], "\n"); !strings.Contains(set, cookieName(later)+"=; ") || !strings.Contains(set, w.token(2, 5)) {
+		t.Errorf("the stranger's cookie is not replaced by %s", set)
+	}
+}
+
+func TestOnlyAPredecessorsKeyIsInherited(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 5))
+	w.svc.Predecessors = []id.Incarnation{1}
+	for i, incarnation := range []id.Incarnation{1, 2, 3} {
+		w.do(request(http.MethodPost, "/", "", headerKey, exchange.OwnKey(incarnation, 1)))
+		if inherited := exchange.InheritedKey.In(w.attempts[i].req.Header); inherited != (incarnation == 1) {
+			t.Errorf("a key of incarnation %d is inherited: %v", incarnation, inherited)
+		}
+	}
+}
+
+// A script on any tenant's page can set a cookie for the cluster's whole domain. The gateway's answer does not
+// expire that one, since it names no domain. A cookie with a longer path stays too.
+func TestAForeignSessionCookieDoesNotLockABrowserOut(t *testing.T) {
+	for name, planted := range map[string]*http.Cookie{
+		"the service's own": {Name: headerSession + ".1.1", Value: "damaged", Path: "/"},
+		"a neighbour's":     {Name: headerSession + ".1.1", Value: "damaged", Path: "/", Domain: "apps.example"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, jar := newWorld(t), testkit.Must(cookiejar.New(nil))
+			w.set("a", primaryAt("a", 5))
+			shop, setter := &url.URL{Scheme: "http", Host: "shop.apps.example", Path: "/"}, "shop.apps.example"
+			if planted.Domain != "" {
+				setter = "neighbour.apps.example"
+			}
+			jar.SetCookies(&url.URL{Scheme: "http", Host: setter, Path: "/"}, []*http.Cookie{planted})
+			var answer *http.Response
+			for range 5 {
+				r := request(http.MethodGet, "/", "")
+				for _, cookie := range jar.Cookies(shop) {
+					r.AddCookie(cookie)
+				}
+				answer = w.do(r)
+				jar.SetCookies(shop, answer.Cookies())
+			}
+			if answer.StatusCode != http.StatusOK {
+				t.Errorf("the fifth visit still gets %d %s", answer.StatusCode, answer.Header.Get(headerError))
+			}
+		})
+	}
+}

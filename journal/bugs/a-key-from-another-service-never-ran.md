@@ -1,0 +1,13 @@
+# A key that another service passed on never ran
+
+**How it showed.** An app passed its gateway's key on to another service on Driftwell, as the documents invite it to, and got `in-doubt` for a write that had never been sent.
+
+**Cause.** A gateway's key names a version, by which the ledger tells one that it never saw from one that it may have forgotten. A key of any other incarnation was taken for one from before a
+recovery, and its version was compared with this service's. That was wrong for real predecessors too, since versions may begin again: a forgotten key could run twice.
+
+**Fix.** The gateway knows from the catalog which incarnations the service was recovered or restored from, and marks their keys. Such a key without a record is stale once the ledger has
+forgotten any of its own. Any other is a client's. While older nodes remain, whose gateways mark nothing, unmarked keys are treated as before.
+
+**Cost.** After a recovery, a retry with the key that a 504 named gets `in-doubt` more often where it could have run. A service that an earlier version restored into another name or cluster does not know its source.
+
+**Tests.** `TestAKeyThatAnotherServicesGatewayMadeIsANewKeyHere`, `TestAnInheritedKeyThatIsForgottenDoesNotRunAgain`, `TestOnlyAPredecessorsKeyIsInherited`.

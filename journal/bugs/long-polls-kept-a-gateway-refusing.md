@@ -1,0 +1,11 @@
+# Long polls kept a gateway refusing after an overload
+
+**How it showed.** Minutes after an overload, with the app idle, one gateway still refused reads.
+
+**Cause.** Its window was lifted only once nothing had been refused for a second. Long polls filled the window, so the window itself went on refusing, and they gave no answers by which it could grow.
+
+**Fix.** The window is lifted 5 s after the last refusal by a member, or the last saturation of the CPU, whatever it refuses itself.
+
+**Cost.** An overload that the window hides completely for 5 s reaches the member again, which refuses, and a new window forms.
+
+**Tests.** `TestReadsAreServedBesideLongPollsOnceAnOverloadHasEnded`.

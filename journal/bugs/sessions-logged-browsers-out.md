@@ -1,0 +1,20 @@
+# Sessions logged browsers out, or locked them out
+
+**How it showed.** A page that sent 200 requests at once to a busy service lost the app's login cookie. A cookie that a neighbour had set for the whole domain gave `400 forged-token`
+for ever. So did every old token after a restore into a new cluster.
+
+**Cause.** Each version has a cookie of its own name, and a browser keeps 180. The gateway cannot expire a cookie that has another domain. A new cluster gives the name a new key.
+
+**Fix.** A cookie that cannot be verified makes the read linearizable, and is replaced. A backup carries the key, and the restored service's record keeps it, only to tell an old token from a forged one.
+
+The obvious cure for the first, a small fixed set of names, would break the session levels. With more answers on their way than names, two share a name, and the older can arrive last.
+The browser's cookies are then just what they would be without the newer, so no gateway can tell. A shared name is safe only if it stands for the highest version that it can hold.
+So a gateway counts the answers to requests with the same address and session cookies. The first 16 versions get a name each. Later ones share a name with a ceiling in it, each
+twice as far from the first, so 800 answers leave about 25 cookies. Reads at the session levels are linearizable until the session has reached the ceiling, and only then is that cookie expired.
+
+**What remains.** Each stream that a browser opens adds a mark of its own, if the service has readers, until its next answer merges them. Requests without any session cookie are counted anew every 2 s.
+
+**Cost.** After a burst, that browser's reads go to the primary for as many versions as the burst spanned, at most. A backup holds one more key, and a service's record one more field.
+
+**Tests.** `TestSessionCookiesDoNotCostABrowserTheAppsOwn`, `TestABurstLeavesFewCookiesAndSetsNoBrowserBack`, `TestAForeignSessionCookieDoesNotLockABrowserOut`,
+`TestWhatIsMadeOfATokenFromElsewhere`, `TestOldTokensCountAsAbsentAfterARestoreIntoANewCluster`.
