@@ -7,15 +7,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Readers
 
-- **What a snapshot reader writes before it is healthy can show, if the tenant's word is wrong** and the [three tests](tampering.md#start-up) miss it. That takes a job that
-  runs at start-up, and is not seen to run again: it rests for over 12 s, or it began later in a file or directory that had been observed already. In the first case it must also write the same bytes
-  at every start, or have the same visible effect in a second instance (as purging expired rows has), or show only after 1,000 compared answers, or only in headers or in answers that differ each time anyway. Nothing tells such a job from recovery that shows.
-- **A mapped file that is disposable only at first can still mislead a live reader,** and the tenant's word does not cover that. An app that was made for the purpose [has done it](independent-check.md#the-two-admitted-cases). Once the file is kept, the reader must store
-  nothing but copies of words from the same page, and only into 64-byte lines where it did so while the file was disposable; or it must put each word back before the answer ends.
-  That is just what SQLite does in order to read. The only sound rule that we know excuses none but declared files, and would take live readers from every SQLite app in WAL mode until its spec named its `-shm`
-  ([tampering.md](tampering.md#why-a-live-readers-excuse-cannot-be-made-sound)).
-- **Such a file can also mislead a snapshot,** if a job stores into it before the app is healthy, and the start-up changes no other file or directory that earlier ones did not. No twin compares those stores.
-  The sound rule is an experiment for every snapshot, which would take three starts each for SQLite.
 - A live reader could show half of a write in which a server died, if that server is not its container's first process and the app answers for it. Until the first process exits too, nothing tells the primary.
   This was found by reading, beside [the case that was fixed](bugs.md#primary-a-live-reader-showed-a-write-in-which-a-sidecar-had-died). To try: after a 5xx answer to a write, call no cut quiet for a moment.
 - A live reader could show half of what a background job does, if the job holds no lock on a file under `state`. This was found by reading ([the attack](independent-check.md#read-and-not-reproduced)).
@@ -82,7 +73,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
-  A snapshot reader is restarted if the rule refuses a read while that is being compared with a second instance.
 - **One tenant can get a neighbour killed or stalled, by pinning cached pages** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). Pinned pages look like any cached file, so the node blames nobody.
   Three ways were reproduced with real containers on cgroup v1, without a cluster. No attacker was stopped in any, and with nothing pinned the neighbour answered.
   - *Pages of a state are charged to the node* if it prefetches them, and no share bounds their sum. In a control group of 384 MiB that stood for the machine, an app limited to 48 MiB pinned 200 MiB of small files.
@@ -121,7 +111,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
 - Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
-- The extra container in which a reader's files or start-up are [tested](tampering.md) is not counted in placement. Accepting its disposable files takes time that is quadratic in their number.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
 
@@ -230,8 +219,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ## Apps that get little from readers
 
-- **SQLite in WAL mode, opened anew for each request,** gets no use from readers, and LMDB needs `disposable: [lock.mdb]`
-  ([tampering.md](tampering.md)). Next: let a reader make files that an experiment shows to be removed at start-up.
+- **SQLite in WAL mode, opened anew for each request,** gets no use from live readers, and a store that rewrites itself at every start, such as PostgreSQL, gets none from either kind.
 - **Snapshot readers do little for a client that often writes,** or for one that reads without a pause from an app that takes 2 s or more to start
   ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
   The allowance was not measured on real apps.

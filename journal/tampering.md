@@ -1,6 +1,7 @@
 # Tampering: a reader that changes its own files
 
-The rule, why it is sound and its limits are in the comment of `internal/replica/reader/tamper`.
+**The experiments, twins and watches that this page describes are gone.** A reader is now excused only the files that its spec
+calls `disposable` ([why](bugs/a-reader-showed-its-own-changes.md)). The page remains for how a store is found, and for what was tried.
 
 ## The problem
 

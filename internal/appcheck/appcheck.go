@@ -17,10 +17,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // Config is what to try.
@@ -29,8 +32,8 @@ type Config struct {
 	Image *image.Image
 	// Samples are sent in order, the writes among them several times over.
 	Samples []Sample
-	// State, if set, is an archive of the files to start from.
-	State io.Reader
+	// State, if set, opens an archive of the files to start from.
+	State func() (archive io.Reader, done func())
 	// Dir is an empty directory for the trial alone, on a local filesystem.
 	Dir string
 }
@@ -80,6 +83,8 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 	// Readers is the kind to put in the spec.
 	Readers spec.Readers `json:"recommended_readers"`
+	// Disposable, if set, must go into the spec with it. The findings are about the spec as it is.
+	Disposable []string `json:"recommended_disposable,omitempty"`
 	// Notes are about the samples, not the app.
 	Notes []string `json:"notes"`
 }
@@ -122,10 +127,60 @@ type trial struct {
 	// first is what the reads showed before any write. A read is left out once a
 	// write has brought it back to that.
 	first []*answer
+	// changed has what a second instance changed as it started, or in order to read.
+	changed []capture.Tampering
 }
 
 // Run tries the app. An error means that the trial could not be held.
-func Run(ctx context.Context, cfg Config) (_ *Report, err error) {
+//
+// If only some undeclared files stand between the app and a reader, it is tried again with those
+// called disposable, and so emptied before each fresh start. They are recommended if that loses nothing.
+func Run(ctx context.Context, cfg Config) (*Report, error) {
+	t, err := hold(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	names := t.mayBeDisposable()
+	if len(names) == 0 {
+		return &t.Report, nil
+	}
+	cfg.Spec.Disposable, cfg.Dir = slices.Concat(cfg.Spec.Disposable, names), filepath.Join(cfg.Dir, "again")
+	again, err := hold(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	lostNothing := !slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, func(q Question) bool {
+		return again.Finding(q).Outcome.worseThan(t.Finding(q).Outcome)
+	})
+	if lostNothing && again.Readers != spec.ReadersNone {
+		t.Readers, t.Disposable = again.Readers, cfg.Spec.Disposable
+		*t.Finding(PureReads) = *again.Finding(PureReads) // No data is at stake in what reads do to those files.
+	}
+	return &t.Report, nil
+}
+
+// mayBeDisposable names the files that kept the app from having readers, if a second trial could show them to hold no data.
+func (t *trial) mayBeDisposable() (names []string) {
+	const most = 8
+	if !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, t.failed) {
+		return nil
+	}
+	for _, change := range t.changed {
+		name := path.Base(change.Path)
+		if change.Named || slices.Contains(t.cfg.Spec.Disposable, name) {
+			return nil
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > most {
+		return nil
+	}
+	return names
+}
+
+// hold holds one trial.
+func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 	t := &trial{Report: Report{Notes: []string{}, Findings: []Finding{
 		{Question: StateInside, Title: "Does it keep its data under `state`?", Required: true},
 		{Question: WritesFirst, Title: "Does it write before it answers?", Required: true},
@@ -156,7 +211,7 @@ func Run(ctx context.Context, cfg Config) (_ *Report, err error) {
 		}
 	}
 	t.Readers = t.recommend()
-	return &t.Report, nil
+	return t, nil
 }
 
 // abandon ends a trial whose app cannot be started again, as all else depends on that.

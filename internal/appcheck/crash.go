@@ -30,23 +30,26 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		t.find(Recovers, Untested, "It started again after kill -9 between requests. To be killed in mid-write it needs sample writes that a sample read shows.")
 		return nil
 	}
-	moments, err := t.interruptWrites(ctx)
+	var live [][]*answer
+	moments, err := t.interruptWrites(ctx, func() { live = append(live, t.readLiveAmidWrites()) })
 	for _, moment := range moments {
 		defer moment.Close()
 	}
 	if err != nil {
 		return err
 	}
-	whole, tried := t.readAll(t.primary), 0
+	whole, tried, noises := t.readAll(t.primary), 0, make([]noise, len(t.reads))
 	for deadline := time.Now().Add(crashBudget); tried < len(moments) && time.Now().Before(deadline); tried++ {
-		answers, err := t.readFresh(ctx, moments[tried], midWrite)
-		if err != nil {
-			return err
-		}
-		for i, read := range t.reads {
-			if damage := t.damage(i, whole[i], answers[i]); damage != "" {
-				return &recoveryError{midWrite, fmt.Errorf("the app answered %s with %s", read.Request, damage)}
+		if err := t.withSuccessor(ctx, moments[tried], midWrite, func(next *successor) error {
+			answers := t.readAll(next.App)
+			for i, read := range t.reads {
+				if damage := t.damage(i, whole[i], answers[i]); damage != "" {
+					return &recoveryError{midWrite, fmt.Errorf("the app answered %s with %s", read.Request, damage)}
+				}
 			}
+			return t.compareLiveAmidWrites(ctx, next, answers, live[tried], noises)
+		}); err != nil {
+			return err
 		}
 	}
 	t.find(Recovers, Passed, fmt.Sprintf("It started again, and answered, from each of %d moments amid writes.", tried))
@@ -65,8 +68,8 @@ func (t *trial) damage(read int, whole, got *answer) string {
 }
 
 // interruptWrites cuts at random moments in a stream of writes. The app is frozen
-// first, because a cut left to itself waits for a lull.
-func (t *trial) interruptWrites(ctx context.Context) (moments []*volume.View, err error) {
+// first, because a cut left to itself waits for a lull. It is still frozen during atEach.
+func (t *trial) interruptWrites(ctx context.Context, atEach func()) (moments []*volume.View, err error) {
 	writing, stop := context.WithCancel(ctx)
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -85,13 +88,14 @@ func (t *trial) interruptWrites(ctx context.Context) (moments []*volume.View, er
 		if err := t.primary.Freeze(); err != nil {
 			return moments, errors.Join(t.primary.Err(), err)
 		}
-		moment, err := t.cut(ctx, false)
+		moment, err := t.cut(ctx, true) // as a cut in the middle of a background job would be
 		switch {
 		case err != nil:
 		case len(moments) > 0 && moments[len(moments)-1].Version() == moment.Version():
 			moment.Close()
 		default:
 			moments = append(moments, moment)
+			atEach()
 		}
 		if err := errors.Join(err, t.primary.Thaw()); err != nil {
 			return moments, err

@@ -23,6 +23,9 @@ const (
 // readLive brings the live reader up to date and asks it the reads. It returns
 // no answers once the app has been found unfit for one.
 func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
+	if len(t.cfg.Spec.Scratch) > 0 {
+		t.find(LiveReaders, Failed, "The spec has `scratch`. What a live reader kept there would be a cache that no write reaches, so snapshots stand in.")
+	}
 	if t.failed(LiveReaders) {
 		return nil, nil
 	}
@@ -49,6 +52,44 @@ func (t *trial) askLive() (answers []*answer) {
 		answers = append(answers, newAnswer(read, reply, err))
 	}
 	return answers
+}
+
+// readLiveAmidWrites asks the live reader at the last cut, if it may be shown that.
+func (t *trial) readLiveAmidWrites() []*answer {
+	if report, err := locks.ParseReport(t.locks); err != nil || report.WriteHeld() || t.failed(LiveReaders) || t.liveFit.Err() != nil {
+		return nil
+	}
+	return t.askLive()
+}
+
+// compareLiveAmidWrites holds a live reader's answers against those of next, which started on the same files.
+// Before it believes a difference, it adds to noises what changes in those by request, by the clock or by start.
+func (t *trial) compareLiveAmidWrites(ctx context.Context, next *successor, fresh, live []*answer, noises []noise) error {
+	describe := func() string {
+		for i := range live {
+			if d := noises[i].differ(fresh[i], live[i]); d != nil && live[i].status != 0 && !t.excused[i] {
+				return d.describe(t.reads[i], "a fresh process", "a live reader on the same files")
+			}
+		}
+		return ""
+	}
+	if t.failed(LiveReaders) || describe() == "" {
+		return nil
+	}
+	notify.Sleep(ctx, clockPatience) // the restart sees the end of ctx
+	later := t.readAll(next.App)
+	if err := t.restart(ctx, next, midWrite); err != nil {
+		return err
+	}
+	for i, restarted := range t.readAll(next.App) {
+		noises[i].learn(fresh[i], later[i])
+		noises[i].learn(fresh[i], restarted)
+	}
+	if seen := describe(); seen != "" {
+		t.find(LiveReaders, Failed, "In the middle of a write, "+seen+". The app keeps others out by a lock in its memory, "+
+			"or recovers only as it starts, so a live reader could show work that is half done.")
+	}
+	return nil
 }
 
 // awaitUnlocked cuts until there is a version that a live reader may be shown.

@@ -2,21 +2,25 @@ package appcheck
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // idleWatch is how long an app is left alone, to see whether it writes unasked.
 const idleWatch = 3 * time.Second
+
+// asReader is the moment of a successor that gets the files as a snapshot reader would.
+const asReader = "with no request running"
 
 // tryReads watches a fresh process as a snapshot reader is watched.
 func (t *trial) tryReads(ctx context.Context) error {
@@ -25,9 +29,16 @@ func (t *trial) tryReads(ctx context.Context) error {
 		return err
 	}
 	defer now.Close()
-	return t.withSuccessor(ctx, now, afterAnswer, func(next *successor) error {
-		change, err := next.changeDuring(ctx, nil, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
+	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
+		if t.changed, err = next.mount.Tamperings(); err != nil {
+			return err
+		} else if len(t.changed) > 0 {
+			t.find(SnapshotReaders, Failed, fmt.Sprintf("As it started, a second instance %s. A reader may change only "+
+				"the files that the spec calls `disposable`, so it would never answer.", t.changed[0]))
+		}
+		change, err := t.changeDuring(next, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
 		if change != nil {
+			t.changed = nil // A job's work is data, whether or not a sample shows it.
 			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(t.cfg.Spec, change)))
 			t.find(SnapshotReaders, Failed, fmt.Sprintf("With no request at all, a second instance %s. A reader may not answer from data "+
 				"that it has changed itself, so readers would be replaced over and over.", change))
@@ -35,10 +46,17 @@ func (t *trial) tryReads(ctx context.Context) error {
 		if change != nil || err != nil {
 			return err
 		}
+		outside, err := next.Written(statecheck.NamedLikeLog)
+		if err != nil {
+			return err
+		}
 		for _, read := range t.reads {
-			if err := t.tryRead(ctx, next, read); err != nil {
+			if err := t.tryRead(next, read); err != nil {
 				return err
 			}
+		}
+		if err := t.findFileCache(next, outside); err != nil {
+			return err
 		}
 		if len(t.reads) == 0 {
 			t.find(PureReads, Untested, "There are no sample reads.")
@@ -48,11 +66,11 @@ func (t *trial) tryReads(ctx context.Context) error {
 	})
 }
 
-func (t *trial) tryRead(ctx context.Context, next *successor, read Sample) error {
+func (t *trial) tryRead(next *successor, read Sample) error {
 	var changes [2]*capture.Tampering
 	for i := range changes {
 		var err error
-		if changes[i], err = next.changeDuring(ctx, t.client.build(read, 1), func() { t.send(next.App, read, 1) }); err != nil {
+		if changes[i], err = t.changeDuring(next, func() { t.send(next.App, read, 1) }); err != nil {
 			return err
 		}
 	}
@@ -70,6 +88,17 @@ func (t *trial) tryRead(ctx context.Context, next *successor, read Sample) error
 	return nil
 }
 
+// findFileCache looks for what the reads have left outside `state`, given what was there before them.
+func (t *trial) findFileCache(next *successor, before map[string]container.Stamp) error {
+	left, err := next.Written(statecheck.NamedLikeLog)
+	maps.DeleteFunc(left, func(path string, stamp container.Stamp) bool { return stamp == before[path] })
+	if len(left) > 0 {
+		t.find(LiveReaders, Failed, fmt.Sprintf("The sample reads wrote %s. At a live reader that would be a cache which no write reaches.",
+			listPaths(slices.Collect(maps.Keys(left)))))
+	}
+	return err
+}
+
 // remedy says how to keep a change from counting, should the file hold nothing of value.
 func remedy(s spec.Spec, change *capture.Tampering) string {
 	dir, sidecar := path.Dir(change.Path), ""
@@ -83,8 +112,8 @@ func remedy(s spec.Spec, change *capture.Tampering) string {
 		}
 	}
 	switch {
-	case change.Verb == "":
-		return fmt.Sprintf("If that file holds nothing that must survive a restart, as with a lock file, list %q under `disposable`.", path.Base(change.Path))
+	case change.Stored():
+		return "A reader may do that only to a file that holds no data, such as a lock file."
 	case sidecar != "":
 		return fmt.Sprintf("That file belongs to the sidecar %s, which cannot have `scratch`.", sidecar)
 	case dir == ".":
@@ -95,15 +124,19 @@ func remedy(s spec.Spec, change *capture.Tampering) string {
 }
 
 // changeDuring returns a change to the files while f ran, if there was one that a reader must not make.
-// A store through mmap is returned ever after. The read is the one that f sends, or nil.
-func (s *successor) changeDuring(ctx context.Context, read *exchange.Request, f func()) (*capture.Tampering, error) {
-	if _, err := s.mount.Settle(); err != nil {
+func (t *trial) changeDuring(next *successor, f func()) (*capture.Tampering, error) {
+	if _, err := next.mount.Settle(); err != nil {
 		return nil, err
 	}
 	f()
-	err := s.watch.Check(ctx, read, time.Hour)
-	if change, found := errors.AsType[tamper.Error](err); found {
-		return &change.Tampering, nil
+	changes, err := next.mount.Tamperings()
+	if len(changes) == 0 {
+		return nil, err
 	}
-	return nil, err
+	for _, change := range changes {
+		if change.Stored() {
+			t.changed = append(t.changed, change)
+		}
+	}
+	return &changes[0], nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // excuse reports whether a fresh process answers a read differently for a reason that rules out
@@ -47,32 +46,20 @@ func (t *trial) treatedAsStranger(read Sample, s sighting) bool {
 	return s.drift.differ(stranger, s.primary) != nil && s.drift.differ(stranger, s.fresh) == nil
 }
 
-// A start is what one fresh process changed as it started, and how it then answered the reads, twice over.
-type start struct {
-	changes        []capture.Tampering
-	answers, again []*answer
-}
-
-func (t *trial) recordStart(next *successor) (s start, err error) {
-	s.changes, err = next.mount.Tamperings()
-	s.answers, s.again = t.readAll(next.App), t.readAll(next.App)
-	return s, err
-}
-
-// tryRestart looks for what every start saves and the reads then show. Two processes on the same files agree
-// about a count of starts, and one that follows another does not. About what a job makes up, no two agree.
+// tryRestart looks for what every start saves in a disposable file, and the reads then show. Two
+// processes on the same files agree about a count of starts, and one that follows another does not.
 func (t *trial) tryRestart(ctx context.Context) error {
+	if len(t.cfg.Spec.Disposable) == 0 {
+		return nil
+	}
 	now, err := t.cut(ctx, true)
 	if err != nil {
 		return err
 	}
 	defer now.Close()
-	var first, second start
-	var following []*answer
-	if err := t.withSuccessor(ctx, now, afterAnswer, func(next *successor) (err error) {
-		if first, err = t.recordStart(next); err != nil {
-			return err
-		}
+	var first, again, following []*answer
+	if err := t.withSuccessor(ctx, now, asReader, func(next *successor) (err error) {
+		first, again = t.readAll(next.App), t.readAll(next.App)
 		if err = t.restart(ctx, next, afterAnswer); err == nil {
 			following = t.readAll(next.App)
 		}
@@ -80,24 +67,17 @@ func (t *trial) tryRestart(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := t.withSuccessor(ctx, now, afterAnswer, func(next *successor) (err error) {
-		second, err = t.recordStart(next)
-		return err
-	}); err != nil {
+	second, err := t.readFresh(ctx, now, asReader)
+	if err != nil {
 		return err
 	}
-	change, unrepeated := capture.FirstUnrepeated(first.changes, second.changes)
 	for i, read := range t.reads {
 		var n noise
-		n.learn(first.answers[i], first.again[i])
-		if d := n.differ(first.answers[i], second.answers[i]); d != nil && unrepeated {
-			t.find(SnapshotReaders, Failed, fmt.Sprintf("%s on the same files. As it started, one %s, and the other did not do the same. "+
-				"A reader would show what only it has saved.", d.describe(read, "one instance", "another"), change))
-		}
-		n.learn(first.answers[i], second.answers[i])
-		if d := n.differ(first.answers[i], following[i]); d != nil {
+		n.learn(first[i], again[i])
+		n.learn(first[i], second[i])
+		if d := n.differ(first[i], following[i]); d != nil {
 			t.find(SnapshotReaders, Warned, d.describe(read, "one start", "the next")+". A reader counts as a start, so it would "+
-				"show a value that the primary does not have. Ask for readers only if no client relies on it.")
+				"show a value that the primary does not have. A file under `disposable` may hold data.")
 		}
 	}
 	return nil

@@ -17,7 +17,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/reader"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -84,7 +83,13 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 	if s.head, err = s.volume.Head(); err != nil {
 		return err
 	}
-	return layout.Populate(ctx, s.head, layout.Contents{Spec: s.cfg.Spec, Image: s.cfg.Image, Stream: s.cfg.State})
+	contents := layout.Contents{Spec: s.cfg.Spec, Image: s.cfg.Image}
+	if s.cfg.State != nil {
+		var done func()
+		contents.Stream, done = s.cfg.State()
+		defer done()
+	}
+	return layout.Populate(ctx, s.head, contents)
 }
 
 func (s *stage) startPrimary(ctx context.Context) (err error) {
@@ -188,25 +193,27 @@ type successor struct {
 	*app.App
 	mount *capture.Mount
 	view  *volume.View
-	watch *tamper.Watch
 }
 
 // withSuccessor starts one at a view's version, which was cut at the moment that when describes.
+// Unless it stands for a reader, it finds the disposable files empty.
 func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string, use func(*successor) error) (err error) {
 	next := new(successor)
 	if next.view, err = s.volume.ViewAt(at.Version()); err != nil {
 		return err
 	}
 	defer next.view.Close()
+	if when != asReader {
+		if err := s.emptyDisposable(next.view); err != nil {
+			return err
+		}
+	}
 	s.successors++
-	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, capture.Options{Follow: true}); err != nil {
+	options := capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable}
+	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
-	next.watch = tamper.NewWatch(tamper.Config{
-		Mount: next.mount, View: next.view, Volume: s.volume, Launcher: s.launcher, Findings: tamper.NewFindings(),
-	})
-	defer next.watch.Close()
 	if err := s.restart(ctx, next, when); err != nil {
 		return err
 	}
@@ -231,10 +238,21 @@ func (s *successor) stop() error {
 	return s.Close()
 }
 
-// recovered reports whether the successor has changed any file, other than by discarding it unread.
+// recovered reports whether the successor has changed any file that is not disposable.
 func (s *successor) recovered() (bool, error) {
 	changes, err := s.mount.Tamperings()
-	return slices.ContainsFunc(changes, func(c capture.Tampering) bool { return !c.Discarded }), err
+	return len(changes) > 0, err
+}
+
+// emptyDisposable tests the spec's word: if such a file held data, the fresh process will lack it.
+func (s *stage) emptyDisposable(view *volume.View) error {
+	files, err := listFiles(view)
+	for name, inode := range files {
+		if slices.Contains(s.cfg.Spec.Disposable, path.Base(name)) {
+			err = cmp.Or(err, view.Truncate(inode, 0, 0))
+		}
+	}
+	return err
 }
 
 // listFiles returns the regular files of a view, by path.

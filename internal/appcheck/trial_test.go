@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,6 +34,14 @@ var binaries sync.Map
 
 // try derives the samples if there are none.
 func try(t *testing.T, a images.App, argument, health string, samples []appcheck.Sample, env ...string) (*appcheck.Report, error) {
+	return tryWith(t, func(s *spec.Spec) {
+		if a.Name == images.Quaystall.Name {
+			s.Disposable = []string{"quaystall.db-shm"}
+		}
+	}, a, argument, health, samples, env...)
+}
+
+func tryWith(t *testing.T, change func(*spec.Spec), a images.App, argument, health string, samples []appcheck.Sample, env ...string) (*appcheck.Report, error) {
 	t.Parallel()
 	trialsAtOnce <- struct{}{}
 	defer func() { <-trialsAtOnce }()
@@ -44,7 +53,7 @@ func try(t *testing.T, a images.App, argument, health string, samples []appcheck
 	s := spec.Default()
 	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, spec.Paths{"/data"}, health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
-	if samples == nil {
+	if change(&s); samples == nil {
 		samples = appcheck.Derive(s)
 	}
 	return appcheck.Run(t.Context(), appcheck.Config{
@@ -86,7 +95,7 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"none":                 {},
 		"noisy":                {},
 		"shows-uptime":         {},
-		"counts-starts":        {snapshot: "warning: one start", live: "failed: could not stay up"},
+		"counts-starts":        {snapshot: "failed: As it started", live: "failed: could not stay up"},
 		"half-in-memory":       {inside: "failed: only in memory", first: "untested", snapshot: "untested", live: "untested"},
 		"logs-reads":           {pure: `failed: directory "logs"`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
 		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
@@ -175,6 +184,37 @@ func TestStoresAreToldApart(t *testing.T) {
 	} {
 		t.Run(store, func(t *testing.T) { want.check(t, testkit.Must(try(t, images.Hostile, store, "/healthz", samples))) })
 	}
+}
+
+func TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData(t *testing.T) {
+	t.Parallel()
+	samples := testkit.Must(appcheck.ParseSamples(testkit.Must(os.ReadFile("../../examples/quaystall/driftwell.requests.yaml"))))
+	declare := func(names ...string) func(*spec.Spec) { return func(s *spec.Spec) { s.Disposable = names } }
+	t.Run("none is declared", func(t *testing.T) {
+		report := testkit.Must(tryWith(t, declare(), images.Quaystall, "serve", "/healthz", samples))
+		if !report.Any(appcheck.Failed) || report.Readers != spec.ReadersLive || !slices.Equal(report.Disposable, []string{"quaystall.db-shm"}) {
+			t.Errorf("got %+v", report)
+		}
+	})
+	t.Run("the log is declared", func(t *testing.T) {
+		report := testkit.Must(tryWith(t, declare("quaystall.db-shm", "quaystall.db-wal"), images.Quaystall, "serve", "/healthz", samples))
+		if !report.Any(appcheck.Failed) || report.Readers != spec.ReadersNone {
+			t.Errorf("got %+v", report)
+		}
+	})
+	t.Run("what a job writes at each start is declared", func(t *testing.T) {
+		ticks := append(slices.Clone(samples), appcheck.Sample{Request: "GET /tick"})
+		report := testkit.Must(tryWith(t, declare("ticks"), images.Hostile, "mmap", "/healthz", ticks, apps.EnvTicker+"=written 1h", apps.EnvTickAtStart+"=1"))
+		if report.Readers != spec.ReadersNone || strings.Contains(report.Finding(snapshot).Detail, "As it started") {
+			t.Errorf("got %+v", report)
+		}
+	})
+}
+
+func TestWhatOnlyAStartUndoesRulesOutLiveReaders(t *testing.T) {
+	samples := []appcheck.Sample{{Request: "POST /move?pause=20ms"}, {Request: "GET /coins"}}
+	purse := images.App{Name: "purse", Package: "./test/apps/purse"}
+	findings{live: "failed: In the middle of a write"}.check(t, testkit.Must(try(t, purse, "", "/healthz", samples)))
 }
 
 func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {

@@ -126,6 +126,9 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 		}
 	}
 	where := "only in memory or under `scratch`"
+	if len(t.cfg.Spec.Disposable) > 0 {
+		where = "only in memory, under `scratch` or in a file that is listed under `disposable`"
+	}
 	if files, err := t.primary.Written(func(string) bool { return false }); err != nil {
 		return err
 	} else if len(files) > 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -105,9 +106,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
-		tar, stop := archive.Packed(ctx, f.importDir, false)
-		defer stop()
-		config.State = tar
+		config.State = func() (io.Reader, func()) { return archive.Packed(ctx, f.importDir, false) }
 	}
 	return appcheck.Run(ctx, config)
 }
@@ -140,7 +139,10 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 		summary = "Nothing failed, but " + name + " has not passed all that its spec relies on."
 	}
 	if f.asJSON {
-		return errors.Join(printJSON(cmd, map[string]any{"ok": verdict == nil, "recommended_readers": report.Readers, "findings": report.Findings, "notes": report.Notes}), verdict)
+		return errors.Join(printJSON(cmd, struct {
+			OK bool `json:"ok"`
+			*appcheck.Report
+		}{verdict == nil, report}), verdict)
 	}
 	var text strings.Builder
 	for _, finding := range report.Findings {
@@ -155,6 +157,11 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 		text.WriteString(wrap(remark, "") + "\n")
 	}
 	fmt.Fprintf(&text, "Recommended: `readers: %s`.\n", report.Readers)
+	if len(report.Disposable) > 0 {
+		names, _ := json.Marshal(report.Disposable) // strings always can be, and JSON is YAML
+		fmt.Fprintf(&text, "That needs this line too:\n\n    disposable: %s\n\n", printable(string(names)))
+		text.WriteString(wrap("A trial in which those files were emptied lost nothing that the samples show. Add the line only if they hold no data.", ""))
+	}
 	if verdict == nil {
 		text.WriteString(summary + "\n")
 	}

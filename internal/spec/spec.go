@@ -43,7 +43,7 @@ type Spec struct {
 	// Copies is the most full copies at once, those in transit included.
 	Copies  int     `json:"copies"`
 	Readers Readers `json:"readers"`
-	// Disposable names the files that readers may store into through mmap, in any directory.
+	// Disposable names the files that readers may change, in any directory.
 	Disposable []string `json:"disposable,omitempty"`
 	// Staleness is the bound of bounded-staleness reads.
 	Staleness time.Duration `json:"staleness_ns"`

@@ -37,3 +37,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A key that another service passed on never ran](a-key-from-another-service-never-ran.md)
 - [A write at the primary's own gateway had no deadline](a-write-at-the-primarys-gateway-had-no-deadline.md)
 - [Long polls kept a gateway refusing after an overload](long-polls-kept-a-gateway-refusing.md)
+- [A reader showed its own changes](a-reader-showed-its-own-changes.md)
+- [A live reader served a stale page from scratch](a-live-reader-served-a-stale-page-from-scratch.md)

@@ -25,6 +25,7 @@ func Quaystall() Spec {
 	return Spec{
 		"name": "quaystall", "image": images.Quaystall, "port": 8080, "state": "/data",
 		"health": "/healthz", "reads": []any{"GET /"}, "readers": "snapshot", "placement": "manual",
+		"disposable": []string{"quaystall.db-shm", "market.db-shm"}, // the second is for the test apps
 	}
 }
 

@@ -115,4 +115,6 @@ type ReaderStats struct {
 	Restarts, Demotions, Failed uint64
 	// Refusals divides Refused by reason.
 	Refusals map[string]uint64
+	// Unfit says what a container changed before it had given any answer, until another gives one.
+	Unfit string `json:",omitempty"`
 }

@@ -111,6 +111,17 @@ func (s Service) Member(node id.Node) MemberStatus {
 	return MemberStatus{}
 }
 
+// readerWarnings has one if readers are stopped for changing files. They all run one app, so one speaks for all.
+func (c *Reports) readerWarnings() []string {
+	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
+		if change := c.Reports[node].Reader.Unfit; change != "" {
+			return []string{fmt.Sprintf("The reader at %s was stopped before it had answered, because %s. "+
+				"The primary answers in its place. Run `driftwell check`, which says what the spec needs.", node, change)}
+		}
+	}
+	return nil
+}
+
 // Status sums up the reports.
 func (c *Reports) Status() Service {
 	best, f := c.Reports[c.Best], c.Record.Spec.F
@@ -129,6 +140,7 @@ func (c *Reports) Status() Service {
 	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
 		status.Warnings = append(status.Warnings, c.Reports[node].SetAside...)
 	}
+	status.Warnings = append(status.Warnings, c.readerWarnings()...)
 	voters, copies := 0, 0
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)

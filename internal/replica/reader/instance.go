@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -36,7 +35,6 @@ type instance struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	mount    *capture.Mount
-	watch    *tamper.Watch
 	app      *app.App
 
 	at    *point        // whose view is not this instance's to use
@@ -95,9 +93,9 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 	r.alive++
 	r.created++
 	dir := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created))
-	held, findings := r.newest.held, r.findings
+	held := r.newest.held
 	r.goroutines.Go(func() {
-		err := r.runMount(in, dir, view, held, findings)
+		err := r.runMount(in, dir, view, held)
 		view.Close()
 		r.ended(in, err)
 	})
@@ -105,8 +103,10 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 }
 
 // runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
-func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock, findings *tamper.Findings) (err error) {
-	if in.mount, err = capture.New(dir, view, capture.Options{Follow: true, Locks: in.live, Reads: r.cfg.Reads, Logger: r.cfg.Logger}); err != nil {
+func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
+	if in.mount, err = capture.New(dir, view, capture.Options{
+		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
+	}); err != nil {
 		return err
 	}
 	defer func() {
@@ -114,10 +114,6 @@ func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []lo
 			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
 		}
 	}()
-	in.watch = tamper.NewWatch(tamper.Config{
-		Mount: in.mount, View: view, Volume: r.cfg.Volume, Live: in.live, Launcher: in.launcher, Findings: findings,
-	})
-	defer in.watch.Close()
 	return r.runApp(in, dir, held)
 }
 
@@ -193,12 +189,12 @@ func awaitReady(in *instance) (took time.Duration, err error) {
 	took = time.Since(in.born)
 	switch {
 	case err == nil:
-		return took, in.watch.Started(in.ctx, took)
+		return took, judge(in.mount.Settle())
 	case !in.live:
 		return took, err
 	}
 	if changes, _ := in.mount.Tamperings(); len(changes) > 0 { // which says more than the failure does
-		return took, tamper.Error{Tampering: changes[0]}
+		return took, tamperError{changes[0]}
 	}
 	return took, fmt.Errorf("%w: %w", errLocksShutOut, err)
 }
@@ -267,6 +263,9 @@ func (r *Reader) retireFaulty(now time.Time, in *instance, cause error) {
 	}
 	r.retire(in)
 	in.fault = cause
+	if change, tampered := errors.AsType[tamperError](cause); tampered && in.answers == 0 {
+		r.stats.Unfit = change.Error()
+	}
 	switch eventKind(in) {
 	case EventDemoted:
 		r.stats.Demotions++
@@ -283,7 +282,7 @@ func (r *Reader) retireFaulty(now time.Time, in *instance, cause error) {
 }
 
 func eventKind(in *instance) string {
-	_, tampered := errors.AsType[tamper.Error](in.fault)
+	_, tampered := errors.AsType[tamperError](in.fault)
 	switch {
 	case tampered && in.live, errors.Is(in.fault, errLocksShutOut):
 		return EventDemoted
@@ -324,12 +323,12 @@ func explain(kind string, in *instance) string {
 	switch {
 	case kind == EventDemoted:
 		return fmt.Sprintf("snapshot readers replace the live reader for now, because %v; "+
-			"if this goes on, set `readers: snapshot`", in.fault)
+			"if this goes on, run `driftwell check`", in.fault)
 	case kind == EventRestarted && in.live:
 		return liveRestartMessage(in.fault)
 	case kind == EventRestarted:
 		return fmt.Sprintf("a snapshot reader was replaced because %v; list requests that change files under `writes`, "+
-			"put logs and caches under `scratch`, and make `health` a path that opens the app's store", in.fault)
+			"put logs and caches under `scratch`, and run `driftwell check`", in.fault)
 	}
 	return fmt.Sprintf("a reader failed, and reads go elsewhere: %v", in.fault)
 }

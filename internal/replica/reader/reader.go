@@ -8,7 +8,7 @@
 // A running app remembers what it has read, so its files cannot simply change
 // beneath it. A snapshot reader therefore stays at one version, and is replaced
 // by a fresh container when reads need a later one. It is also replaced if it
-// changes its files, as package tamper judges before each answer leaves.
+// changes a file that the spec does not call disposable, even at start-up.
 //
 // A live reader is one container whose files are moved on between reads. That
 // is right only for a store that is built to share files between processes,
@@ -26,9 +26,9 @@
 //     is ready it answers the reads that its version satisfies. It is stopped at once
 //     if a file that it has open loses a name. Most changes of primary have this effect,
 //     so [Reader.ExpectNewPrimary] makes the successor's container beforehand.
-//  6. It is demoted to a snapshot reader if it changes its files, even at start-up.
-//     Undoing that is not enough, because the counters by which a store notices
-//     changes could then collide with the primary's.
+//  6. It is demoted to a snapshot reader if it changes its files, even at start-up,
+//     other than by storing into disposable ones through mmap. Undoing that is not enough,
+//     because the counters by which a store notices changes could then collide with the primary's.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and
@@ -46,7 +46,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/blockset"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -90,6 +89,8 @@ type Stats struct {
 	Restarts, Demotions, Failed uint64
 	// Refusals divides Refused by reason, such as [RefusedBusy].
 	Refusals map[string]uint64
+	// Unfit says what a container changed before it had given any answer, until another gives one.
+	Unfit string
 }
 
 // point is a version that a reader may be shown.
@@ -116,7 +117,6 @@ type Reader struct {
 	newest    *point        // nil if there is none
 	unshown   locks.History // the write locks taken since newest
 	lockout   lockout
-	findings  *tamper.Findings
 
 	current, starting *instance // either may be nil
 	spare             *instance // see [Reader.ExpectNewPrimary]; mostly nil
@@ -134,7 +134,7 @@ type Reader struct {
 // New returns a Reader that has nothing to show until [Reader.Committed] is called.
 func New(cfg Config) *Reader {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), findings: tamper.NewFindings(), reported: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), reported: make(map[string]time.Time)}
 	r.gate = newGate(spec.Default().Limits.RequestTimeout)
 	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -239,6 +239,10 @@ func (r *Reader) Live() bool {
 
 func (r *Reader) kind(now time.Time) spec.Readers {
 	if r.lockout.demoted || now.Before(r.schedule.demotedUntil) {
+		return spec.ReadersSnapshot
+	}
+	// What a live reader keeps in scratch is a cache, which no write reaches.
+	if declared := r.cfg.Launcher.Spec; declared.Readers == spec.ReadersLive && len(declared.Scratch) > 0 {
 		return spec.ReadersSnapshot
 	}
 	return r.cfg.Launcher.Spec.Readers

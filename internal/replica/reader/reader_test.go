@@ -289,9 +289,11 @@ func TestRule6ReaderThatWrites(t *testing.T) {
 }
 
 func TestRule6ReaderThatWritesAtStart(t *testing.T) {
-	g := startSQL(t, spec.ReadersLive, "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=wal", "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
+	g.wantRefusal(count, 0, time.Second)
 	g.wantEvent(EventDemoted, `wrote to "app.db-wal"`)
-	g.wantRead(count, g.write("/sql", insert), "1")
+	g.wantRefusal(count, g.write("/sql", insert), time.Second)
 	if kind := g.Stats().Kind; kind != spec.ReadersSnapshot {
 		t.Errorf("its readers are %s", kind)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
 // The reasons for which a read is refused, as [Stats] counts them.
@@ -78,11 +77,8 @@ func (r *Reader) refuseAnswer(cause error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	refusal := &exchange.Refused{Code: r.absence(), Reason: "the reader gave no usable answer: " + cause.Error()}
-	if _, tampered := errors.AsType[tamper.Error](cause); tampered {
+	if _, tampered := errors.AsType[tamperError](cause); tampered {
 		return r.refuse(RefusedChangedFiles, refusal)
-	} else if errors.Is(cause, tamper.ErrUndecided) {
-		refusal.Code = exchange.Starting
-		return r.refuse(RefusedStarting, refusal)
 	} else if errors.Is(cause, app.ErrUnread) { // Other clients' reads must keep coming.
 		refusal.Code = exchange.Starting
 		return r.refuse(RefusedBusy, refusal)

@@ -95,6 +95,7 @@ func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *r
 
 	service := spec.Default()
 	service.Name, service.Port, service.State, service.Readers, service.Env = "test", 8080, spec.Paths{"/data"}, kind, map[string]string{}
+	service.Disposable = []string{"app.db-shm", "quaystall.db-shm", "market.db-shm"}
 	for _, setting := range env {
 		name, value, _ := strings.Cut(setting, "=")
 		service.Env[name] = value

@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
 const (
@@ -65,7 +64,7 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	answer, err := rd.in.app.DoAtCopy(req)
 	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
-	verdict := cmp.Or(rd.in.watch.Compare(rd.in.app, req, answer), rd.in.watch.Check(ctx, req, max(req.MaxWait, liveWait)-time.Since(arrived)))
+	verdict := judge(rd.in.mount.Tamperings())
 	if r.finish(rd, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()
@@ -199,12 +198,13 @@ func (r *Reader) finish(rd *read, appErr, verdict error) {
 	defer r.afterTurn(now, in)
 	r.schedule.noteRead(now.Sub(rd.began))
 	switch {
-	case verdict != nil && !errors.Is(verdict, tamper.ErrUndecided):
+	case verdict != nil:
 		r.retireFaulty(now, in, verdict)
 	case errors.Is(appErr, app.ErrTimeout): // it may be reading still, so it can never be drained
 		r.retireFaulty(now, in, appErr)
 	case appErr == nil && verdict == nil:
 		r.stats.Served++
+		r.stats.Unfit = ""
 		in.answers++
 	}
 }

@@ -13,8 +13,7 @@ import (
 var errSpareUnfit = errors.New("the spare container cannot be used")
 
 // Prepare starts the release's first live reader, unless a read has done so, and returns when that
-// start has ended. It takes several times as long as later ones, because the app must be tried out
-// (see package tamper). At a new primary, all the reads of that time would fall on the primary's own app.
+// start has ended. At a new primary, all the reads of that time would fall on the primary's own app.
 func (r *Reader) Prepare(ctx context.Context) error {
 	r.mu.Lock()
 	if now := time.Now(); !r.schedule.tried && r.kind(now) == spec.ReadersLive && r.newest != nil && r.starting == nil && r.ctx.Err() == nil {

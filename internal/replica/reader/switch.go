@@ -2,7 +2,6 @@ package reader
 
 import (
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/reader/tamper"
 )
 
 // Switch retires every container and forgets every version, so that nothing of one
@@ -18,5 +17,6 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.cfg.Launcher, r.waiters, r.schedule, r.findings = launcher, nil, newSchedule(), tamper.NewFindings()
+	r.stats.Unfit = ""
+	r.cfg.Launcher, r.waiters, r.schedule = launcher, nil, newSchedule()
 }

@@ -75,7 +75,6 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	if err := m.fence(primary); err != nil {
 		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
-	m.flushesLeftToFlusher = flushesAfterAdvance
 	changes, err := m.move(to)
 	if err != nil {
 		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))
@@ -164,7 +163,6 @@ func (m *Mount) advanceView(to *volume.View) ([]volume.Change, error) {
 func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 	deadline := time.Now().Add(releaseGrace)
 	check := func(inode volume.Inode) error {
-		m.fs.tampering.noteRenamed(inode)
 		m.fs.nodes.withNode(inode, func(n *node) { n.displaced = true })
 		for {
 			if n, _ := m.fs.nodes.get(inode); n.handles == 0 {

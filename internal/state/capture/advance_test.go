@@ -22,8 +22,12 @@ type follower struct {
 }
 
 func follow(t *testing.T, p *primary) *follower {
+	return followWith(t, p, Options{Follow: true, Locks: true})
+}
+
+func followWith(t *testing.T, p *primary, opts Options) *follower {
 	report := parseReport(t, p.commit())
-	m := mountView(t, p.volume.View(), Options{Follow: true, Locks: true})
+	m := mountView(t, p.volume.View(), opts)
 	check(t, m.HoldLocks(report.Held))
 	return &follower{Mount: m, app: startApp(t, "puppet", m.Dir()), advance: func() error {
 		report := parseReport(t, p.commit())

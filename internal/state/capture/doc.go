@@ -58,7 +58,7 @@
 // # Readers
 //
 // A mount made with [Options.Follow] takes no cuts. [Mount.Tamperings] finds
-// every change that its app makes, and [Mount.Advance] moves it to a later version
+// every change that its app makes to a file that is not disposable, and [Mount.Advance] moves it to a later version
 // beneath the running app.
 //
 // A request of the app's may be answered before an advance and take effect in the

@@ -55,7 +55,7 @@ type fileSystem struct {
 	flocks        locks.Table
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	advancing     atomic.Bool  // so an open may have to wait
-	tampering     *tamperLog
+	tampering     tamperLog
 	warming       *warming
 	prefetch      prefetcher
 	undo          undoList
@@ -72,7 +72,6 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		nodes:         newNodeTable(opts.Locks),
 		keeper:        newKeeper(),
 		activity:      newSignal(),
-		tampering:     newTamperLog(),
 		warming:       newWarming(opts.Hot, opts.MaxHotBytes),
 		prefetch:      prefetcher{due: make(chan volume.Inode, 1), treeDue: newSignal()},
 		unmounted:     make(chan struct{}),
@@ -148,6 +147,9 @@ func (fs *fileSystem) change(op func(now int64) error) fuse.Status {
 	defer fs.changes.Add(1)
 	if fs.err() != nil {
 		return fuse.EIO
+	}
+	if limit := fs.opts.MaxPrivateBytes; limit > 0 && fs.view.UnsealedBytes() > limit {
+		return fs.status(fmt.Errorf("the app has written more than the %d MiB that a reader may", limit>>20))
 	}
 	status := fs.status(op(time.Now().UnixNano()))
 	if status.Ok() && !fs.cutting.Load() {

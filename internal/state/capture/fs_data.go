@@ -45,9 +45,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	if fs.opts.Follow {
-		fs.tampering.noteRead(volume.Inode(in.NodeId))
-	}
 	n, err := fs.view.ReadAt(volume.Inode(in.NodeId), buf[:in.Size], int64(in.Offset))
 	if err != nil {
 		return nil, fs.status(err)
@@ -61,14 +58,12 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	var n int
 	status := fs.change(func(now int64) (err error) {
 		if !writeback {
-			fs.noteWrite(inode, in.Offset, data)
+			fs.noteTampering("wrote to", inode)
 		} else if fs.opts.Follow {
-			if fs.undo.takes(inode, int64(in.Offset), len(data)) {
-				fs.noteStores(inode, Stores{}) // the view is moving, so there is nothing to compare them with
+			if fs.noteTampering(storedVerb, inode); fs.undo.takes(inode, int64(in.Offset), len(data)) {
 				n = len(data)
 				return nil
 			}
-			fs.noteStores(inode, fs.findStores(inode, int64(in.Offset), data))
 		}
 		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
 		if err != nil && writeback {

@@ -77,7 +77,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
-		defer fs.noteCreation(attr.Inode, file.Target)
+		defer fs.noteCreation(attr.Inode)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
@@ -165,7 +165,7 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	if after, err := fs.view.GetAttr(attr.Inode); err != nil || after.Nlink > 0 {
 		fs.noteNameChange(displacedVerb, attr)
 	} else {
-		fs.noteTampering(displacedVerb, attr.Inode, func(t *Tampering) { t.Removed = true })
+		fs.noteTampering(displacedVerb, attr.Inode)
 		fs.nodes.orphan(attr.Inode)
 		fs.keeper.orphan(attr.Inode)
 		fs.tampering.noteRemoved(attr.Inode)

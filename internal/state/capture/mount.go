@@ -37,6 +37,10 @@ type Options struct {
 	// Follow makes a reader's mount. It writes through the page cache, since with
 	// the writeback cache the kernel would not hear of new sizes and times.
 	Follow bool
+	// Disposable has the names, in any directory, of the files that the app on a following mount may change.
+	Disposable []string
+	// MaxPrivateBytes, if set, is how much it may write between two advances before the mount fails.
+	MaxPrivateBytes int64
 	// Locks keeps track of the app's file locks. Live readers need it at both ends.
 	Locks bool
 	// OverdraftBytes is how far writes that were cached may pass the quota. With less
@@ -86,9 +90,7 @@ type Mount struct {
 	tracked []flusher.File // that the flusher has open
 	// flusherBehind is set on a following mount when tracked has changed and the flusher has not been told.
 	flusherBehind bool
-	// flushesLeftToFlusher counts down from an advance, after which an app such as SQLite stores a word.
-	flushesLeftToFlusher int
-	locks                lockState
+	locks         lockState
 
 	cuts, passes, freezes, watchFlushes atomic.Uint64
 }

@@ -206,8 +206,7 @@ func (fs *fileSystem) prefetchSmallFile(inode volume.Inode) {
 		p.diskBound.Store(false)
 		return
 	}
-	mustAsk := fs.opts.Follow && fs.tampering.watchesReads()
-	stored := !mustAsk && fs.storeSmallFile(inode) > 0
+	stored := fs.storeSmallFile(inode) > 0
 	if p.diskBound.Store(time.Since(began) > slowOpen); stored {
 		if p.smallOpens.Add(1) == manySmallFiles && !fs.opts.Follow {
 			p.treeDue.raise()

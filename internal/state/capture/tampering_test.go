@@ -68,106 +68,81 @@ func TestEveryChangeByAReaderIsFound(t *testing.T) {
 	}
 }
 
-func TestSettlingAcceptsSystemCallsAndNoStores(t *testing.T) {
-	_, f := startWithFile(t)
-	f.must(call{Op: "put", Path: "probe"}, call{Op: "unlink", Path: "probe"}, call{Op: "put", Path: "own"},
-		create(0, "d/f"), call{Op: "mmap"}, call{Op: "store", Text: "x"})
-	if got, want := fmt.Sprint(f.settle()), `[made "own" stored through mmap into "d/f"]`; got != want {
-		t.Errorf("at start-up: got %s, want %s", got, want)
-	}
-	f.wantTampering(`[stored through mmap into "d/f"]`)
-	f.Excuse("d/f")
-	f.must(call{Op: "store", Text: "y"}, call{Op: "munmap"})
-	f.wantTampering("[]")
-	f.must(call{Op: "write", Text: "z"}, call{Op: "put", Path: "own", Text: "z"})
-	f.wantTampering(`[wrote to "d/f" wrote to "own"]`)
-}
-
-func TestAnExcuseForCopiesCoversNoNewValueAndNoNewPlace(t *testing.T) {
-	const stored = `[stored through mmap into "f"]`
-	for name, test := range map[string]struct {
-		offset     int64
-		text, want string
-	}{
-		"a copy in the same line":   {12, "wxyz", "[]"},
-		"a new value":               {8, "wxyy", stored},
-		"a copy in another line":    {lineBytes, "wxyz", stored},
-		"no change in another page": {volume.BlockSize, "....", stored},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			_, f := startPair(t, call{Op: "put", Path: "f", Text: "abcdwxyz" + strings.Repeat(".", 2*volume.BlockSize)})
-			f.must(create(0, "f"), call{Op: "mmap"}, call{Op: "store", Offset: 8, Text: "abcd"})
-			f.ExcuseCopies("f", f.settle()[0].Stores)
-			f.wantTampering("[]")
-			f.must(call{Op: "store", Offset: test.offset, Text: test.text})
-			f.wantTampering(test.want)
-		})
-	}
-}
-
-func TestAnExcuseEndsWithTheName(t *testing.T) {
-	p, f := startWithFile(t)
-	store := []call{{Op: "mmap"}, {Op: "store", Text: "x"}, {Op: "munmap"}, {Op: "close"}}
-	f.must(append([]call{create(0, "d/f")}, store...)...)
-	f.settle()
-	f.Excuse("d/f")
-	p.must(call{Op: "rename", Path: "d/f", To: "g"})
-	check(t, f.advance())
-	f.must(append([]call{create(0, "g")}, store...)...)
-	f.wantTampering(`[stored through mmap into "g"]`)
-}
-
-func TestOnlyAFileThatIsUnreadIsDiscarded(t *testing.T) {
-	for name, test := range map[string]struct {
-		calls []call
-		want  bool
-	}{
-		"truncated at open": {[]call{{Op: "open", Path: "d/f", Flags: os.O_RDWR | os.O_TRUNC}}, true},
-		"truncated later":   {[]call{create(0, "d/f"), {Op: "ftruncate", Len: maxRemnantBytes}}, true},
-		"only shortened":    {[]call{create(0, "d/f"), {Op: "ftruncate", Len: maxRemnantBytes + 1}}, false},
-		"read first":        {[]call{{Op: "cat", Path: "d/f"}, {Op: "truncate", Path: "d/f"}}, false},
-		"mapped first":      {[]call{create(0, "d/f"), {Op: "mmap"}, {Op: "load", Len: 1}, {Op: "ftruncate"}}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, f := startWithFile(t)
-			f.must(test.calls...)
-			if changes := f.tamperings(); len(changes) != 1 || changes[0].Discarded != test.want {
-				t.Errorf("got %#v", changes)
-			}
-		})
-	}
-}
-
-func TestAPathThatMayHaveChangedIsReportedAsRenamed(t *testing.T) {
-	for name, test := range map[string]struct {
-		calls []call
-		want  bool
-	}{
-		"renamed":                   {[]call{{Op: "rename", Path: "d/f", To: "g"}}, true},
-		"linked":                    {[]call{{Op: "link", Path: "d/f", To: "g"}}, true},
-		"its directory was renamed": {[]call{{Op: "rename", Path: "d", To: "e"}}, true},
-		"another file was renamed":  {[]call{{Op: "put", Path: "g"}, {Op: "rename", Path: "g", To: "h"}}, false},
-		"a directory was removed":   {[]call{{Op: "mkdir", Path: "e"}, {Op: "rmdir", Path: "e"}}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, f := startWithFile(t)
-			f.must(create(0, "d/f"), call{Op: "mmap"}, call{Op: "store", Text: "x"})
-			f.wantTampering(`[stored through mmap into "d/f"]`)
-			f.must(test.calls...)
-			f.settle()
-			if changes := f.tamperings(); len(changes) != 1 || changes[0].Renamed != test.want {
-				t.Errorf("got %#v", changes)
-			}
-		})
-	}
-}
-
 func TestTruncatingAnEmptyFileChangesNotEvenItsTime(t *testing.T) {
 	p, f := startPair(t, call{Op: "put", Path: "lock"})
 	f.must(call{Op: "open", Path: "lock", Flags: os.O_WRONLY | os.O_TRUNC})
 	f.wantTampering("[]")
 	sameTree(t, "the follower", f.must(call{Op: "tree"}).Tree, committedTree(t, p.volume))
+}
+
+func TestOnlyAFileThatComesAndGoesIsForgottenAtStartUp(t *testing.T) {
+	_, f := startWithFile(t)
+	f.must(call{Op: "put", Path: "probe"}, call{Op: "unlink", Path: "probe"}, call{Op: "put", Path: "own"}, call{Op: "truncate", Path: "d/f"})
+	if got, want := fmt.Sprint(f.settle()), `[made "own" truncated "d/f"]`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// startWithDisposable declares the names "f" and "new".
+func startWithDisposable(t *testing.T, live bool) (*primary, *follower) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(call{Op: "mkdir", Path: "d", Mode: 0o777}, call{Op: "put", Path: "d/f", Text: "given"})
+	return p, followWith(t, p, Options{Follow: true, Locks: live, Disposable: []string{"f", "new"}})
+}
+
+func TestWhatAReaderMayDoToADisposableFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		calls          []call
+		snapshot, live bool
+	}{
+		"store":                {[]call{{Op: "mmap"}, {Op: "store", Text: "x"}, {Op: "munmap"}, {Op: "close"}}, true, true},
+		"write":                {[]call{{Op: "write", Text: "x"}}, true, false},
+		"truncate":             {[]call{{Op: "ftruncate"}}, true, false},
+		"remove":               {[]call{{Op: "unlink", Path: "d/f"}}, true, false},
+		"make":                 {[]call{{Op: "put", Path: "new", Text: "x"}}, true, false},
+		"rename":               {[]call{{Op: "rename", Path: "d/f", To: "new"}}, false, false},
+		"link":                 {[]call{{Op: "link", Path: "d/f", To: "new"}}, false, false},
+		"rename its directory": {[]call{{Op: "rename", Path: "d", To: "new"}}, false, false},
+	} {
+		for live, allowed := range map[bool]bool{false: test.snapshot, true: test.live} {
+			t.Run(fmt.Sprint(name, ", live ", live), func(t *testing.T) {
+				_, f := startWithDisposable(t, live)
+				f.must(append([]call{create(0, "d/f")}, test.calls...)...)
+				if changes := f.tamperings(); allowed != (len(changes) == 0) {
+					t.Errorf("the app's changes are %s", changes)
+				}
+			})
+		}
+	}
+}
+
+func TestAnExcuseEndsWithTheName(t *testing.T) {
+	for op, name := range map[string]string{"rename": "g", "link": "d/f"} {
+		t.Run(op, func(t *testing.T) {
+			p, f := startWithDisposable(t, true)
+			store := []call{{Op: "mmap"}, {Op: "store", Text: "x"}, {Op: "munmap"}, {Op: "close"}}
+			f.must(append([]call{create(0, "d/f")}, store...)...)
+			f.wantTampering("[]")
+			p.must(call{Op: op, Path: "d/f", To: "g"})
+			check(t, f.advance())
+			f.must(append([]call{create(0, name)}, store...)...)
+			f.wantTampering(fmt.Sprintf("[stored through mmap into %q]", name))
+		})
+	}
+}
+
+func TestAReaderMayWriteOnlySoMuch(t *testing.T) {
+	t.Parallel()
+	const limitBytes = 1 << 20
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	f := followWith(t, p, Options{Follow: true, Disposable: []string{"f"}, MaxPrivateBytes: limitBytes})
+	f.must(create(0, "f"), call{Op: "write", Len: limitBytes / 2})
+	f.wantTampering("[]")
+	f.try(call{Op: "write", Offset: limitBytes, Len: 8 * limitBytes})
+	if _, err := f.Tamperings(); err == nil || f.fs.view.UnsealedBytes() > 3*limitBytes {
+		t.Errorf("it has written %d bytes, and the mount says %v", f.fs.view.UnsealedBytes(), err)
+	}
 }
 
 // A file that is made and removed again counts against no quota.
@@ -180,14 +155,16 @@ func TestAReadersChangesTakeBoundedMemoryAndAreStillFound(t *testing.T) {
 	}
 	for file := dir + 1; file < 20_000; file++ {
 		fs.nodes.remember(volume.Attr{Inode: file, Mode: syscall.S_IFREG}, dir, "f")
-		fs.noteCreation(file, "")
+		fs.noteCreation(file)
 	}
 	keptBytes := 0
-	for _, change := range fs.tampering.list() {
+	for _, change := range fs.tampering.changes {
 		keptBytes += len(change.Path)
 	}
-	fs.tampering.accept(func(_ volume.Inode, t *Tampering) { t.Verb = "" }) // as at the end of a start
-	if left := fs.tampering.list(); keptBytes > 20<<20 || len(left) != 1 || left[0].Verb == "" {
-		t.Errorf("the log kept %d bytes of paths, and still reports %d changes", keptBytes, len(left))
+	for file := dir + 1; file < 19_999; file++ {
+		fs.tampering.noteRemoved(file)
+	}
+	if keptBytes > 20<<20 || len(fs.tampering.changes) == 0 {
+		t.Errorf("the log kept %d bytes of paths, and still reports %d changes", keptBytes, len(fs.tampering.changes))
 	}
 }

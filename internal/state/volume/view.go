@@ -93,9 +93,10 @@ func (w *View) Sum() Sum {
 }
 
 // Dirty reports whether anything has changed in the private layer.
-func (w *View) Dirty() bool { return w.unsealedBytes() > 0 }
+func (w *View) Dirty() bool { return w.UnsealedBytes() > 0 }
 
-func (w *View) unsealedBytes() int64 {
+// UnsealedBytes returns how much has been written to the private layer.
+func (w *View) UnsealedBytes() int64 {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.draft.writtenBytes - w.base.writtenBytes

@@ -277,7 +277,7 @@ func (v *Volume) Stats() Stats {
 		DiskBytes:      (slots.used+slots.spare)*BlockSize + indexBytes,
 	}
 	if writer != nil {
-		s.UnsealedBytes = writer.unsealedBytes()
+		s.UnsealedBytes = writer.UnsealedBytes()
 	}
 	reclaimable := max(slots.excess, durable.totalBlocks()-committed.totalBlocks()) * BlockSize
 	s.CheckpointDue = max(s.DirtyBytes, reclaimable) >= v.memoryBytes/2
