@@ -107,6 +107,10 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if request.Import {
 		founding.State, founding.Restored = payload, request.Restore
 	}
+	if service.Tenant != "" {
+		owner, _ := s.Catalog.Tenant(service.Tenant)
+		founding.LedgerBytes = max(owner.Resources.DiskBytes, service.Spec.Limits.LedgerBytes)
+	}
 	err := s.Host.Create(ctx, service, founding, progress)
 	return cmp.Or(context.Cause(ctx), err)
 }

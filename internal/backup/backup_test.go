@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,5 +142,41 @@ func TestABackupAppearsWholeOrNotAtAll(t *testing.T) {
 	nowhere, err := Locate("s3://absent/shop")
 	if err != nil || nowhere.Save(t.Context(), writeThen(kept, nil)) == nil {
 		t.Errorf("a backup went to a bucket that does not exist: %v", err)
+	}
+}
+
+// Something in front of the store answers the request that begins an upload with a page of its own.
+// The upload then has no ID, and the request that aborts it must not delete the backup that is there.
+func TestAnUploadThatNeverBeganSparesTheLastBackup(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusOK} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			env := backuptest.Store(t)
+			for name, value := range env {
+				t.Setenv(name, value)
+			}
+			write := func(w io.Writer) error { _, err := io.WriteString(w, "a backup"); return err }
+			direct := testkit.Must(Locate(backuptest.Bucket + "/shop"))
+			testkit.Check(t, direct.Save(t.Context(), write))
+
+			store := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(env["AWS_ENDPOINT_URL_S3"])))
+			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if t.Log(r.Method, r.URL); !r.URL.Query().Has("uploads") {
+					store.ServeHTTP(w, r)
+					return
+				}
+				w.WriteHeader(status)
+				_, _ = io.WriteString(w, "<html><body>Back soon.</body></html>")
+			}))
+			defer front.Close()
+			t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
+			if testkit.Must(Locate(backuptest.Bucket+"/shop")).Save(t.Context(), write) == nil {
+				t.Error("the upload succeeded")
+			}
+			content, _, err := direct.Open(t.Context())
+			if err != nil {
+				t.Fatalf("the last backup is gone: %v", err)
+			}
+			testkit.Check(t, content.Close())
+		})
 	}
 }

@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -16,6 +20,9 @@ import (
 
 // partBytes is held in memory. An object has at most 10,000 parts, so 312 GiB.
 const partBytes = 32 << 20
+
+// abortTimeout bounds the clearing up after an upload that failed.
+const abortTimeout = 30 * time.Second
 
 // object is a key in a bucket. Its store and credentials come from the
 // environment, as for Amazon's own tools.
@@ -42,32 +49,76 @@ func locateObject(path string) (Place, error) {
 	return object{client, bucket, key}, err
 }
 
+// Save does not use the client's PutObject, which goes on with an upload that got no ID. A store takes
+// the parts of such an upload for the object itself, and the request that aborts it for one to delete that.
 func (o object) Save(ctx context.Context, write func(io.Writer) error) error {
-	r, w := io.Pipe()
-	written := make(chan error, 1)
-	go func() {
-		err := write(w)
-		// The client would take some errors for the end of the object, and complete it.
-		if err != nil {
-			w.CloseWithError(errAbandoned)
-		}
-		_ = w.Close() // keeps an earlier error
-		written <- err
-	}()
-	// Each part goes with an MD5, which every store checks, in place of the signed chunks that some cannot read.
-	// An upload that fails is aborted, which an ended ctx would prevent. write ends with ctx.
-	_, err := o.client.PutObject(context.WithoutCancel(ctx), o.bucket, o.key, r, -1,
-		minio.PutObjectOptions{PartSize: partBytes, ContentType: "application/octet-stream", SendContentMd5: true, DisableContentSha256: true})
-	if err != nil && !errors.Is(err, errAbandoned) {
-		err = o.failed(err)
-		r.CloseWithError(err)
-		<-written //nolint:errcheck // it follows from err
-		return err
+	u := &upload{object: o, ctx: ctx, core: minio.Core{Client: o.client}}
+	var err error
+	u.id, err = u.core.NewMultipartUpload(ctx, o.bucket, o.key, minio.PutObjectOptions{ContentType: "application/octet-stream"})
+	if err == nil && u.id == "" {
+		err = errors.New("the answer that should begin the upload gives it no ID")
 	}
-	return <-written
+	if err != nil {
+		return o.failed(err)
+	}
+	if err = write(u); err == nil {
+		err = u.complete()
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		_ = u.core.AbortMultipartUpload(ctx, o.bucket, o.key, u.id) // parts that are left only take room
+	}
+	return err
 }
 
-var errAbandoned = errors.New("the backup was abandoned")
+// upload sends what it is given in parts. After an error it sends no more.
+type upload struct {
+	object
+	ctx  context.Context
+	core minio.Core
+	id   string
+
+	part []byte
+	sent []minio.CompletePart
+	err  error
+}
+
+func (u *upload) Write(p []byte) (written int, _ error) {
+	for written < len(p) && u.err == nil {
+		if len(u.part) == partBytes {
+			u.send()
+			continue
+		}
+		n := min(len(p)-written, partBytes-len(u.part))
+		u.part, written = append(u.part, p[written:written+n]...), written+n
+	}
+	return written, u.err
+}
+
+// send gives each part an MD5, which every store checks, in place of the signed chunks that some cannot read.
+func (u *upload) send() {
+	number, sum := len(u.sent)+1, md5.Sum(u.part)
+	part, err := u.core.PutObjectPart(u.ctx, u.bucket, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)),
+		minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
+	if err != nil {
+		u.err = u.failed(err)
+	}
+	u.part, u.sent = u.part[:0], append(u.sent, minio.CompletePart{PartNumber: number, ETag: part.ETag})
+}
+
+func (u *upload) complete() error {
+	if u.err == nil {
+		u.send()
+	}
+	if u.err != nil {
+		return u.err
+	}
+	if _, err := u.core.CompleteMultipartUpload(u.ctx, u.bucket, u.key, u.id, u.sent, minio.PutObjectOptions{}); err != nil {
+		return u.failed(err)
+	}
+	return nil
+}
 
 func (o object) Open(ctx context.Context) (io.ReadCloser, int64, error) {
 	content, info, _, err := minio.Core{Client: o.client}.GetObject(ctx, o.bucket, o.key, minio.GetObjectOptions{})

@@ -120,7 +120,7 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, and without the spec's hosts")
 	cmd.Flags().StringVar(&r.specPath, "spec", "", "use the spec in this `file`; the image is still the backup's")
 	cmd.Flags().StringVar(&r.primary, "primary", "", "the `site` of the first primary")
-	checkOnly := cmd.Flags().Bool("check", false, "only read all of the backup, and check it; this needs no cluster")
+	checkOnly := cmd.Flags().Bool("check", false, "only unpack all of the backup, and keep nothing; this needs no cluster")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		progress := newDisplay(cmd)
@@ -131,7 +131,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer func() { _ = source.Close() }() // it was only read
 		if *checkOnly {
-			_, err = io.Copy(io.Discard, r.rest)
+			err = r.check(cmd.Context())
 			if progress.close(); err != nil {
 				return err
 			}
@@ -183,7 +183,7 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 		return deployed, err
 	}
 	if missing := slices.DeleteFunc(slices.Clone(r.Secrets), func(name string) bool { return request.Secrets[name] != "" }); len(missing) > 0 {
-		return deployed, usagef("a backup holds no secrets, so give these with --secrets: %s", printable(strings.Join(missing, ", ")))
+		return deployed, usagef("a backup holds no secrets, so give these with --secrets (as VARIABLE=value, or as VARIABLE<<END for one of several lines): %s", printable(strings.Join(missing, ", ")))
 	}
 	client, err := connect(cmd)
 	if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -132,17 +133,29 @@ func readSecret(r io.Reader, name string) (map[string]string, error) {
 }
 
 // parseSecrets reads lines of NAME=value, as `docker run --env-file` does: a value
-// is all that follows the sign, quotes included. No error shows a line.
+// is all that follows the sign, quotes included. A value of several lines follows
+// NAME<<END, up to a line that is just END. No error shows a line.
 func parseSecrets(r io.Reader) (map[string]string, error) {
 	secrets, lines := map[string]string{}, bufio.NewScanner(r)
+	lines.Split(scanWholeLines)
+	text := func() string { return strings.TrimSuffix(lines.Text(), "\r") }
 	for number := 1; lines.Scan() && len(secrets) <= release.MaxSecrets; number++ {
-		line := strings.TrimLeft(lines.Text(), " \t")
+		line := strings.TrimLeft(text(), " \t")
 		if line == "" || line[0] == '#' {
 			continue
 		}
 		// The padding of a bare base64 value would make a name of it.
 		name, value, _ := strings.Cut(line, "=")
-		if strings.Trim(value, "=") == "" {
+		if before, end, long := strings.Cut(name, "<<"); long && name == line {
+			var parts []string
+			for size := 0; lines.Scan() && text() != end && size <= release.MaxSecretBytes; size += len(lines.Text()) + 1 {
+				parts = append(parts, lines.Text())
+			}
+			if end == "" || text() != end {
+				return nil, fmt.Errorf("the secret that begins at line %d has no end, or is too long", number)
+			}
+			name, value, number = before, strings.Join(parts, "\n"), number+len(parts)+1
+		} else if strings.Trim(value, "=") == "" {
 			return nil, fmt.Errorf("line %d of the secrets is not VARIABLE=value", number)
 		}
 		if err := release.CheckSecret(name, value); err != nil {
@@ -154,6 +167,14 @@ func parseSecrets(r io.Reader) (map[string]string, error) {
 		return nil, cmp.Or(lines.Err(), fmt.Errorf("give from 1 to %d secrets, as lines of VARIABLE=value", release.MaxSecrets))
 	}
 	return secrets, lines.Err()
+}
+
+// scanWholeLines is [bufio.ScanLines] that keeps carriage returns, which a secret may hold.
+func scanWholeLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if advance, line, err = bufio.ScanLines(data, atEOF); advance > 0 {
+		line = bytes.TrimSuffix(data[:advance], []byte("\n"))
+	}
+	return advance, line, err
 }
 
 // addSecretsFlag returns a function that reads the secrets that the flag names, if any.

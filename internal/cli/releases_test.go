@@ -20,6 +20,18 @@ func TestSecretsAreReadAsWrittenAndNoMistakeShowsOne(t *testing.T) {
 	}
 }
 
+func TestASecretOfSeveralLinesCanBeGiven(t *testing.T) {
+	got, err := parseSecrets(strings.NewReader("KEY<<END\n# one\r\n\n B=two\n\nEND\r\nA=x<<y\n"))
+	if want := map[string]string{"KEY": "# one\r\n\n B=two\n", "A": "x<<y"}; err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	for _, text := range []string{"KEY<<END\nswordfish", "KEY<<\nswordfish\n\n", "KEY<<END\nEND", "KEY<<END\n" + strings.Repeat("swordfish\n", 1<<14) + "END"} {
+		if _, err := parseSecrets(strings.NewReader(text)); err == nil || strings.Contains(err.Error(), "sword") {
+			t.Errorf("%.30q gave %v", text, err)
+		}
+	}
+}
+
 func FuzzParseSecrets(f *testing.F) {
 	f.Add("# comment\nA=b\n")
 	f.Fuzz(func(t *testing.T, text string) {

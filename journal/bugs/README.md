@@ -39,3 +39,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Long polls kept a gateway refusing after an overload](long-polls-kept-a-gateway-refusing.md)
 - [A reader showed its own changes](a-reader-showed-its-own-changes.md)
 - [A live reader served a stale page from scratch](a-live-reader-served-a-stale-page-from-scratch.md)
+- [A backup that had passed its check could not be restored](a-sound-backup-could-not-be-restored.md)
+- [A failed upload deleted the last backup](a-failed-upload-deleted-the-last-backup.md)

@@ -203,6 +203,12 @@ func checkLayer(_ string, r io.Reader, want v1.Hash) error {
 // layerTaker is given each layer of an image, with the name of its container and the hash that it must have.
 type layerTaker func(container string, layer io.Reader, want v1.Hash) error
 
+// CheckPack reads a pack as a store would, and keeps nothing.
+func CheckPack(r io.Reader, digest string) error {
+	_, err := readPack(r, digest, Limits{MaxBytes: math.MaxInt64 / 2}, checkLayer)
+	return err
+}
+
 // readPack checks the pack in r against digest, and returns each container's configuration.
 func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (map[string][]byte, error) {
 	configBytes, windowBytes := int64(maxConfigBytes), uint64(maxWindowBytes)

@@ -27,6 +27,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -44,14 +45,18 @@ type Contents struct {
 // Populate fills a new volume.
 func Populate(ctx context.Context, head *volume.View, c Contents) error {
 	t := newTree(head, c.Spec, c.Image)
-	if c.Stream != nil {
+	switch {
+	case c.Restored:
+		defer restoring(head)()
+		if err := t.restore(ctx, c.Stream); err != nil {
+			return err
+		}
+	case c.Stream != nil:
 		if err := archive.Import(ctx, head, c.Stream, archive.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
 			return err
 		}
-		if !c.Restored {
-			if err := t.checkForStrays(volume.RootInode, "."); err != nil {
-				return err
-			}
+		if err := t.checkForStrays(volume.RootInode, "."); err != nil {
+			return err
 		}
 	}
 	for _, dir := range c.Spec.Directories() {
@@ -60,6 +65,37 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 		}
 	}
 	return t.makeScratch()
+}
+
+// Check is [Populate] for the state in a backup, apart from what needs the image. It reads back no file's bytes.
+func Check(ctx context.Context, head *volume.View, s spec.Spec, stream io.Reader) error {
+	t := newTree(head, s, &image.Image{})
+	defer restoring(head)()
+	if err := t.restore(ctx, stream); err != nil {
+		return err
+	}
+	for _, dir := range s.Directories() {
+		if _, _, err := t.makeAll(dir.InVolume, image.User{}); err != nil {
+			return fmt.Errorf("state directory %s: %w", dir, err)
+		}
+	}
+	return t.makeScratch()
+}
+
+// restoring lets a view take any state that a primary could have committed.
+func restoring(head *volume.View) (done func()) {
+	head.AllowOverdraft(capture.UsualOverdraftBytes)
+	return head.Restoring()
+}
+
+// restore leaves nothing out. What lies under a scratch directory was there before that was named, and may have other names.
+func (t *tree) restore(ctx context.Context, stream io.Reader) error {
+	t.restored = true
+	err := archive.Import(ctx, t.view, stream, archive.Options{Now: t.now})
+	if quota := t.spec.Resources.DiskBytes; errors.Is(err, syscall.ENOSPC) && quota > 0 {
+		return fmt.Errorf("%w (unless the disk is full, the state needs more than a resources.disk of %s: give a spec with more, by --spec)", err, spec.FormatSize(quota))
+	}
+	return err
 }
 
 // Grows reports whether the volume of a release with the spec old lacks something that next needs.
@@ -93,14 +129,17 @@ type tree struct {
 	spec  spec.Spec
 	image *image.Image
 	now   int64
+	// restored says that the directories which are there must stay as they are.
+	restored bool
 }
 
 func newTree(view *volume.View, s spec.Spec, img *image.Image) tree {
-	return tree{view, s, img, time.Now().UnixNano()}
+	return tree{view: view, spec: s, image: img, now: time.Now().UnixNano()}
 }
 
 // provide makes a directory from its image, if it is missing or known to be empty. It
-// gives the directory to the image's user, unless it has another owner than root.
+// gives the directory to the image's user, unless it has another owner than root. An app
+// that starts as root may have given it to a group, and keeps that.
 func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error {
 	img, err := t.image.Of(dir.Sidecar)
 	if err != nil {
@@ -110,12 +149,16 @@ func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", dir, err)
 	}
-	if created || empty {
+	fresh := created || empty
+	if t.restored && !fresh {
+		return nil
+	}
+	if fresh {
 		if err := t.copyFromImage(ctx, img, dir, attr.Inode); err != nil {
 			return fmt.Errorf("copy the image's %s: %w", dir, err)
 		}
 	}
-	if attr, err = t.view.GetAttr(attr.Inode); err == nil && attr.UID == 0 {
+	if attr, err = t.view.GetAttr(attr.Inode); err == nil && attr.UID == 0 && (img.User.UID != 0 || fresh && attr.GID == 0) {
 		_, err = t.view.SetAttr(attr.Inode, volume.Update{
 			Fields: volume.SetUID | volume.SetGID | volume.SetMtime | volume.SetCtime,
 			UID:    uint32(img.User.UID), GID: uint32(img.User.GID), Mtime: t.now, Ctime: t.now,

@@ -3,10 +3,12 @@ package member
 // A group begins from a volume that is prepared before its first member starts.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -32,6 +34,9 @@ type Founding struct {
 	State io.Reader
 	// Restored says that State goes on with the ledger of a snapshot.
 	Restored bool
+	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
+	// one is no bound, since IDs are kept when that is lowered.
+	LedgerBytes int64
 }
 
 // CreateVolume prepares the volume of a new service. After an error it leaves no files.
@@ -65,7 +70,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
 	if founding.Restored {
-		if err := restoreLedger(ctx, head, founding.State, m.Spec().Limits.LedgerBytes); err != nil {
+		if err := RestoreLedger(ctx, head, founding.State, cmp.Or(founding.LedgerBytes, math.MaxInt64)); err != nil {
 			return err
 		}
 	}
@@ -82,16 +87,16 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 	return follow.Found(v, driver.FoundingMark())
 }
 
-// restoreLedger gives a new incarnation the request IDs of the snapshot that it
+// RestoreLedger gives a new incarnation the request IDs of the snapshot that it
 // begins from, so that a retry of a write in that snapshot does not run again.
-func restoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
+func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
 	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
-	err := archive.ImportSystem(ctx, head, tar, 2*budgetBytes+slackBytes)
+	err := archive.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
 	if err == nil {
 		err = ledger.Rebase(head)
 	}
 	if err != nil {
-		return fmt.Errorf("restore the request IDs, which must fit limits.ledger: %w", err)
+		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)
 	}
 	return nil
 }

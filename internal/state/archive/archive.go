@@ -12,12 +12,22 @@
 // there. A stream that is cut short is an error, even between two entries. After
 // an error the target holds part of the tree, and is the caller's to discard.
 //
-// The stream is ordinary PAX but for one extension: a file with large holes is an
+// The stream is ordinary PAX but for two extensions. A file with large holes is an
 // empty entry that states its size, followed by an entry of the same name for
-// each run of data. No goroutine outlives the call that started it.
+// each run of data. And a file whose path is longer than PATH_MAX is called
+// "../N/name", where N counts the directories that came before its own. So a tree
+// may have any depth, and costs memory only in proportion to its names.
+//
+// No goroutine outlives the call that started it.
 package archive
 
-import "errors"
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
 
 // PAX records of the extension for files with holes.
 const (
@@ -26,20 +36,52 @@ const (
 )
 
 const (
-	rootPath    = "."
-	bufferBytes = 256 << 10
+	rootPath = "."
+	// maxPathBytes is PATH_MAX. Longer paths begin with numberedPrefix, which other readers of tar refuse.
+	maxPathBytes   = 4096
+	numberedPrefix = "../"
+	bufferBytes    = 256 << 10
 	// pipeBytes batches the small writes of a tar that another goroutine reads.
 	pipeBytes = 1 << 20
 )
 
-// pathBudget bounds the whole paths that a stream makes us remember. A quota counts
-// only the last element of each.
-type pathBudget struct{ excessBytes int }
+// place is a name in a directory. The root's has no directory.
+type place struct {
+	dir  *directory
+	name string
+}
 
-func (b *pathBudget) charge(path string) error {
-	const usualBytes, maxExcessBytes = 256, 16 << 20
-	if b.excessBytes += len(path) - usualBytes; b.excessBytes > maxExcessBytes {
-		return errors.New("too many directories or hard links have very long paths")
+var rootPlace = place{name: rootPath}
+
+// directory is one that a stream has come to.
+type directory struct {
+	place
+	// number counts those that came before it.
+	number, depth, pathBytes int
+	// inode is its number in the volume or on the disk, once that is known.
+	inode volume.Inode
+}
+
+func (p place) asDirectory(number int) *directory {
+	d := &directory{place: p, number: number, pathBytes: -1}
+	if p.dir != nil {
+		d.depth, d.pathBytes = p.dir.depth+1, p.dir.pathBytes+1+len(p.name)
 	}
-	return nil
+	return d
+}
+
+// String returns what a stream calls the place.
+func (p place) String() string {
+	if p.dir == nil {
+		return rootPath
+	}
+	if p.dir.pathBytes+1+len(p.name) > maxPathBytes {
+		return numberedPrefix + strconv.Itoa(p.dir.number) + "/" + p.name
+	}
+	var names []string
+	for ; p.dir != nil; p = p.dir.place {
+		names = append(names, p.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
 }

@@ -141,6 +141,9 @@ func hostileStreams(outside string) map[string][]byte {
 	return map[string][]byte{
 		"dot dot":                  stream(file("../secret")),
 		"hidden dot dot":           stream(file("a/../../secret")),
+		"unknown number":           stream(file("../1/secret")),
+		"dot dot after a number":   stream(file("../0/../secret")),
+		"number through a link":    stream(link(tar.TypeSymlink, "l", outside), file("../0/l/new")),
 		"absolute":                 stream(file(outside + "/secret")),
 		"file through a link":      stream(link(tar.TypeSymlink, "l", outside), file("l/new")),
 		"file over a link":         stream(link(tar.TypeSymlink, "l", outside+"/secret"), file("l")),

@@ -41,6 +41,7 @@ func TestAnImportKeepsLittleMoreThanItIsChargedFor(t *testing.T) {
 	}{
 		"one directory again and again": {8000, func(int) tar.Header { return tar.Header{Name: deep} }},
 		"short names in long paths":     {8000, func(i int) tar.Header { return tar.Header{Name: fmt.Sprint(deep, i)} }},
+		"directories in long paths":     {8000, func(i int) tar.Header { return tar.Header{Name: fmt.Sprint(deep, i, "/")} }},
 		"short names in long headers": {500, func(i int) tar.Header {
 			return withRecord(link(tar.TypeSymlink, fmt.Sprint("é", i, "/é"), "é"), "comment", padding)
 		}},
@@ -59,16 +60,5 @@ func TestAnImportKeepsLittleMoreThanItIsChargedFor(t *testing.T) {
 		})
 		check(Import(t.Context(), view, io.MultiReader(bytes.NewReader(entries), measure, bytes.NewReader(marker)), Options{}))
 		runtime.KeepAlive(headers)
-	}
-}
-
-func TestManyDirectoriesWithLongPathsAreRefused(t *testing.T) {
-	var headers []tar.Header
-	for i := range 5000 {
-		headers = append(headers, tar.Header{Name: fmt.Sprint(strings.Repeat(strings.Repeat("d", 250)+"/", 16), i, "/")})
-	}
-	err := Import(t.Context(), newView(volume.Options{}), bytes.NewReader(stream(headers...)), Options{})
-	if !strings.Contains(fmt.Sprint(err), "very long paths") {
-		t.Errorf("got %.100v", err)
 	}
 }

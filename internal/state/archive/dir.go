@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"archive/tar"
 	"bufio"
 	"bytes"
 	"cmp"
@@ -11,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"sync"
 	"syscall"
@@ -29,11 +27,11 @@ func PackDir(ctx context.Context, dir string, w io.Writer) error { return packDi
 func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 	p := newPacker(w)
 	var uncached disk.DirectReader
-	err := walk(dir, func(root *os.Root, e entry) error {
+	err := walkDir(dir, func(c *cursor, e entry) error {
 		if !e.is(syscall.S_IFREG) {
 			return p.add(ctx, e, nil)
 		}
-		file, err := root.Open(e.path)
+		file, err := c.open(e.place, unix.O_RDONLY)
 		if err != nil {
 			return err
 		}
@@ -71,7 +69,7 @@ func Packed(ctx context.Context, dir string, direct bool) (stream io.Reader, sto
 func DirBytes(dir string) (total int64, err error) {
 	const entryBytes = 3 * 512 // a header, and the PAX header with the exact time
 	seen := map[[2]uint64]bool{}
-	err = walk(dir, func(_ *os.Root, e entry) error {
+	err = walkDir(dir, func(_ *cursor, e entry) error {
 		total += entryBytes
 		switch {
 		case !e.is(syscall.S_IFREG) || seen[e.identity]:
@@ -86,58 +84,40 @@ func DirBytes(dir string) (total int64, err error) {
 	return total + endMarkerBytes, err
 }
 
-func walk(dir string, visit func(*os.Root, entry) error) error {
-	root, err := os.OpenRoot(dir)
+func walkDir(dir string, visit func(*cursor, entry) error) error {
+	c, err := newCursor(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(walkFrom(root, rootPath, visit), root.Close())
+	return errors.Join(walk(c, func(e entry) error { return visit(c, e) }), c.close())
 }
 
-// walkFrom stands in for fs.WalkDir, which refuses names that are not UTF-8.
-func walkFrom(root *os.Root, name string, visit func(*os.Root, entry) error) error {
-	e, err := diskEntry(root, name)
+func (c *cursor) list(d *directory) ([]string, error) {
+	dir, err := c.open(d.place, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := visit(root, e); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	if !e.is(syscall.S_IFDIR) {
-		return nil
-	}
-	dir, err := root.Open(name)
-	if err != nil {
-		return err
-	}
-	children, err := dir.Readdirnames(0)
-	if err := errors.Join(err, dir.Close()); err != nil {
-		return err
-	}
-	slices.Sort(children)
-	for _, child := range children {
-		if err := walkFrom(root, path.Join(name, child), visit); err != nil {
-			return err
-		}
-	}
-	return nil
+	names, err := dir.Readdirnames(0)
+	slices.Sort(names)
+	return names, errors.Join(err, dir.Close())
 }
 
-func diskEntry(root *os.Root, name string) (entry, error) {
-	info, err := root.Lstat(name)
-	if err != nil {
-		return entry{}, err
+func (c *cursor) describe(at place) (e entry, err error) {
+	var stat unix.Stat_t
+	if err := c.at(at, func(dir int) error { return unix.Fstatat(dir, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); err != nil {
+		return e, err
 	}
-	stat := info.Sys().(*syscall.Stat_t)
-	e := entry{
-		path: name, mode: stat.Mode, uid: stat.Uid, gid: stat.Gid, mtime: info.ModTime().UnixNano(),
-		size: stat.Size, storedBytes: stat.Blocks * 512,
-	}
-	if stat.Nlink > 1 && !info.IsDir() {
+	e = entry{place: at, mode: stat.Mode, uid: stat.Uid, gid: stat.Gid, mtime: stat.Mtim.Nano(), size: stat.Size, storedBytes: stat.Blocks * 512}
+	if stat.Nlink > 1 && !e.is(syscall.S_IFDIR) {
 		e.identity = [2]uint64{stat.Dev, stat.Ino}
 	}
 	if e.is(syscall.S_IFLNK) {
-		e.target, err = root.Readlink(name)
+		err = c.at(at, func(dir int) error {
+			target := make([]byte, maxPathBytes)
+			n, err := unix.Readlinkat(dir, at.name, target)
+			e.target = string(target[:max(n, 0)])
+			return err
+		})
 	}
 	return e, err
 }
@@ -158,21 +138,25 @@ func UnpackDir(ctx context.Context, r io.Reader, dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(dir)
+	here, err := newCursor(dir)
 	if err != nil {
 		return err
 	}
-	t := &diskTree{root: root}
-	if err := errors.Join(unpack(ctx, r, t, nil), t.closeCurrent(), root.Close()); err != nil {
+	linked, err := newCursor(dir)
+	if err != nil {
+		return errors.Join(err, here.close())
+	}
+	t := &diskTree{cursor: here, linked: linked}
+	if err := errors.Join(unpack(ctx, r, t, nil), t.closeCurrent(), here.close(), linked.close()); err != nil {
 		return fmt.Errorf("unpack into %s: %w", dir, err)
 	}
 	return nil
 }
 
-// diskTree goes through an os.Root, so that it stays inside even if another
-// process swaps a directory for a link.
 type diskTree struct {
-	root    *os.Root
+	*cursor
+	// linked finds the first names of hard links.
+	linked  *cursor
 	current *os.File
 }
 
@@ -189,38 +173,27 @@ func (t *diskTree) create(e entry) (err error) {
 		return err
 	}
 	switch {
-	case e.is(syscall.S_IFDIR):
-		return t.makeDir(e.path)
 	case e.is(syscall.S_IFLNK):
-		return t.root.Symlink(e.target, e.path)
+		return t.at(e.place, func(dir int) error { return unix.Symlinkat(e.target, dir, e.name) })
 	case e.is(syscall.S_IFIFO):
-		return t.inParent(e.path, func(dir int, name string) error { return unix.Mkfifoat(dir, name, 0o600) })
+		return t.at(e.place, func(dir int) error { return unix.Mkfifoat(dir, e.name, 0o600) })
 	}
-	if t.current, err = t.root.OpenFile(e.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	if t.current, err = t.open(e.place, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL); err != nil {
 		return err
 	}
 	return t.current.Truncate(e.size)
 }
 
-func (t *diskTree) makeDir(name string) error {
-	err := t.root.Mkdir(name, 0o755)
+func (t *diskTree) makeDir(d *directory) error {
+	err := t.at(d.place, func(dir int) error { return unix.Mkdirat(dir, d.name, 0o755) })
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	info, err := t.root.Lstat(name)
-	if err == nil && !info.IsDir() {
+	e, err := t.describe(d.place)
+	if err == nil && !e.is(syscall.S_IFDIR) {
 		return syscall.ENOTDIR
 	}
 	return err
-}
-
-// inParent runs a system call that os.Root lacks on a path's last element.
-func (t *diskTree) inParent(name string, call func(dir int, name string) error) error {
-	dir, err := t.root.Open(path.Dir(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(call(int(dir.Fd()), path.Base(name)), dir.Close())
 }
 
 var zeroBlock [volume.BlockSize]byte
@@ -240,24 +213,34 @@ func (t *diskTree) writeAt(p []byte, offset int64) error {
 	return nil
 }
 
-func (t *diskTree) link(oldPath, newPath string) error { return t.root.Link(oldPath, newPath) }
+func (t *diskTree) link(from, to place) error {
+	return t.linked.at(from, func(fromDir int) error {
+		return t.at(to, func(toDir int) error { return unix.Linkat(fromDir, from.name, toDir, to.name, 0) })
+	})
+}
 
 func (t *diskTree) setAttrs(e entry) error {
 	if !e.is(syscall.S_IFDIR) {
 		e.mode &^= syscall.S_ISUID | syscall.S_ISGID
 	}
-	err := t.root.Lchown(e.path, int(e.uid), int(e.gid))
+	err := t.at(e.place, func(dir int) error {
+		return unix.Fchownat(dir, e.name, int(e.uid), int(e.gid), unix.AT_SYMLINK_NOFOLLOW)
+	})
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EINVAL) {
 		e.mode &^= syscall.S_ISUID | syscall.S_ISGID
 	} else if err != nil {
 		return err
 	}
-	return t.inParent(e.path, func(dir int, name string) error {
-		when := unix.NsecToTimespec(e.mtime)
-		err := unix.UtimesNanoAt(dir, name, []unix.Timespec{when, when}, unix.AT_SYMLINK_NOFOLLOW)
-		if err != nil || e.is(syscall.S_IFLNK) {
-			return err
-		}
-		return t.root.Chmod(e.path, (&tar.Header{Mode: int64(e.mode & 0o7777)}).FileInfo().Mode())
+	when := unix.NsecToTimespec(e.mtime)
+	err = t.at(e.place, func(dir int) error {
+		return unix.UtimesNanoAt(dir, e.name, []unix.Timespec{when, when}, unix.AT_SYMLINK_NOFOLLOW)
 	})
+	if err != nil || e.is(syscall.S_IFLNK) {
+		return err
+	}
+	file, err := t.open(e.place, unix.O_RDONLY) // chmod by name would follow a link
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Fchmod(int(file.Fd()), e.mode&0o7777), file.Close())
 }

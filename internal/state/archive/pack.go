@@ -15,7 +15,7 @@ const minHoleBytes = 1 << 20
 
 // entry describes one name in a tree.
 type entry struct {
-	path           string // relative, with slashes
+	place
 	mode, uid, gid uint32
 	mtime          int64
 	size           int64
@@ -34,16 +34,53 @@ type contents interface {
 	nextData(offset int64) (start, end int64, err error)
 }
 
-// packer writes entries as a stream. A directory must come before its contents.
+// source is a tree that can be packed.
+type source interface {
+	describe(place) (entry, error)
+	// list returns the names in a directory, in order.
+	list(*directory) ([]string, error)
+}
+
+// walk visits each directory before its contents. It does not recurse, since an app chooses the depth.
+func walk(s source, visit func(entry) error) error {
+	type level struct {
+		dir  *directory
+		rest []string
+	}
+	levels, dirs := []level{{rest: []string{rootPath}}}, 0
+	for len(levels) > 0 {
+		top := &levels[len(levels)-1]
+		if len(top.rest) == 0 {
+			levels = levels[:len(levels)-1]
+			continue
+		}
+		at := place{top.dir, top.rest[0]}
+		top.rest = top.rest[1:]
+		e, err := s.describe(at)
+		if err == nil {
+			err = visit(e)
+		}
+		if err == nil && e.is(syscall.S_IFDIR) {
+			next := level{dir: at.asDirectory(dirs)}
+			next.rest, err = s.list(next.dir)
+			levels, dirs = append(levels, next), dirs+1
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", at, err)
+		}
+	}
+	return nil
+}
+
+// packer writes entries as a stream, in the order of [walk].
 type packer struct {
 	out       *tar.Writer
-	firstName map[[2]uint64]string
-	paths     pathBudget
+	firstName map[[2]uint64]place
 	buffer    []byte
 }
 
 func newPacker(w io.Writer) *packer {
-	return &packer{out: tar.NewWriter(w), firstName: map[[2]uint64]string{}, buffer: make([]byte, bufferBytes)}
+	return &packer{out: tar.NewWriter(w), firstName: map[[2]uint64]place{}, buffer: make([]byte, bufferBytes)}
 }
 
 // add writes an entry. It reads data only for a regular file's first name.
@@ -52,21 +89,18 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 		return err
 	}
 	h := &tar.Header{
-		Format: tar.FormatPAX, Name: e.path, Mode: int64(e.mode & 0o7777),
+		Format: tar.FormatPAX, Name: e.place.String(), Mode: int64(e.mode & 0o7777),
 		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime),
 	}
 	first, seen := p.firstName[e.identity]
 	if !seen && e.identity != [2]uint64{} {
-		p.firstName[e.identity] = e.path
-		if err := p.paths.charge(e.path); err != nil {
-			return err
-		}
+		p.firstName[e.identity] = e.place
 	}
 	switch {
 	case seen:
-		h.Typeflag, h.Linkname = tar.TypeLink, first
+		h.Typeflag, h.Linkname = tar.TypeLink, first.String()
 	case e.is(syscall.S_IFDIR):
-		h.Typeflag, h.Name = tar.TypeDir, e.path+"/"
+		h.Typeflag, h.Name = tar.TypeDir, h.Name+"/"
 	case e.is(syscall.S_IFLNK):
 		h.Typeflag, h.Linkname = tar.TypeSymlink, e.target
 	case e.is(syscall.S_IFIFO):

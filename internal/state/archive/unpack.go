@@ -12,26 +12,39 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 var (
-	errDevice  = errors.New("only files, directories, links and named pipes can be replicated")
-	errEscapes = errors.New("the path leads outside the archive")
+	errDevice       = errors.New("only files, directories, links and named pipes can be replicated")
+	errEscapes      = errors.New("the path leads outside the archive")
+	errNotInArchive = errors.New("that is left out or not in the archive")
 	// Package tar shows a hole only as zeros, so a few bytes could stand for hours of reading.
 	errGNUSparse = errors.New("GNU tar's sparse files are not supported")
 )
 
-// tree is where a stream is unpacked. Every path is clean and local, and leads
-// through nothing but directories that create has accepted.
+// tree is where a stream is unpacked. Every place is in a directory that makeDir has accepted.
 type tree interface {
-	// create makes a file of e's type and size, which is the current file until the
-	// next call. It accepts a directory that is there, and nothing else that is.
+	// makeDir accepts a directory that is there, and nothing else that is.
+	makeDir(d *directory) error
+	// create makes any other file of e's type and size, which is the current file until the next call.
 	create(e entry) error
 	// writeAt writes to the current file, where it is still all zeros.
 	writeAt(p []byte, offset int64) error
-	link(oldPath, newPath string) error
+	link(from, to place) error
 	// setAttrs applies e's mode, owner and time.
 	setAttrs(e entry) error
+}
+
+// unpackedDir keeps a directory's attributes, which are set last, because filling it would change
+// its time, and its mode may forbid that. One that the stream does not list has a zero mode here.
+type unpackedDir struct {
+	*directory
+	mode, uid, gid uint32
+	// skips says that its contents are left out.
+	skips bool
+	mtime int64
 }
 
 type unpacker struct {
@@ -41,21 +54,21 @@ type unpacker struct {
 
 	source *countingReader
 
-	// Attributes are set last, because filling a file or a directory would change
-	// its time, and its mode may forbid that. A directory that the stream does not
-	// list has a zero mode here.
-	dirs     []entry
-	dirIndex map[string]int // by path
-	paths    pathBudget
-	current  entry // a regular file that may get more data
+	dirs    []unpackedDir // by number
+	numbers map[place]int
+	skipped int   // of those directories
+	current entry // a regular file that may get more data
 }
 
-// unpack fills a tree from a stream, leaving out the skipped directories.
+// maxSkippedDirs bounds the directories that are left out, which take memory and no quota.
+const maxSkippedDirs = 1 << 18
+
+// unpack fills a tree from a stream, leaving out the contents of the skipped directories.
 func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 	source := &countingReader{r: r}
 	u := unpacker{
 		tree: t, skip: skip, buffer: make([]byte, bufferBytes), source: source,
-		dirs: []entry{{path: rootPath}}, dirIndex: map[string]int{rootPath: 0},
+		dirs: []unpackedDir{{directory: rootPlace.asDirectory(0)}}, numbers: map[place]int{rootPlace: 0},
 	}
 	in := tar.NewReader(source)
 	for ctx.Err() == nil {
@@ -91,59 +104,86 @@ func (c *countingReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// maxPathBytes is PATH_MAX. It also bounds how deep a stream can make us recurse.
-const maxPathBytes = 4096
-
-func localPath(name string) (string, error) {
-	switch {
-	case len(name) > maxPathBytes:
-		return "", syscall.ENAMETOOLONG
-	case path.IsAbs(name) || slices.Contains(strings.Split(name, "/"), ".."):
-		return "", errEscapes
+// locate returns the place that a stream's name stands for. If makes is set, it makes
+// the directories on the way, which a stream need not list.
+func (u *unpacker) locate(name string, makes bool) (place, error) {
+	dir := u.dirs[0].directory
+	if rest, ok := strings.CutPrefix(name, numberedPrefix); ok {
+		text, rest, _ := strings.Cut(rest, "/")
+		number, err := strconv.Atoi(text)
+		if err != nil || number < 0 || number >= len(u.dirs) || rest == "" {
+			return place{}, errEscapes
+		}
+		dir, name = u.dirs[number].directory, rest
 	}
-	return path.Clean(name), nil
+	switch {
+	case len(strings.TrimSuffix(name, "/")) > maxPathBytes:
+		return place{}, syscall.ENAMETOOLONG
+	case path.IsAbs(name) || slices.Contains(strings.Split(name, "/"), ".."):
+		return place{}, errEscapes
+	}
+	if name = path.Clean(name); name == rootPath {
+		return dir.place, nil
+	}
+	for {
+		first, rest, more := strings.Cut(name, "/")
+		if len(first) > volume.MaxNameBytes {
+			return place{}, syscall.ENAMETOOLONG
+		}
+		at := place{dir, first}
+		if !more {
+			at.name = strings.Clone(first) // or it would keep its whole header in memory
+			return at, nil
+		}
+		if _, known := u.numbers[at]; !known && !makes {
+			return place{}, errNotInArchive
+		}
+		number, err := u.makeDir(at)
+		if err != nil {
+			return place{}, err
+		}
+		dir, name = u.dirs[number].directory, rest
+	}
 }
 
-func (u *unpacker) skips(name string) bool {
-	return slices.ContainsFunc(u.skip, func(dir string) bool { return strings.HasPrefix(name, path.Clean(dir)+"/") })
-}
+// skips reports whether a place is left out.
+func (u *unpacker) skips(at place) bool { return at.dir != nil && u.dirs[at.dir.number].skips }
 
 func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error {
 	if h.Typeflag == tar.TypeXGlobalHeader {
 		return nil
 	}
-	name, err := localPath(h.Name)
+	at, err := u.locate(h.Name, true)
 	if err != nil {
 		return err
 	}
-	if u.skips(name) {
+	if u.skips(at) && h.Typeflag != tar.TypeDir { // a directory still takes its number
 		// Left for the next header to skip, these bytes would pass for an end marker.
 		return u.read(ctx, h.Size, data, func([]byte, int64) error { return nil })
 	}
 	if offset, ok := h.PAXRecords[offsetRecord]; ok {
-		return u.addRun(ctx, name, offset, h.Size, data)
+		return u.addRun(ctx, at, offset, h.Size, data)
 	}
 	if err := u.finishFile(); err != nil {
 		return err
 	}
-	if err := u.makeDir(path.Dir(name)); err != nil {
-		return err
+	if at == rootPlace && h.Typeflag != tar.TypeDir {
+		return syscall.EISDIR
 	}
 	if h.Typeflag == tar.TypeLink {
-		return u.addLink(h.Linkname, name)
+		return u.addLink(h.Linkname, at)
 	}
-	e, err := describe(name, h)
+	e, err := describe(at, h)
 	if err != nil {
 		return err
 	}
 	if e.is(syscall.S_IFDIR) {
-		if err := u.makeDir(name); err != nil {
-			return err
+		number, err := u.makeDir(at)
+		if err == nil {
+			dir := &u.dirs[number]
+			dir.mode, dir.uid, dir.gid, dir.mtime = e.mode, e.uid, e.gid, e.mtime
 		}
-		dir := &u.dirs[u.dirIndex[name]]
-		e.path = dir.path
-		*dir = e
-		return nil
+		return err
 	}
 	if err := u.tree.create(e); err != nil {
 		return err
@@ -155,11 +195,11 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 	return u.fill(ctx, 0, h.Size, data)
 }
 
-func describe(name string, h *tar.Header) (e entry, err error) {
+func describe(at place, h *tar.Header) (e entry, err error) {
 	if h.Uid < 0 || h.Gid < 0 || max(h.Uid, h.Gid) >= math.MaxUint32 {
 		return e, fmt.Errorf("owner %d:%d is out of range", h.Uid, h.Gid)
 	}
-	e = entry{path: name, mode: uint32(h.Mode & 0o7777), uid: uint32(h.Uid), gid: uint32(h.Gid), mtime: h.ModTime.UnixNano()}
+	e = entry{place: at, mode: uint32(h.Mode & 0o7777), uid: uint32(h.Uid), gid: uint32(h.Gid), mtime: h.ModTime.UnixNano()}
 	switch h.Typeflag {
 	case tar.TypeDir:
 		e.mode |= syscall.S_IFDIR
@@ -178,44 +218,47 @@ func describe(name string, h *tar.Header) (e entry, err error) {
 	return e, err
 }
 
-// makeDir makes a directory and its parents, which a stream need not list.
-func (u *unpacker) makeDir(name string) error {
-	if u.isDir(name) {
-		return nil
+// makeDir returns the number of a directory, which it makes if it is new.
+func (u *unpacker) makeDir(at place) (int, error) {
+	if number, known := u.numbers[at]; known {
+		return number, nil
 	}
-	if err := u.makeDir(path.Dir(name)); err != nil {
-		return err
+	at.name = strings.Clone(at.name)
+	dir := unpackedDir{directory: at.asDirectory(len(u.dirs)), skips: u.skips(at)}
+	if dir.skips {
+		if u.skipped++; u.skipped > maxSkippedDirs {
+			return 0, errors.New("the scratch directories hold too many others; empty them first")
+		}
+	} else {
+		if err := u.tree.makeDir(dir.directory); err != nil {
+			return 0, fmt.Errorf("make directory %s: %w", at, err)
+		}
+		dir.skips = slices.ContainsFunc(u.skip, func(skip string) bool {
+			skip = path.Clean(skip)
+			return len(skip) == dir.pathBytes && skip == at.String()
+		})
 	}
-	if err := u.tree.create(entry{path: name, mode: syscall.S_IFDIR | 0o755}); err != nil {
-		return fmt.Errorf("make directory %s: %w", name, err)
-	}
-	name = strings.Clone(name) // or it would keep its whole header in memory
-	u.dirIndex[name], u.dirs = len(u.dirs), append(u.dirs, entry{path: name})
-	return u.paths.charge(name)
+	u.numbers[at], u.dirs = dir.number, append(u.dirs, dir)
+	return dir.number, nil
 }
 
-func (u *unpacker) isDir(name string) bool {
-	_, ok := u.dirIndex[name]
-	return ok
-}
-
-func (u *unpacker) addLink(target, name string) error {
-	target, err := localPath(target)
+func (u *unpacker) addLink(target string, at place) error {
+	from, err := u.locate(target, false)
+	if err == nil && (from == rootPlace || u.skips(from)) {
+		err = errNotInArchive
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("it is a hard link to %.4096s: %w", target, err)
 	}
-	if !u.isDir(path.Dir(target)) || u.skips(target) {
-		return fmt.Errorf("it is a hard link to %s, which is left out or not in the archive", target)
-	}
-	return u.tree.link(target, name)
+	return u.tree.link(from, at)
 }
 
-func (u *unpacker) addRun(ctx context.Context, name, offsetText string, length int64, data io.Reader) error {
+func (u *unpacker) addRun(ctx context.Context, at place, offsetText string, length int64, data io.Reader) error {
 	offset, err := strconv.ParseInt(offsetText, 10, 64)
 	if err != nil {
 		return err
 	}
-	if name != u.current.path {
+	if at != u.current.place {
 		return errors.New("data comes apart from its file")
 	}
 	return u.fill(ctx, offset, length, data)
@@ -250,7 +293,7 @@ func (u *unpacker) read(ctx context.Context, length int64, data io.Reader, use f
 
 func (u *unpacker) finishFile() error {
 	e := u.current
-	if e.path == "" {
+	if e.mode == 0 {
 		return nil
 	}
 	u.current = entry{}
@@ -259,7 +302,7 @@ func (u *unpacker) finishFile() error {
 
 func (u *unpacker) setAttrs(e entry) error {
 	if err := u.tree.setAttrs(e); err != nil {
-		return fmt.Errorf("set the attributes of %s: %w", e.path, err)
+		return fmt.Errorf("set the attributes of %s: %w", e.place, err)
 	}
 	return nil
 }
@@ -268,11 +311,11 @@ func (u *unpacker) finish() error {
 	if err := u.finishFile(); err != nil {
 		return err
 	}
-	for _, e := range slices.Backward(u.dirs) {
-		if e.mode == 0 {
+	for _, dir := range slices.Backward(u.dirs) {
+		if dir.mode == 0 || u.skips(dir.place) {
 			continue
 		}
-		if err := u.setAttrs(e); err != nil {
+		if err := u.setAttrs(entry{place: dir.place, mode: dir.mode, uid: dir.uid, gid: dir.gid, mtime: dir.mtime}); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"strings"
 	"syscall"
 
@@ -25,20 +24,20 @@ type Options struct {
 
 // Import adds a stream's files to a view's tree.
 func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) error {
-	t := &volumeTree{view: view, now: o.Now, dirs: map[string]volume.Inode{rootPath: cmp.Or(o.Into, volume.RootInode)}}
+	t := &volumeTree{view: view, now: o.Now, root: cmp.Or(o.Into, volume.RootInode)}
 	if err := unpack(ctx, r, t, o.Skip); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}
 	return nil
 }
 
-// maxSystemFiles is far more than Driftwell keeps. No quota covers that tree.
-const maxSystemFiles = 4096
+// maxSystemFiles is as many as the ledger of a terabyte has, and then as many again. No quota covers that tree.
+const maxSystemFiles = 1 << 15
 
 // ImportSystem is [Import] for the tree under SystemInode. The sizes of its files,
 // holes included, may add up to maxBytes.
 func ImportSystem(ctx context.Context, view *volume.View, r io.Reader, maxBytes int64) error {
-	t := &systemTree{volumeTree: volumeTree{view: view, dirs: map[string]volume.Inode{rootPath: volume.SystemInode}}, freeBytes: maxBytes}
+	t := &systemTree{volumeTree: volumeTree{view: view, root: volume.SystemInode}, freeBytes: maxBytes}
 	return unpack(ctx, r, t, nil)
 }
 
@@ -62,44 +61,44 @@ func (t *systemTree) create(e entry) error {
 	return t.volumeTree.create(e)
 }
 
-func (t *systemTree) link(string, string) error { return errNotSystem }
+func (t *systemTree) makeDir(*directory) error { return errNotSystem }
+func (t *systemTree) link(place, place) error  { return errNotSystem }
 
+// volumeTree is both a tree and a source.
 type volumeTree struct {
-	view    *volume.View
-	now     int64
-	dirs    map[string]volume.Inode
-	current volume.Inode
+	view          *volume.View
+	now           int64
+	root, current volume.Inode
 }
 
-func (t *volumeTree) lookup(name string) (volume.Attr, error) {
-	if name == rootPath {
-		return t.view.GetAttr(t.dirs[rootPath])
+func (t *volumeTree) inodeOf(d *directory) volume.Inode { return cmp.Or(d.inode, t.root) }
+
+func (t *volumeTree) lookup(at place) (volume.Attr, error) {
+	if at == rootPlace {
+		return t.view.GetAttr(t.root)
 	}
-	return t.view.Lookup(t.dirs[path.Dir(name)], path.Base(name))
+	return t.view.Lookup(t.inodeOf(at.dir), at.name)
 }
 
-// ownBase copies a path's last element for the volume to keep. A string from a tar
-// header shares its memory with the whole header, which may have a megabyte.
-func ownBase(name string) string { return strings.Clone(path.Base(name)) }
-
-func (t *volumeTree) create(e entry) error {
-	spec := volume.NewFile{Mode: e.mode, Target: strings.Clone(e.target)}
-	attr, err := t.view.Create(t.dirs[path.Dir(e.path)], ownBase(e.path), spec, t.now)
-	if errors.Is(err, syscall.EEXIST) && e.is(syscall.S_IFDIR) {
-		if attr, err = t.lookup(e.path); err == nil && !attr.IsDir() {
+func (t *volumeTree) makeDir(d *directory) error {
+	attr, err := t.view.Create(t.inodeOf(d.dir), d.name, volume.NewFile{Mode: syscall.S_IFDIR | 0o755}, t.now)
+	if errors.Is(err, syscall.EEXIST) {
+		if attr, err = t.lookup(d.place); err == nil && !attr.IsDir() {
 			err = syscall.ENOTDIR
 		}
 	}
-	switch {
-	case err != nil:
+	d.inode = attr.Inode
+	return err
+}
+
+func (t *volumeTree) create(e entry) error {
+	// A string from a tar header shares its memory with the whole header, which may have a megabyte.
+	attr, err := t.view.Create(t.inodeOf(e.dir), e.name, volume.NewFile{Mode: e.mode, Target: strings.Clone(e.target)}, t.now)
+	if err != nil || !attr.IsRegular() {
 		return err
-	case attr.IsDir():
-		t.dirs[strings.Clone(e.path)] = attr.Inode
-	case attr.IsRegular():
-		t.current = attr.Inode
-		return t.view.Truncate(attr.Inode, e.size, 0)
 	}
-	return nil
+	t.current = attr.Inode
+	return t.view.Truncate(attr.Inode, e.size, 0)
 }
 
 func (t *volumeTree) writeAt(p []byte, offset int64) error {
@@ -107,16 +106,16 @@ func (t *volumeTree) writeAt(p []byte, offset int64) error {
 	return err
 }
 
-func (t *volumeTree) link(oldPath, newPath string) error {
-	attr, err := t.lookup(oldPath)
+func (t *volumeTree) link(from, to place) error {
+	attr, err := t.lookup(from)
 	if err == nil {
-		_, err = t.view.Link(attr.Inode, t.dirs[path.Dir(newPath)], ownBase(newPath), t.now)
+		_, err = t.view.Link(attr.Inode, t.inodeOf(to.dir), to.name, t.now)
 	}
 	return err
 }
 
 func (t *volumeTree) setAttrs(e entry) error {
-	attr, err := t.lookup(e.path)
+	attr, err := t.lookup(e.place)
 	if err != nil {
 		return err
 	}
@@ -130,8 +129,8 @@ func (t *volumeTree) setAttrs(e entry) error {
 // Export writes the tree under a view's RootInode or SystemInode as a stream. Nothing may
 // write to the view meanwhile. The same tree always gives the same bytes.
 func Export(ctx context.Context, view *volume.View, root volume.Inode, w io.Writer) error {
-	p := newPacker(w)
-	err := export(ctx, view, p, rootPath, root)
+	p, t := newPacker(w), &volumeTree{view: view, root: root}
+	err := walk(t, func(e entry) error { return p.add(ctx, e, volumeFile{view, t.current}) })
 	if err == nil {
 		err = p.out.Close()
 	}
@@ -141,42 +140,34 @@ func Export(ctx context.Context, view *volume.View, root volume.Inode, w io.Writ
 	return nil
 }
 
-func export(ctx context.Context, view *volume.View, p *packer, name string, ino volume.Inode) error {
-	e, err := volumeEntry(view, name, ino)
-	if err == nil {
-		err = p.add(ctx, e, volumeFile{view, ino})
-	}
-	var children []volume.Entry
-	if err == nil && e.is(syscall.S_IFDIR) {
-		children, err = view.ReadDir(ino, "", 0)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	for _, child := range children {
-		if err := export(ctx, view, p, path.Join(name, child.Name), child.Inode); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func volumeEntry(view *volume.View, name string, ino volume.Inode) (entry, error) {
-	if len(name) > maxPathBytes {
-		return entry{}, syscall.ENAMETOOLONG
-	}
-	attr, err := view.GetAttr(ino)
+// describe makes the file the current one.
+func (t *volumeTree) describe(at place) (entry, error) {
+	attr, err := t.lookup(at)
 	e := entry{
-		path: name, mode: attr.Mode, uid: attr.UID, gid: attr.GID, mtime: attr.Mtime,
+		place: at, mode: attr.Mode, uid: attr.UID, gid: attr.GID, mtime: attr.Mtime,
 		size: attr.Size, storedBytes: attr.Blocks * volume.BlockSize,
 	}
-	if attr.Nlink > 1 && !attr.IsDir() {
-		e.identity[0] = uint64(ino)
+	if t.current = attr.Inode; attr.Nlink > 1 && !attr.IsDir() {
+		e.identity[0] = uint64(attr.Inode)
 	}
 	if attr.IsSymlink() {
-		e.target, err = view.Readlink(ino)
+		e.target, err = t.view.Readlink(attr.Inode)
 	}
 	return e, err
+}
+
+func (t *volumeTree) list(d *directory) ([]string, error) {
+	attr, err := t.lookup(d.place)
+	if err != nil {
+		return nil, err
+	}
+	d.inode = attr.Inode
+	entries, err := t.view.ReadDir(d.inode, "", 0)
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name
+	}
+	return names, err
 }
 
 type volumeFile struct {

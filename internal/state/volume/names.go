@@ -279,6 +279,11 @@ func (w *View) Rename(fromDir Inode, from string, toDir Inode, to string, flags 
 	if err := w.checkRename(fromDir, source, toDir, target, flags); err != nil || source == target {
 		return err
 	}
+	if target == 0 {
+		if err := w.checkLongerNames(toDir, int64(len(to)-len(from))); err != nil {
+			return err
+		}
+	}
 	w.move(source, toDir, to, now)
 	if flags == RenameExchange {
 		w.move(target, fromDir, from, now)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -17,7 +16,7 @@ import (
 // with a bare [syscall.Errno] was refused as POSIX would refuse it. Times are
 // Unix nanoseconds, and where now is zero the file's times stay as they are.
 type View struct {
-	overdraftBytes atomic.Int64
+	room room
 
 	volume   *Volume
 	isWriter bool
@@ -100,40 +99,6 @@ func (w *View) UnsealedBytes() int64 {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.draft.writtenBytes - w.base.writtenBytes
-}
-
-// Usage describes the tree under RootInode, for statfs. A quota of zero is none.
-func (w *View) Usage() (usedBytes, quotaBytes, inodes int64) {
-	w.mu.RLock()
-	defer w.mu.RUnlock()
-	return w.draft.usedBytes(RootInode), w.volume.quotaBytes.Load(), w.draft.fileCount[RootInode.tree()]
-}
-
-// AllowOverdraft lets [View.WriteAt] pass the quota by so much, for writes that
-// have been accepted already.
-func (w *View) AllowOverdraft(bytes int64) { w.overdraftBytes.Store(bytes) }
-
-// checkQuota returns whether the tree that holds ino may grow by so much.
-func (w *View) checkQuota(ino Inode, bytes int64) error { return w.checkOverdraft(ino, bytes, 0) }
-
-func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
-	quota := w.volume.quotaBytes.Load()
-	if quota > 0 && bytes > 0 && ino.tree() == RootInode.tree() && w.draft.usedBytes(RootInode)+bytes-allowedBytes > quota {
-		return syscall.ENOSPC
-	}
-	return nil
-}
-
-// checkMetaQuota is checkQuota for new files and names, which take memory too.
-func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
-	limit := w.volume.maxMetaBytes
-	if quota := w.volume.quotaBytes.Load(); quota > 0 {
-		limit = min(limit, max(quota/quotaPerMemory, minMetaBytes))
-	}
-	if dir.tree() == RootInode.tree() && w.draft.metaBytes[dir.tree()]+bytes > limit {
-		return syscall.ENOSPC
-	}
-	return w.checkQuota(dir, bytes)
 }
 
 // existing returns a file, which is valid until the next change. The caller

@@ -16,10 +16,6 @@ import (
 
 const defaultMemoryBytes, defaultMetaBytes = 64 << 20, 1 << 30
 
-// A tree's files and names may take 1/quotaPerMemory of its quota in memory, or minMetaBytes if that is more.
-// That allows a file for every 16 KiB, as ext4 does.
-const quotaPerMemory, minMetaBytes = 64, 32 << 20
-
 // Options tunes a volume. The zero value is good.
 type Options struct {
 	// MemoryBytes bounds the blocks that wait in memory for a checkpoint; zero

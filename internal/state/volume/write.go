@@ -72,7 +72,7 @@ func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
 func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) error {
 	grownBlocks, err := w.planBatch(ino, first, b)
 	if err == nil {
-		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.overdraftBytes.Load())
+		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.room.overdraftBytes.Load())
 	}
 	if err == nil {
 		err = w.volume.store.put(b)
