@@ -44,7 +44,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   is up but keeps the log full, and measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
-- **A deploy with `--skip-rehearsal` is not checked against the members' disks**, so a migration that is too large for one fills it.
 
 ### Nodes and apps
 

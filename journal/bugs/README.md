@@ -41,3 +41,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A live reader served a stale page from scratch](a-live-reader-served-a-stale-page-from-scratch.md)
 - [A backup that had passed its check could not be restored](a-sound-backup-could-not-be-restored.md)
 - [A failed upload deleted the last backup](a-failed-upload-deleted-the-last-backup.md)
+- [A service that had once been full never worked again](a-full-service-never-worked-again.md)

@@ -109,3 +109,12 @@ func TestAMigrationThatADiskCannotTakeFailsItsRehearsal(t *testing.T) {
 	b.succeed(b.write(writerNode, "POST /blobs/after?bytes=1000"))
 	b.expectNoEvents(time.Time{}, "release-switching", "member-failed")
 }
+
+func TestAMigrationThatADiskCannotTakeFailsWithoutARehearsalToo(t *testing.T) {
+	t.Parallel()
+	b := deployBounded(t, "4GiB", shortLog)
+	huge := b.Spec.WithEnv(apps.EnvSchema, "2", apps.EnvMigrationBytes, fmt.Sprint(600*mebibyte))
+	expectFailure(b.Cluster, deployArgs(b.Cluster, huge, "--skip-rehearsal"), witnessNode+" needs", "free disk", "release 1 goes on")
+	b.succeed(b.write(writerNode, "POST /blobs/after?bytes=1000"))
+	b.expectNoEvents(time.Time{}, "member-failed")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -24,6 +25,8 @@ type Trial struct {
 	Release release.Release
 	// Succession is what its start is compared with.
 	Succession statecheck.Succession
+	// Check has the last word on whether what it wrote until it was healthy may commit.
+	Check func(head *volume.View, mount capture.Stats) error
 	// Output gets a copy of what the app prints.
 	Output io.Writer
 	// Ended is told why that primary ended. It must not block.
@@ -76,7 +79,11 @@ func (l *Leader) launch(launcher app.Launcher, head store.Head) (*primary.Primar
 	if l.onTrial != nil {
 		succession = l.onTrial.Succession
 		launcher.Output = io.MultiWriter(launcher.Output, l.onTrial.Output)
+		check := l.onTrial.Check
 		promote = func() error {
+			if err := check(head.View, mount.Stats()); err != nil {
+				return &primary.UnprovenError{Err: err}
+			}
 			return release.Edit(head.View, func(h release.History) (release.History, error) { return h.Promote(launcher.Release), nil })
 		}
 	}

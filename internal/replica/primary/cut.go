@@ -66,6 +66,11 @@ func (p *Primary) wantCut(within time.Duration) {
 }
 
 func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
+	if p.mustAge.Swap(false) {
+		if err := p.ledger.Tick(p.now(), p.cfg.Head.Version()+1); err != nil {
+			return err
+		}
+	}
 	if err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1); err != nil {
 		return err
 	}

@@ -124,6 +124,8 @@ type Primary struct {
 	streams stream.Set
 	// commands counts those that are running, or waiting to. See [Primary.Exec].
 	commands atomic.Int32
+	// mustAge has the next cut let the ledger forget, even if it records no write.
+	mustAge atomic.Bool
 	// leftUnanswered is set once any run has outlived a write that it did not answer.
 	leftUnanswered atomic.Bool
 	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.

@@ -137,7 +137,12 @@ func (p *Primary) room(req *exchange.Request) error {
 	if nearQuota(used+req.Body.Len(), quota) && req.Method != http.MethodDelete {
 		return errOverQuota
 	}
-	return p.cfg.RoomForWrite(req, used)
+	err := p.cfg.RoomForWrite(req, used)
+	if err != nil { // What fills the disk may be answers that have expired.
+		p.mustAge.Store(true)
+		p.wantCut(time.Second)
+	}
+	return err
 }
 
 // nearQuota leaves a margin for the writes that are running. A refusal has no

@@ -20,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
@@ -104,18 +105,13 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	}
 	var output app.Output
 	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
-	// A volume has one quota for all its views, and the rehearsal must have what its own spec asks for.
-	quota := r.history().Current().Spec.Resources.DiskBytes
-	if wanted := pending.Spec.Resources.DiskBytes; quota > 0 && (wanted == 0 || wanted > quota) {
-		v.SetQuota(wanted)
-		defer v.SetQuota(quota)
-	}
 	view := v.View()
 	defer view.Close()
+	view.SetQuota(pending.Spec.Resources.DiskBytes)
 	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, pending.Spec, launcher.Image); err != nil {
 		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", err)}
 	}
-	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{Crowded: r.cfg.Space.Crowded})
+	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{OverdraftBytes: capture.UsualOverdraftBytes, Crowded: r.cfg.Space.Crowded})
 	if err != nil {
 		return err
 	}
@@ -133,8 +129,7 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 		err = started.Close()
 	}
 	if unhealthy == nil {
-		stateBytes, _, _ := view.Usage()
-		unhealthy = r.checkRoomForCut(min(int64(mount.Stats().BytesWritten), stateBytes))
+		unhealthy = r.checkRoom(pending, view, mount.Stats())
 	}
 	if unhealthy != nil {
 		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(sandbox.ErrorLines)}
@@ -142,8 +137,17 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	return err
 }
 
+// checkRoom returns an error if what a release has made of the state, by the time that it is healthy, may not commit.
+func (r *Rollout) checkRoom(pending release.Release, view *volume.View, mount capture.Stats) error {
+	if err := r.checkQuota(pending, view); err != nil {
+		return err
+	}
+	stateBytes, _, _ := view.Usage()
+	return r.checkRoomForCut(min(int64(mount.BytesWritten), stateBytes))
+}
+
 // checkRoomForCut returns an error if some member's disk could not take a release's first cut.
-// The rehearsal's blocks are still on this node's disk, and the cut's will take their place.
+// Its blocks are on this node's disk already, or else a rehearsal's are, whose place they will take.
 func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 	if !diskspace.IsLargeCut(cutBytes) {
 		return nil
@@ -153,7 +157,7 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 		needed := diskspace.ForLargeCut(cutBytes, reply.Value.Group.HasCopy && reply.Node != box.Peers.Self())
 		if reply.Err == nil && reply.Value.FreeBytes < needed {
 			return fmt.Errorf("it wrote %d MiB before it was healthy, which must commit as a whole; for that %s needs %d MiB of free disk, and has %d MiB "+
-				"(make room there, or use --skip-rehearsal if the data compresses well)", cutBytes>>20, reply.Node, needed>>20, reply.Value.FreeBytes>>20)
+				"(make room there, or migrate in smaller steps)", cutBytes>>20, reply.Node, needed>>20, reply.Value.FreeBytes>>20)
 		}
 	}
 	return nil
@@ -177,6 +181,8 @@ func (r *Rollout) switchTo(pending release.Release) (err error) {
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
 	trial := &leader.Trial{Release: pending, Succession: r.cfg.Leader.Succession(pending), Output: output.From(sandbox.Primary), Ended: ended}
+	// What the kernel still has in its cache is within the disks' reserves.
+	trial.Check = func(head *volume.View, mount capture.Stats) error { return r.checkRoom(pending, head, mount) }
 	// The last attempt to drain waits for as long as a write may take.
 	for _, timeout := range append(leader.DrainTimeouts[:], r.history().Current().Spec.Limits.RequestTimeout+commitTimeout) {
 		if err = r.cfg.Leader.Replace(r.ctx, trial, timeout); !errors.Is(err, leader.ErrUndrained) {

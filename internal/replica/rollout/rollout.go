@@ -110,8 +110,10 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	if err != nil || len(intended) == len(history) {
 		return next, err
 	}
-	if used, quota := r.cfg.Store.Stats().StateBytes, next.Spec.Resources.DiskBytes; quota > 0 && used > quota {
-		return next, release.Refusef("the state takes %s, which is more than resources.disk would allow", spec.FormatSize(used))
+	view := r.cfg.Store.Volume.View()
+	err = r.checkQuota(next, view)
+	if view.Close(); err != nil {
+		return next, release.Refusal(err.Error())
 	}
 
 	// Publishing first claims the release's hosts, and keeps its image from being pruned.
@@ -133,6 +135,16 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 		r.cfg.Sandbox.Record("release-begun", fmt.Sprintf("release %d (%s) will run the image %s", next.Number, next.Reason, next.ImageDigest))
 	}
 	return next, err
+}
+
+// checkQuota refuses a release that lowers the quota below the state. One that does not may be just what a full service needs.
+func (r *Rollout) checkQuota(next release.Release, view *volume.View) error {
+	old, quota := r.history().Current().Spec.Resources.DiskBytes, next.Spec.Resources.DiskBytes
+	if old != 0 && quota >= old || view.Fits(quota) {
+		return nil
+	}
+	used, _, files := view.Usage()
+	return fmt.Errorf("the state takes %s, in %d files, which is more than resources.disk would allow", spec.FormatSize(used), files)
 }
 
 // Publish tells the catalog, and so the gateways, what the release history says.

@@ -182,6 +182,9 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "write":
 		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
 		return err
+	case "writev":
+		_, err := unix.Writev(fd, [][]byte{c.data(), c.data()})
+		return err
 	case "read":
 		b := pageAligned(make([]byte, c.Len))
 		n, err := unix.Pread(fd, b, c.Offset)

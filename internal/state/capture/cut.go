@@ -107,6 +107,7 @@ func (m *Mount) flush() error {
 	if err := m.fs.err(); err != nil {
 		return err
 	}
+	defer m.fs.flushed(m.fs.room.grantedBytes.Load())
 	m.noteTakenLocks()
 	flocks := m.fs.flocks.Held()
 	var held []locks.Lock

@@ -62,6 +62,7 @@ type fileSystem struct {
 
 	bytesWritten, lookups, files atomic.Uint64
 	full                         atomic.Bool // there was no room when last looked
+	room                         room
 }
 
 func newFileSystem(view *volume.View, opts Options) *fileSystem {
@@ -86,6 +87,8 @@ func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	switch op {
 	case fusedev.OpReadDir, fusedev.OpReadDirPlus, fusedev.OpSetLk, fusedev.OpSetLkw:
 		return true
+	case fusedev.OpGetAttr:
+		return fs.full.Load() // it may read the app's memory, which may be a file's
 	case fusedev.OpOpen:
 		return fs.advancing.Load() || fs.prefetch.diskBound.Load()
 	case fusedev.OpWrite:
@@ -182,7 +185,7 @@ func (fs *fileSystem) describeEntry(attr volume.Attr, out *fuse.EntryOut) {
 // and the kernel's using it. The kernel may have no inode yet for the advance to invalidate,
 // or may apply the answer regardless. Only for getattr does it notice, and drop the answer.
 func (fs *fileSystem) unguardedAttrTime() time.Duration {
-	if fs.opts.Follow {
+	if fs.opts.Follow || fs.full.Load() { // a write to a full state must ask, too
 		return 0
 	}
 	return cacheTime

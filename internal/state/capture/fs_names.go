@@ -68,7 +68,7 @@ func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.E
 }
 
 func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {
-	if fs.stillFull() {
+	if fs.stillFull() && !fs.grant(1, false) { // the view counts the rest
 		return fuse.Status(syscall.ENOSPC)
 	}
 	file.UID, file.GID = in.Uid, in.Gid

@@ -1,10 +1,15 @@
 package capture
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,22 +25,66 @@ import (
 // error in that. So once there is no room, the attributes of a file that grows
 // are expired, and the refresh is answered with ENOSPC. What was in the cache by
 // then is let in as an overdraft. Only past that does the mount fail.
+//
+// So a full state is usually past its quota, where freeing a little would make no
+// room. But an app must still start, and take a DELETE. Such a mount therefore has a
+// level, which stands for the size of a full disk: the most that the state has had
+// since it passed the quota. What is freed below the level can be used again, and
+// each write is then counted before it is let into the cache.
 const (
 	// UsualOverdraftBytes covers all that the kernel may have cached.
 	UsualOverdraftBytes = 2 * maxDirtyBytes
 	// roomCheckBytes is how much is written between two looks at the room that is left.
 	roomCheckBytes = 256 << 10
+	// startBytes raises the level of a new mount, for an app that makes files as it starts. It comes out of the overdraft.
+	startBytes = 4 << 20
+	// marginBytes of the overdraft are never promised, since a write can take a block more than it was counted for.
+	marginBytes = 1 << 20
 )
 
-// stillFull reports whether the app's files may grow no more. It costs nothing
+// room is what a mount knows of a state that is past its quota.
+type room struct {
+	mu sync.Mutex
+	// levelBytes is zero within the quota.
+	levelBytes int64
+	// grantedBytes counts the writes that have been let in, and flushedBytes those of them that the view is sure to have had.
+	grantedBytes, flushedBytes atomic.Int64
+}
+
+// startWithRoom must come before the app does, or each new mount of a full state would let in a new overdraft.
+func (fs *fileSystem) startWithRoom() {
+	if used, quota, _ := fs.view.Usage(); quota > 0 && used >= quota {
+		fs.room.mu.Lock()
+		fs.room.levelBytes = min(used+startBytes, fs.ceiling(quota))
+		fs.room.mu.Unlock()
+		fs.checkRoom()
+	}
+}
+
+func (fs *fileSystem) ceiling(quota int64) int64 { return quota + fs.opts.OverdraftBytes - marginBytes }
+
+// stillFull reports whether the app's files may grow only as [fileSystem.grant] says. It costs nothing
 // until [fileSystem.watchRoom] has found them so.
 func (fs *fileSystem) stillFull() bool { return fs.full.Load() && fs.checkRoom() }
 
 func (fs *fileSystem) checkRoom() (full bool) {
+	fs.room.mu.Lock()
+	defer fs.room.mu.Unlock()
 	used, quota, _ := fs.view.Usage()
-	full = quota > 0 && used >= quota || fs.opts.Crowded != nil && fs.opts.Crowded(used)
+	// A level is kept for a little way below the quota, since an app may free some room before it takes more.
+	if full = quota > 0 && (used >= quota || fs.room.levelBytes > 0 && used >= quota-min(startBytes, quota/8)); full {
+		fs.room.levelBytes = max(fs.room.levelBytes, used, quota)
+	} else {
+		fs.room.levelBytes = 0
+	}
+	fs.view.AllowUpTo(fs.room.levelBytes)
+	full = full || fs.crowded(used)
 	fs.full.Store(full)
 	return full
+}
+
+func (fs *fileSystem) crowded(used int64) bool {
+	return fs.opts.Crowded != nil && fs.opts.Crowded(used)
 }
 
 // watchRoom is told of each writeback, and of how much has been written with it.
@@ -45,34 +94,103 @@ func (fs *fileSystem) watchRoom(inode volume.Inode, bytes, totalBytes uint64) {
 	}
 }
 
+// flushed is told that the view has had the writes that had been granted when a pass began.
+func (fs *fileSystem) flushed(grantedBytes int64) {
+	fs.room.flushedBytes.Store(grantedBytes)
+	if used, quota, _ := fs.view.Usage(); quota > 0 && used >= quota && !fs.opts.Follow {
+		fs.checkRoom()
+	}
+}
+
+// grant reports whether a full state has room for a write. One into a file's holes may use all of the
+// overdraft, since an app that has made a file takes its room for granted.
+func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
+	fs.room.mu.Lock()
+	defer fs.room.mu.Unlock()
+	pending := fs.room.grantedBytes.Load() - fs.room.flushedBytes.Load()
+	used, quota, _ := fs.view.Usage()
+	limit := fs.room.levelBytes
+	switch {
+	case intoHoles && limit == 0: // it is the node that is short of room
+		return true
+	case intoHoles:
+		limit = max(limit, fs.ceiling(quota))
+	case fs.crowded(used):
+		return false
+	}
+	if bytes > limit-used-pending {
+		return false
+	}
+	fs.room.grantedBytes.Add(bytes)
+	return true
+}
+
 // refreshAnswer returns how long attributes may be cached, or why they are refused.
 func (fs *fileSystem) refreshAnswer(in *fuse.GetAttrIn) (time.Duration, fuse.Status) {
 	if !fs.stillFull() {
 		return cacheTime, fuse.OK
 	}
-	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && fs.mayGrow(in) {
-		return 0, fuse.Status(syscall.ENOSPC)
+	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		if bytes, intoHoles := fs.growth(in); bytes > 0 && !fs.grant(bytes, intoHoles) {
+			return 0, fuse.Status(syscall.ENOSPC)
+		}
 	}
 	return 0, fuse.OK
 }
 
-// mayGrow reports whether the thread that asks is in a call that can make the file longer.
+// growth returns how much the call of the thread that asks can add to the state.
 // Reads and seeks refresh attributes too, and the request does not say which it is for.
-func (fs *fileSystem) mayGrow(in *fuse.GetAttrIn) bool {
-	call, args := callOf(in.Pid)
-	switch call {
+func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
+	attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
+	if err != nil {
+		return 0, false
+	}
+	var count uint64
+	switch call, args := callOf(in.Pid); call {
 	case unix.SYS_PWRITE64:
-		attr, err := fs.view.GetAttr(volume.Inode(in.NodeId))
-		count, offset := args[2], args[3]
-		return err == nil && offset+count > uint64(attr.Size)
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return true
+		start := int64(min(args[3], volume.MaxFileBytes))
+		end := start + int64(min(args[2], volume.MaxFileBytes))
+		if bytes = fs.view.HoleBytes(attr.Inode, start, end); end <= attr.Size {
+			return bytes, true
+		}
+		return max(1, bytes), false
+	case unix.SYS_WRITE:
+		count = args[2]
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		count = vectorBytes(in.Pid, args[1], args[2])
 	case unix.SYS_SPLICE, unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE: // which read one file and write another
 		writable := false
-		fs.nodes.withHandle(in.Fh(), func(h *handle) { writable = h.writable })
-		return writable
+		if fs.nodes.withHandle(in.Fh(), func(h *handle) { writable = h.writable }); writable {
+			count = math.MaxUint64
+		}
 	}
-	return false
+	// The file's position is not known, so this is taken for an append.
+	if bytes = int64(min(count, volume.MaxFileBytes)); bytes > 0 {
+		bytes = max(bytes, wholeBlocks(attr.Size+bytes)-wholeBlocks(attr.Size))
+	}
+	return bytes, false
+}
+
+func wholeBlocks(bytes int64) int64 {
+	return (bytes + volume.BlockSize - 1) / volume.BlockSize * volume.BlockSize
+}
+
+// vectorBytes adds up the lengths in a thread's array of iovecs. If it cannot, it assumes the worst.
+func vectorBytes(thread uint32, address, count uint64) (bytes uint64) {
+	const maxVectors, vectorSize = 1024, 16
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", thread))
+	if err != nil {
+		return math.MaxUint64
+	}
+	defer func() { _ = memory.Close() }() // it was only read
+	vectors := make([]byte, min(count, maxVectors)*vectorSize)
+	if _, err := memory.ReadAt(vectors, int64(address)); err != nil {
+		return math.MaxUint64
+	}
+	for vector := range slices.Chunk(vectors, vectorSize) {
+		bytes += min(binary.NativeEndian.Uint64(vector[vectorSize/2:]), volume.MaxFileBytes)
+	}
+	return bytes
 }
 
 // callOf returns the system call in which a thread waits for us, or -1.

@@ -39,6 +39,45 @@ func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
 	}
 }
 
+// Each start finds a little room for its own files, and none takes the state past the overdraft.
+func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
+	const quotaBytes, overdraftBytes = 1 << 20, 8 << 20
+	v := newVolume(t, volume.Options{QuotaBytes: quotaBytes})
+	for start := range 5 {
+		p := startPrimary(t, v, Options{OverdraftBytes: overdraftBytes})
+		if start > 0 {
+			before, _, _ := p.head.Usage()
+			p.must(call{Op: "unlink", Path: "pid"})
+			for used := before; used == before; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
+				p.commit()
+			}
+		}
+		p.must(create(0, "pid"), call{Op: "writev", Len: 3, Seed: 1}, call{Op: "close"})
+		if start == 0 {
+			p.must(create(1, "job"), call{Op: "write", Slot: 1, Len: 2 * quotaBytes, Seed: 1})
+		} else {
+			p.must(call{Op: "open", Slot: 1, Path: "job", Flags: os.O_WRONLY | os.O_APPEND})
+			for written := 0; p.try(call{Op: "writev", Slot: 1, Len: 50_000, Seed: 1}).Errno == 0; written += 100_000 {
+				if written > startBytes {
+					t.Fatalf("start %d was given more than its share", start)
+				}
+			}
+		}
+		p.commit()
+		if used, _, _ := p.head.Usage(); used > quotaBytes+overdraftBytes || start == 1 && used < 2*quotaBytes+startBytes/2 {
+			t.Fatalf("after start %d the state has %d bytes", start, used)
+		}
+		p.stop()
+	}
+
+	// Writing into holes gets ENOSPC too, and does not fail the mount.
+	p := startPrimary(t, v, Options{OverdraftBytes: overdraftBytes})
+	p.must(call{Op: "open", Path: "job", Flags: os.O_RDWR}, call{Op: "ftruncate", Len: 1 << 30})
+	p.mustFail(syscall.ENOSPC, call{Op: "write", Offset: 1 << 29, Len: overdraftBytes, Seed: 1})
+	p.must(call{Op: "write", Len: quotaBytes, Seed: 2})
+	p.commit()
+}
+
 func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 	nodes := newNodeTable(false)
 	var last uint64

@@ -102,3 +102,18 @@ func (w *View) checkLongerNames(dir Inode, bytes int64) error {
 	}
 	return nil
 }
+
+// HoleBytes returns how much a write to a range of a file could add to the state.
+func (w *View) HoleBytes(ino Inode, start, end int64) int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	first, last := start/BlockSize, blocksFor(end)
+	holes := last - first
+	for n := range w.draft.file(ino).blocks.from(uint64(first)) {
+		if int64(n) >= last {
+			break
+		}
+		holes--
+	}
+	return holes * BlockSize
+}

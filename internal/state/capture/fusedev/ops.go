@@ -8,6 +8,7 @@ type Op uint32
 // The kinds that a file system may want to tell apart, with the kernel's numbers.
 const (
 	OpLookup      Op = 1
+	OpGetAttr     Op = 3
 	OpOpen        Op = 14
 	OpWrite       Op = 16
 	OpReadDir     Op = 28
