@@ -39,7 +39,7 @@ var errDown = errors.New("it is not running")
 type machine struct {
 	name, site  string
 	sourceIP    netip.Addr
-	listen      string // a node's gateway, or where a member of the catalog takes clients
+	listen      string // a node's gateway, or where a member of the catalog listens for the others
 	admin, peer string
 	dir         string
 	disk        loopdisk.Disk // nodes only

@@ -95,7 +95,7 @@ func (s *supervisor) wireCatalog() (string, error) {
 		if err != nil {
 			return "", err
 		}
-		m.listen, m.args = listen, []string{"catalog", "--listen", listen, "--peer", peer}
+		m.listen, m.args = peer, []string{"catalog", "--listen", listen, "--peer", peer}
 		endpoints, cluster = append(endpoints, endpoint), append(cluster, m.name+"="+advertised)
 	}
 	for _, m := range s.catalog {

@@ -172,7 +172,7 @@ func (n *node) join() (err error) {
 			Admin: n.reachable(n.adminListener), Gateway: n.reachable(n.front.plain), PublicIPv4: ipv4, PublicIPv6: ipv6, NameServer: n.DNS.Listen != "",
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
-		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger,
+		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger, Upgraded: func() bool { return n.peers.Upgraded() },
 	})
 	n.peers, err = peer.New(peer.Config{
 		Credentials: n.Credentials.Credentials, Listen: n.Peer, SourceIP: n.SourceIP,

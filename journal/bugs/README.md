@@ -42,3 +42,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A backup that had passed its check could not be restored](a-sound-backup-could-not-be-restored.md)
 - [A failed upload deleted the last backup](a-failed-upload-deleted-the-last-backup.md)
 - [A service that had once been full never worked again](a-full-service-never-worked-again.md)
+- [A member that missed a rebuild split the catalog](a-member-that-missed-a-rebuild-split-the-catalog.md)
+- [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
+- [A full catalog stayed full](a-full-catalog-stayed-full.md)

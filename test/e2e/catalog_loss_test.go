@@ -2,7 +2,9 @@ package e2e_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -122,6 +124,114 @@ func TestAnOldMirrorCannotAbandonAServiceThatHasServed(t *testing.T) {
 					}
 				}
 				t.Errorf("nobody deleted the service, and it answers %s. Its copies are now %v.\n%s", a.Outcome(), left, c.Run("events", s.Name, "--limit", "3"))
+			}
+		})
+	}
+}
+
+// A site is off when another member of the catalog loses its disk. That leaves no quorum, so the
+// operator rebuilds the catalog at the members that can be reached. Then the site has power again.
+func TestAMemberThatMissedTheCatalogsRebuildMisleadsNoNode(t *testing.T) {
+	t.Parallel()
+	for name, keepsData := range map[string]bool{"emptied": false, "as-it-was": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "paris", "rome", "oslo"))
+			named := func(name string) rig.Spec { return rig.Quaystall().With(rig.Spec{"name": name, "readers": "none"}) }
+			for i := range 8 { // a history that is longer than the new catalog's
+				c.Deploy(named(fmt.Sprint("old", i)), "--primary", "london")
+				c.Run("delete", fmt.Sprint("old", i), "--yes")
+			}
+
+			empty := func(member string) {
+				status, err := c.Status(t.Context())
+				c.Must(err)
+				for _, machine := range status.Catalog {
+					if machine.Name == member {
+						c.Must(os.RemoveAll(filepath.Join(machine.Dir, "member")))
+					}
+				}
+			}
+			c.Must(c.Kill(t.Context(), "rome-1"))
+			c.Must(c.Kill(t.Context(), "catalog"))
+			emptied := []string{"catalog-1", "catalog-2"}
+			for _, member := range emptied {
+				empty(member)
+			}
+			for _, member := range emptied {
+				c.Must(c.Start(t.Context(), member))
+			}
+			shop := c.At("london-1").Deploy(named("shop"), "--primary", "london")
+			shop.Expect("201", "london-1", "POST /stalls/1/bookings", `{"customer":"Saved"}`)
+
+			if !keepsData {
+				empty("catalog-3")
+			}
+			_ = c.Start(t.Context(), "catalog-3") // it may refuse to start
+			time.Sleep(10 * time.Second)
+			c.Must(c.Start(t.Context(), "rome-1"))
+			var answer rig.Answer
+			for began := time.Now(); answer.Status != 200 && time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+				answer = shop.Send("rome-1", "GET /bookings", "")
+			}
+			if answer.Status != 200 {
+				t.Errorf("the service is unknown at the site that returned: %s", answer.Outcome())
+			}
+			// This is a new release of the same service, whichever node takes the command.
+			out, err := c.At("rome-1").Try("deploy", c.WriteSpec(named("shop").WithEnv("RELEASE", "2")))
+			t.Log(string(out), err)
+			time.Sleep(5 * time.Second)
+			for _, node := range c.Nodes() {
+				if answer := shop.Send(node.Name, "GET /bookings", ""); !strings.Contains(answer.Body, "Saved") {
+					t.Errorf("%s answers without the saved write: %s: %s", node.Name, answer.Outcome(), answer.Body)
+				}
+			}
+			status, err := c.Status(t.Context())
+			c.Must(err)
+			for _, member := range status.Catalog {
+				t.Log(member.Name, "is up:", member.Up)
+			}
+		})
+	}
+}
+
+// The nodes remember the revocation, and none of them tells the catalog.
+func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	acme := c.Tenant("acme")
+	s := acme.Deploy(opsSpec(nil), "--primary", "london")
+	opsWithCatalogDown(c, func(dir string) error { return exec.Command("cp", "-a", dir, dir+".saved").Run() })
+	var tokens []struct{ ID string }
+	c.Must(c.TryJSON(&tokens, "token", "list", "acme"))
+	c.Run("token", "revoke", "acme", tokens[0].ID)
+	opsWithCatalogDown(c, func(dir string) error {
+		return errors.Join(os.RemoveAll(dir), os.Rename(dir+".saved", dir))
+	})
+	s.Cluster = c
+	opsReplaceDisk(s, "rome-1")
+	expectFailure(acme.At("london-1"), []string{"status", s.Name}, "revoked")
+	if _, err := acme.At("rome-1").Try("delete", s.Name, "--yes"); err == nil {
+		t.Error("a revoked token has deleted the service")
+	}
+}
+
+// This is the procedure in operating.md. Leaders write their services' records back, and nobody writes the tenants'.
+func TestTenantsOutliveARebuiltCatalog(t *testing.T) {
+	t.Parallel()
+	for name, rebuilt := range map[string]bool{"control": false, "rebuilt": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := opsUp(t)
+			acme := c.Tenant("acme")
+			s := acme.Deploy(opsSpec(nil), "--primary", "london")
+			if rebuilt {
+				opsWithCatalogDown(c, os.RemoveAll)
+			}
+			opsReplaceDisk(s, "rome-1")
+			acme.At("london-1").Run("status", s.Name)
+			if _, err := acme.At("rome-1").Try("status", s.Name); err != nil {
+				t.Error(err)
 			}
 		})
 	}

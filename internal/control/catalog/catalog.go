@@ -45,6 +45,8 @@ type Config struct {
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain   string
 	CacheDir string
+	// Upgraded reports whether all nodes run this version. Nil means that they do.
+	Upgraded func() bool
 	Logger   *slog.Logger
 }
 
@@ -62,6 +64,7 @@ type Catalog struct {
 	// that etcd has not shown. An etcd that lacks them was rebuilt, and may lack the lost records too.
 	unconfirmed map[string]bool
 
+	owed           owed
 	files          files
 	revocationCame notify.Signal
 

@@ -298,7 +298,9 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	}
 	for _, claim := range held {
 		if !slices.Contains(wanted, claim) {
-			writes = append(writes, clientv3.OpDelete(claimsPrefix+claim))
+			// A catalog that has gone back may have let another service claim it too.
+			key := claimsPrefix + claim
+			writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", c.name)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
 		}
 	}
 

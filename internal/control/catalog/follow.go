@@ -213,6 +213,9 @@ func (c *Catalog) mirror(s *session) error {
 			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
 		}
 		c.markIfWhole()
+		if err := c.payOwed(s); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
 }
@@ -257,9 +260,10 @@ func (c *Catalog) load(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
 	err := updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
-		draining := n.Draining
+		known, _ := c.Node(c.config.Self.Name)
+		marked := cmp.Or(*n, known).withDrainOf(known)
 		*n = c.config.Self
-		n.Draining = draining
+		n.Draining, n.Drains = marked.Draining, marked.Drains
 		return nil
 	})
 	if err != nil {
@@ -268,8 +272,9 @@ func (c *Catalog) load(s *session) error {
 	if holds, err := c.reached.holdsAt(ctx, s.client); err != nil {
 		return err
 	} else if holds {
-		return c.checkUnwatched(ctx, s)
+		return errors.Join(c.checkUnwatched(ctx, s), c.payOwed(s))
 	}
+	c.oweAll()
 	var read bookmark
 	lacking := c.snapshot()
 	for from, more := recordsPrefix, true; more; {
@@ -282,7 +287,7 @@ func (c *Catalog) load(s *session) error {
 			lacking[name] = record
 		}
 	}
-	if err := c.writeBackLeaderless(s, lacking); err != nil {
+	if err := errors.Join(c.writeBackLeaderless(s, lacking), c.payOwed(s)); err != nil {
 		return err
 	}
 	c.reached = read
@@ -327,6 +332,7 @@ func (c *Catalog) take(record *mvccpb.KeyValue) {
 	} else if news {
 		c.cache.touch(key)
 	}
+	c.noteOwed(key, record.Value)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unwatched.dropIfShown(record)

@@ -281,6 +281,7 @@ func (m *Mirror) putNode(n Node) (bool, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	n = n.withDrainOf(m.nodes[n.Name])
 	if _, dropped := m.dropped[n.Name]; dropped || m.nodes[n.Name] == n {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -13,8 +14,13 @@ import (
 func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) error {
 	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		return updateNode(ctx, kv, name, func(n *Node) error {
-			if n.Name == "" {
+			known, _ := c.Node(name)
+			if *n = cmp.Or(*n, known).withDrainOf(known); n.Name == "" {
 				return conflictf("no node named %q has joined the cluster", name)
+			}
+			// An earlier version drops the count when it changes the mark, which would then be taken for a loss.
+			if n.Draining != draining && (n.Drains > 0 || c.config.Upgraded == nil || c.config.Upgraded()) {
+				n.Drains++
 			}
 			n.Draining = draining
 			return nil

@@ -15,7 +15,7 @@
 //     way and however late a record arrives.
 //   - At most one service holds a host name.
 //   - A revocation is never forgotten: a mirror that knows one writes it back to
-//     an etcd that does not.
+//     an etcd that does not. The same goes for tenants, their revoked tokens, and drains.
 //   - A name never passes from one tenant to another, so nothing that is known by
 //     the name (events, metrics, clients' links) can reach a stranger.
 //
@@ -162,6 +162,8 @@ type Node struct {
 	// Draining marks a node that is to hold nothing and to fail its health check.
 	// Only an operator changes it.
 	Draining bool `json:"draining"`
+	// Drains counts those changes, so that a catalog that has gone back undoes none.
+	Drains uint64 `json:"drains,omitempty"`
 }
 
 // Unnumbered reports whether the node's program is from before 0.2.0, and so gives Go's version of its module as its own.
@@ -175,6 +177,14 @@ func Names(nodes []Node) (names []id.Node) {
 		names = append(names, node.Name)
 	}
 	return names
+}
+
+// withDrainOf returns n with the mark of another record of the node, if that was changed later.
+func (n Node) withDrainOf(other Node) Node {
+	if other.Drains > n.Drains || other.Drains == n.Drains && n.Drains > 0 && other.Draining {
+		n.Draining, n.Drains = other.Draining, other.Drains
+	}
+	return n
 }
 
 // Weight is the node's capacity, or one if it has declared none.

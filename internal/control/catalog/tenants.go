@@ -39,14 +39,15 @@ func (m *Mirror) tenantRecord(name id.Tenant) tenant.Tenant {
 	return m.tenants[name]
 }
 
-// putTenant takes a record unless it has a later one, and reports which.
+// putTenant takes what a record adds to the one that it has, and reports whether that is anything.
 func (m *Mirror) putTenant(t tenant.Tenant) (bool, error) {
 	if err := spec.CheckName(string(t.Name)); err != nil {
 		return false, err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if t.Revision <= m.tenants[t.Name].Revision {
+	known := m.tenants[t.Name]
+	if t = known.With(t); t.Equal(known) {
 		return false, nil
 	}
 	m.tenants[t.Name] = t
@@ -59,6 +60,7 @@ func (c *Catalog) LearnTenant(t tenant.Tenant) error {
 	news, err := c.putTenant(t)
 	if news {
 		c.cache.touch(tenantKind + string(t.Name))
+		c.owe(tenantKind + string(t.Name))
 	}
 	c.Flush()
 	return err
@@ -85,13 +87,14 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 				}
 			}
 			// An etcd that was restored must not bring a revoked token back.
-			if known := c.tenantRecord(name); known.Revision > record.Revision {
-				record = known
+			if known := c.tenantRecord(name); known.Revision > 0 {
+				record = record.With(known)
 			}
+			before := record
 			if refusal = edit(&record); refusal != nil {
 				return nil, nil
 			}
-			record.Revision++
+			record = record.Succeeding(before)
 			if sent, err = json.Marshal(record); err != nil {
 				return nil, conflictf("the record of %s cannot be stored: %v", name, err)
 			}

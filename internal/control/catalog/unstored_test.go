@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAMirrorNoticesWhatARestoredCatalogHasLost(t *testing.T) {
@@ -188,4 +189,32 @@ func TestAHostKeepsItsTenantWhileTheCatalogIsRebuilt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node with an empty mirror knows no better than the rebuilt catalog, and gives the host away.
+func TestAHostThatTwoTenantsClaimLeadsToNeither(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+	knowing := cluster.Config(node("a"))
+	a, stop := follow(t, knowing)
+	victim := testkit.Must(a.Activate(ctx, testkit.Must(a.Create(ctx, "alice", declare("shop", "shop.example"), "sha256:0", "a")).ID))
+	stop()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	b, _ := follow(t, cluster.Config(node("b")))
+	thief := testkit.Must(b.Activate(ctx, testkit.Must(b.Create(ctx, "mallory", declare("thief", "shop.example"), "sha256:0", "b")).ID))
+
+	a, _ = follow(t, knowing)
+	await(t, "the mirror has read all records", a.Connected)
+	if got, err := a.Lookup("shop.example"); err == nil {
+		t.Errorf("the host leads to %s", got.ID)
+	}
+	check(t, a.PublishMembers(ctx, victim.ID, "a", []id.Node{"a"}, catalog.Voting{}))
+	testkit.Must(a.Delete(ctx, thief.ID))
+	if got, err := a.Lookup("shop.example"); err != nil || got.ID != victim.ID {
+		t.Errorf("the host leads to %s (%v)", got.ID, err)
+	}
+	_, err := b.Create(ctx, "mallory", declare("thief", "shop.example"), "sha256:0", "b")
+	wantConflict(t, "taking the host again", err)
 }

@@ -3,13 +3,11 @@ package etcd
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"net"
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/notify"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 )
 
@@ -18,12 +16,16 @@ const (
 	enterPause   = time.Second
 )
 
-func (c Config) mustEnter() bool {
-	return len(c.EnterThrough) > 0 && !wal.Exist(filepath.Join(c.Dir, "member", "wal"))
+// canEnter reports whether anything listens where a catalog should. Its members may refuse this one as a peer, until they are given the new list.
+func (c Config) canEnter(ctx context.Context) bool {
+	return slices.ContainsFunc(c.EnterThrough, func(address string) bool {
+		conn, err := (&net.Dialer{Timeout: askTimeout}).DialContext(ctx, "tcp", address)
+		return err == nil && conn.Close() == nil
+	})
 }
 
-// enter has a running catalog make room for this member, which has no data. It
-// keeps trying, since etcd refuses changes for a while after any member restarts.
+// enter has a running catalog make room for this member, which has no data. etcd
+// refuses that for a while after any member restarts.
 func (c Config) enter(ctx context.Context) error {
 	var endpoints []string
 	for _, address := range c.EnterThrough {
@@ -34,17 +36,9 @@ func (c Config) enter(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	for ctx.Err() == nil {
-		attempt, cancel := context.WithTimeout(ctx, enterTimeout)
-		err := c.tryEnter(attempt, client)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		c.Logger.Warn("the catalog has not taken this member yet; the others need a quorum, and the same --cluster", "error", err)
-		notify.Sleep(ctx, enterPause)
-	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, enterTimeout)
+	defer cancel()
+	return c.tryEnter(ctx, client)
 }
 
 // tryEnter removes before it adds, as the other order would raise the quorum
@@ -58,8 +52,8 @@ func (c Config) tryEnter(ctx context.Context, client *clientv3.Client) error {
 	url := "https://" + c.Cluster[c.Name]
 	var gone []uint64
 	for _, member := range list.Members {
-		if member.Name == "" && slices.Contains(member.PeerURLs, url) {
-			return nil // an earlier try added it
+		if len(member.ClientURLs) == 0 && slices.Contains(member.PeerURLs, url) {
+			return nil // an earlier try added it, or the catalog was founded with it
 		}
 		if _, listed := c.Cluster[member.Name]; !listed || member.Name == c.Name {
 			gone = append(gone, member.ID)

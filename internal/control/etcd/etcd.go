@@ -8,6 +8,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/enrol"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/zaplog"
 )
@@ -43,6 +45,9 @@ const (
 // one that falls behind reads everything again.
 const keptRevisions = "10000"
 
+// maxFailedJoins allows for a catalog that has only just been founded, and has yet to settle on its version.
+const maxFailedJoins = 10
+
 // Config describes one member. Addresses are host:port.
 type Config struct {
 	Name string
@@ -54,10 +59,12 @@ type Config struct {
 	Cluster map[string]string
 	// EnterThrough lists where other members listen for nodes. A member without data
 	// then takes a place in their catalog, in place of the one that Cluster no longer
-	// lists or that had its name. Otherwise it founds one with them.
+	// lists or that had its name. If none of them runs one, it founds one with them.
 	EnterThrough []string
-	Credentials  *credentials.Node
-	Logger       *slog.Logger
+	// QuotaBytes bounds etcd's file. Zero means etcd's own 2 GiB.
+	QuotaBytes  int64
+	Credentials *credentials.Node
+	Logger      *slog.Logger
 }
 
 // errReconfigure means that etcd must start again, with a shorter list of members.
@@ -65,6 +72,9 @@ var errReconfigure = errors.New("a member was revoked")
 
 // Run serves until ctx ends or etcd fails.
 func Run(ctx context.Context, config Config) error {
+	if _, ok := config.Cluster[config.Name]; !ok {
+		return fmt.Errorf("the cluster does not list this member, %q", config.Name)
+	}
 	g := &guard{
 		trust: config.Credentials.Credentials, members: slices.Sorted(maps.Keys(config.Cluster)),
 		path: filepath.Join(config.Dir, "revocations.json"), logger: config.Logger,
@@ -72,28 +82,39 @@ func Run(ctx context.Context, config Config) error {
 	if err := g.load(); err != nil {
 		config.Logger.Warn("the list of revocations is damaged, and will be refilled", "error", err)
 	}
-	if config.mustEnter() {
-		if err := config.enter(ctx); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
-	for {
+	for failedJoins := 0; ; {
 		if err := g.trust.Refuses(g.trust.Identity().Name); err != nil {
 			return err
 		}
-		if err := config.serve(ctx, g); !errors.Is(err, errReconfigure) {
+		var token string
+		var err error
+		if !config.hasData() {
+			if token, err = config.findGeneration(ctx); ctx.Err() != nil {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		switch err = config.serve(ctx, g, token); {
+		case errors.Is(err, errReconfigure):
+			config.Logger.Info("a member was revoked, so etcd starts again without its connections")
+		case errors.Is(err, errSuperseded):
+			if err := config.setDataAside(); err != nil {
+				return err
+			}
+		case err != nil && token == "" && !config.hasData() && failedJoins < maxFailedJoins:
+			failedJoins++
+			notify.Sleep(ctx, enterPause)
+		default:
 			return err
 		}
-		config.Logger.Info("a member was revoked, so etcd starts again without its connections")
 	}
 }
 
-func (c Config) serve(ctx context.Context, g *guard) error {
+// serve runs etcd. A member without data founds a catalog with the token, or joins one if there is none.
+func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	trusted := g.trustedMembers()
-	settings, err := c.settings(trusted)
-	if err != nil {
-		return err
-	}
+	settings := c.settings(trusted, token)
 	settings.GRPCAdditionalServerOptions = g.options()
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
@@ -113,6 +134,13 @@ func (c Config) serve(ctx context.Context, g *guard) error {
 	defer cancel()
 	background.Go(func() { g.follow(ctx, store) })
 	background.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
+	background.Go(func() { c.keepSpace(ctx, member.Server) })
+	superseded := make(chan struct{})
+	background.Go(func() {
+		if c.awaitSuperseded(ctx, member.Server) {
+			close(superseded)
+		}
+	})
 	for {
 		revoked := g.revoked.Wait()
 		if len(g.trustedMembers()) < len(trusted) {
@@ -120,6 +148,8 @@ func (c Config) serve(ctx context.Context, g *guard) error {
 		}
 		select {
 		case <-revoked:
+		case <-superseded:
+			return errSuperseded
 		case <-ctx.Done():
 			return nil
 		case err := <-member.Err():
@@ -157,15 +187,7 @@ func (c Config) askSigners(store *clientv3.Client) func(context.Context, enrol.R
 	}
 }
 
-func (c Config) settings(trusted []string) (*embed.Config, error) {
-	advertised, ok := c.Cluster[c.Name]
-	if !ok {
-		return nil, fmt.Errorf("the cluster does not list this member, %q", c.Name)
-	}
-	var members []string
-	for _, name := range slices.Sorted(maps.Keys(c.Cluster)) {
-		members = append(members, name+"=https://"+c.Cluster[name])
-	}
+func (c Config) settings(trusted []string, token string) *embed.Config {
 	https := func(addr string) []url.URL { return []url.URL{{Scheme: "https", Host: addr}} }
 	// Certificates name the cluster, not addresses, which NAT and relays change.
 	security := transport.TLSInfo{
@@ -180,9 +202,9 @@ func (c Config) settings(trusted []string) (*embed.Config, error) {
 	s := embed.NewConfig()
 	s.Name, s.Dir = c.Name, c.Dir
 	s.ListenClientUrls, s.AdvertiseClientUrls = https(c.Listen), https(c.Listen)
-	s.ListenPeerUrls, s.AdvertisePeerUrls = https(c.Peer), https(advertised)
-	s.InitialCluster, s.InitialClusterToken = strings.Join(members, ","), "driftwell"
-	if c.mustEnter() {
+	s.ListenPeerUrls, s.AdvertisePeerUrls = https(c.Peer), https(c.Cluster[c.Name])
+	s.InitialCluster, s.InitialClusterToken = c.initialCluster(), token
+	if token == "" {
 		s.ClusterState = embed.ClusterStateFlagExisting
 	}
 	s.ClientTLSInfo, s.PeerTLSInfo = security, security
@@ -194,6 +216,15 @@ func (c Config) settings(trusted []string) (*embed.Config, error) {
 	s.TlsMinVersion = "TLS1.3"
 	s.TickMs, s.ElectionMs = heartbeatMillis, electionMillis
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
+	s.QuotaBackendBytes = cmp.Or(c.QuotaBytes, s.QuotaBackendBytes)
 	s.EnableGRPCGateway = false
-	return s, nil
+	return s
+}
+
+func (c Config) initialCluster() string {
+	var members []string
+	for _, name := range slices.Sorted(maps.Keys(c.Cluster)) {
+		members = append(members, name+"=https://"+c.Cluster[name])
+	}
+	return strings.Join(members, ",")
 }

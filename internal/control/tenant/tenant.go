@@ -37,6 +37,8 @@ type Tenant struct {
 	Exists bool `json:"exists"`
 	Terms
 	Tokens []Token `json:"tokens,omitempty"`
+	// Revoked has the IDs of the last tokens that were taken away. A catalog that has gone back may still list them, even in a later revision.
+	Revoked []string `json:"revoked,omitempty"`
 	// Images are those that counted against its terms when it last sent one.
 	Images []Image `json:"images,omitempty"`
 	// Reservations are those of its recent deploys of large services.

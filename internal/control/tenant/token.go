@@ -1,9 +1,12 @@
 package tenant
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -62,4 +65,41 @@ func (t Tenant) Admits(secret string, now time.Time) bool {
 	return slices.ContainsFunc(t.Tokens, func(token Token) bool {
 		return subtle.ConstantTimeCompare(hash[:], token.Hash) == 1 && !token.Expired(now)
 	})
+}
+
+// maxRevoked bounds what a record remembers of its former tokens.
+const maxRevoked = 4 * MaxTokens
+
+// Succeeding returns t as the next revision after an earlier record.
+func (t Tenant) Succeeding(earlier Tenant) Tenant {
+	t.Revision, t.Revoked = earlier.Revision+1, slices.Clone(earlier.Revoked)
+	for _, token := range earlier.Tokens {
+		if !slices.ContainsFunc(t.Tokens, func(kept Token) bool { return kept.ID == token.ID }) {
+			t.Revoked = append(t.Revoked, token.ID)
+		}
+	}
+	t.Revoked = t.Revoked[max(len(t.Revoked)-maxRevoked, 0):]
+	return t
+}
+
+// With returns the later of two records of one tenant. If that still has tokens which the other has revoked, it returns a further revision without them.
+func (t Tenant) With(other Tenant) Tenant {
+	if cmp.Or(cmp.Compare(t.Revision, other.Revision), cmp.Compare(len(t.Revoked), len(other.Revoked))) < 0 ||
+		t.Revision == other.Revision && len(t.Revoked) == len(other.Revoked) && bytes.Compare(t.encoded(), other.encoded()) < 0 {
+		t, other = other, t
+	}
+	next := t
+	next.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(token Token) bool { return slices.Contains(other.Revoked, token.ID) })
+	if len(next.Tokens) == len(t.Tokens) {
+		return t
+	}
+	return next.Succeeding(t)
+}
+
+// Equal reports whether two records say the same.
+func (t Tenant) Equal(other Tenant) bool { return bytes.Equal(t.encoded(), other.encoded()) }
+
+func (t Tenant) encoded() []byte {
+	encoded, _ := json.Marshal(t) // plain data
+	return encoded
 }

@@ -1,0 +1,93 @@
+package catalog
+
+// Tenants and drains have no leader to write them back to an etcd that has lost them. Any mirror does, which is safe
+// because their records carry their own order: one on an old disk can add nothing to what a later one has written.
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/control/tenant"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// owed holds the keys of those records, while the mirror may have more than etcd.
+type owed struct {
+	mu   sync.Mutex
+	keys map[string]bool
+}
+
+func (o *owed) set(key string, owes bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if delete(o.keys, key); owes {
+		if o.keys == nil {
+			o.keys = map[string]bool{}
+		}
+		o.keys[key] = true
+	}
+}
+
+func (o *owed) list() []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Keys(o.keys))
+}
+
+func (c *Catalog) owe(key string) { c.owed.set(key, true) }
+
+// oweAll comes before all of etcd's records are read.
+func (c *Catalog) oweAll() {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for name := range c.tenants {
+		c.owe(tenantKind + string(name))
+	}
+	for name, n := range c.nodes {
+		if n.Draining || n.Drains > 0 {
+			c.owe(nodeKind + string(name))
+		}
+	}
+}
+
+func (c *Catalog) noteOwed(key string, stored []byte) {
+	amended, _ := c.amend(key, stored) // plain data
+	c.owed.set(key, amended != nil)
+}
+
+// amend returns a stored record with what the mirror can add to it, or nil if that is nothing.
+func (c *Catalog) amend(key string, stored []byte) ([]byte, error) {
+	if name, ok := strings.CutPrefix(key, tenantKind); ok {
+		var shown tenant.Tenant
+		_ = json.Unmarshal(stored, &shown) // one that cannot be read counts as lost
+		if known := c.tenantRecord(id.Tenant(name)); known.Revision > 0 && !shown.With(known).Equal(shown) {
+			return json.Marshal(shown.With(known))
+		}
+	} else if name, ok := strings.CutPrefix(key, nodeKind); ok {
+		var shown Node
+		known, listed := c.Node(id.Node(name))
+		if json.Unmarshal(stored, &shown) != nil && listed {
+			return json.Marshal(known)
+		} else if amended := shown.withDrainOf(known); amended != shown {
+			return json.Marshal(amended)
+		}
+	}
+	return nil, nil
+}
+
+func (c *Catalog) payOwed(s *session) error {
+	for _, key := range c.owed.list() {
+		c.owed.set(key, false)
+		ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+		err := compareAndSwap(ctx, s.client, recordsPrefix+key, func(stored []byte) ([]byte, error) { return c.amend(key, stored) })
+		if cancel(); err != nil {
+			c.owe(key)
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# A member that missed a rebuild split the catalog
+
+**How it showed.** The catalog was rebuilt while one member was off. When that returned, nodes that reached it saw the old records, and a deploy there founded an empty service in place of the real one.
+The documented rebuild also hung once two members had been replaced, since each waited to enter a catalog that did not exist.
+
+**Cause.** Every founding used one token, and so had one cluster ID. Raft then took two unrelated logs for one. `--enter-through` ruled out founding.
+
+**Fix.** Members without data agree on a random token before etcd starts (`control/etcd/generation.go`), and join a running catalog instead if they find one. A member without a leader
+that finds most members in another generation sets its data aside and joins them.
+
+**Cost.** A founding waits up to 2 s for all members, and needs most of them on this version. A member without data no longer listens for nodes until it has a catalog.
+
+**Tests.** `TestAMemberThatMissedTheCatalogsRebuildMisleadsNoNode`, `TestEachRebuildIsAGenerationOfItsOwn`, `TestACatalogIsRebuiltAfterItsMembersWereReplaced`.
