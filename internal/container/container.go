@@ -362,6 +362,7 @@ func (c *Container) Kill() error {
 }
 
 func (c *Container) killProcesses() error {
+	c.fate.killed.Store(true)
 	if err := c.cgroup.Kill(abortAfter); !errors.Is(err, cgroup.ErrNotSettled) {
 		return err
 	}

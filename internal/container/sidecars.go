@@ -38,6 +38,8 @@ type fate struct {
 	done chan struct{}
 	// stopping is set once they are being stopped or killed on purpose.
 	stopping atomic.Bool
+	// killed is set before the first of their processes is killed.
+	killed atomic.Bool
 
 	mu      sync.Mutex
 	running int
@@ -143,6 +145,10 @@ func (c *Container) Ending() bool {
 	c.fate.mu.Unlock()
 	return c.fate.ending() || !retrying && c.exiting() || c.LostSidecar()
 }
+
+// Killed reports whether the runtime has begun to kill the containers. Their processes die one by one,
+// so what one says from then on may be only its account of another's death.
+func (c *Container) Killed() bool { return c.fate.killed.Load() }
 
 // exiting reports whether every thread of the container's first process has begun to exit.
 func (c *Container) exiting() bool {

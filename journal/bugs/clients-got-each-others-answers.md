@@ -17,3 +17,4 @@ behind Nagle's algorithm until the next request, so no look at the socket finds 
 
 **Tests.** `TestABodyAfterHeadOr204IsNotTheNextClientsAnswer`, `TestABodyThatTheAppLeftUnreadIsNotShownToTheNextClient`, `TestAPooledConnectionStarvesNoOther`,
 `TestAHeadRequestForAStreamCostsNobodyElseAnything`, `TestWhichExchangesEndTheirConnection`, `TestAConnectionForEachRequestUsesUpNoPorts`.
+With the tag `examples`, `TestOrdinaryServersGiveEachClientItsOwnAnswer` takes Debian's `http.server`, gunicorn, Node, `php -S` and nginx through restarts, moves and a failover.

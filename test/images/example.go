@@ -61,12 +61,19 @@ func (r recipe) config() v1.Config {
 }
 
 // Archive returns the absolute path of the example's image, build/NAME.tar.
-func (e Example) Archive(ctx context.Context) (string, error) {
+func (e Example) Archive(ctx context.Context) (string, error) { return e.archive(ctx, "examples") }
+
+// Servers returns the path of an image with several of Debian's web servers. It is made like an example, from test/apps/servers.
+func Servers(ctx context.Context) (string, error) {
+	return Example("servers").archive(ctx, "test/apps")
+}
+
+func (e Example) archive(ctx context.Context, parent string) (string, error) {
 	if dir := os.Getenv(prebuiltVariable); dir != "" {
 		return filepath.Abs(filepath.Join(dir, string(e)+".tar"))
 	}
 	return locked(ctx, string(e), func(root string) (string, error) {
-		source, archive := filepath.Join(root, "examples", string(e)), filepath.Join(root, "build", string(e)+".tar")
+		source, archive := filepath.Join(root, parent, string(e)), filepath.Join(root, "build", string(e)+".tar")
 		inputs, err := hashInputs(source)
 		if err != nil {
 			return "", err

@@ -47,10 +47,11 @@ const (
 // client is an HTTP/1.1 client that never retries.
 type client struct {
 	dial         func(context.Context) (net.Conn, error)
-	ending       func() bool // nil if there is no container to ask
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
+	// ending and killed are the container's, and nil if there is none to ask.
+	ending, killed func() bool
 	// keepAlive lets a connection carry more than one request.
 	keepAlive bool
 
@@ -183,7 +184,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 		return answer, false, nil
 	}
 
-	var crashed func() bool
+	crashed := c.killed // A proxy in the container may finish the answer of a server that was killed just before it.
 	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
 		crashed = c.died
 	}

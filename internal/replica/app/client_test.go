@@ -207,3 +207,16 @@ func TestADeadlineDoesNotCountTheTimeThatTheAppWasHeld(t *testing.T) {
 		t.Errorf("an app that was held throughout gave %v", err)
 	}
 }
+
+// nginx sends the last chunk when a server that it speaks HTTP/1.0 to dies, and may be killed a moment later.
+func TestAnAnswerThatEndsDuringAKillIsNotWhole(t *testing.T) {
+	var killed atomic.Bool
+	c := serve(t, func(*http.Request) (string, bool) {
+		killed.Store(true)
+		return "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n", false
+	})
+	c.killed = killed.Load
+	if got, err := post(c, nil); !errors.Is(err, errDied) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
