@@ -244,6 +244,6 @@ func (d *delivery) giveUp(ctx context.Context) *problem {
 	case ctx.Err() != nil:
 		return refusal(codeClientLeft, "The client closed its connection before the request was answered.")
 	default:
-		return refusal(codeUnavailable, fmt.Sprintf("The service could not answer in time (%s). Nothing was changed.", d.obstacle))
+		return refusal(codeUnavailable, fmt.Sprintf("The service could not answer in time (%s). This attempt changed nothing. If it was a retry, keep its key.", d.obstacle))
 	}
 }

@@ -87,7 +87,7 @@ func (v *clientRequest) serveLocation() *problem {
 	t, ok := openTicket(v.svc, req.Header, v.r.URL.Path)
 	if !ok || v.r.Method != http.MethodGet && v.r.Method != http.MethodHead {
 		return newProblem(http.StatusNotFound, codeUnknownRequest,
-			"No queued write is known here. GET its Location unchanged, with the same credentials and cookies that the write had.")
+			"No queued write is known here. GET its Location unchanged, with the same credentials and cookies that the write had. The write may still wait or have run, so do not send it again with a new key.")
 	}
 	start := time.Now()
 	answer, p := v.findOutcome(req, t)
@@ -137,7 +137,7 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 				"The write waited for too long to be delivered safely, and is kept for the service's owner. It ran at most once, and will never run again.")
 			p.Key = t.key
 			return nil, p
-		case state == queue.InDoubt, state == queue.KeyReused, state == queue.CallerChanged, state == queue.AnswerGone:
+		case state == queue.InDoubt, state == queue.NoAnswer, state == queue.KeyReused, state == queue.CallerChanged, state == queue.AnswerGone:
 			return nil, settled(exchange.Code(state), t.key)
 		case state == queue.Failed && p.Code == exchange.NoRecord && search > 0: // The ledger has forgotten it.
 			return nil, settled(exchange.AnswerGone, t.key)

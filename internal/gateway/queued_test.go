@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -121,6 +122,7 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 		"its holders are cut off": {none, fakeQueue{}, 503, codeUnavailable},
 		"all are cut off":         {down, fakeQueue{}, 503, codeUnavailable},
 		"expired":                 {none, fakeQueue{state: queue.Expired}, 409, codeExpired},
+		"unanswered, cut off":     {down, fakeQueue{state: queue.NoAnswer}, 409, exchange.NoAnswer},
 		"orphaned":                {none, fakeQueue{state: queue.Orphaned}, 409, codeExpired},
 		"failed, and forgotten":   {none, fakeQueue{state: queue.Failed}, 409, exchange.AnswerGone},
 		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{}, 409, exchange.KeyReused},
@@ -183,4 +185,14 @@ func FuzzLocation(f *testing.F) {
 			}
 		})
 	})
+}
+
+// A holder's list and its word at a Location must not say that a read settles such a write.
+func TestAHolderIsToldThatTheAppGaveNoAnswer(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", failing(&exchange.Final{Code: exchange.NoAnswer}))
+	_, err := w.DeliverQueued(t.Context(), &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: "a", Header: http.Header{}}, time.Minute)
+	if final, ok := errors.AsType[*exchange.Final](err); !ok || queue.State(final.Code) != queue.NoAnswer {
+		t.Errorf("the delivery ended with %v", err)
+	}
 }

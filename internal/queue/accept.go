@@ -52,7 +52,7 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 		code, why = exchange.Full, "the service's queue is full at too many sites"
 	}
 	if len(all.unsure) == 0 && q.withdrawFrom(all.holding, svc.ID, r.id) {
-		return r.id, &exchange.Refused{Code: code, Reason: "The write cannot be queued: " + why + ". Nothing was changed."}
+		return r.id, &exchange.Refused{Code: code, Reason: "The write cannot be queued: " + why + ". This attempt changed nothing."}
 	}
 	return r.id, &exchange.Unknown{Reason: why}
 }

@@ -45,6 +45,8 @@ const (
 	InDoubt       = State(exchange.InDoubt)
 	KeyReused     = State(exchange.KeyReused)
 	CallerChanged = State(exchange.CallerChanged)
+	// NoAnswer means that the app took it and gave no answer, and may have gone on working on it.
+	NoAnswer = State(exchange.NoAnswer)
 	// Failed means that the app's answer asked for another try, and no client was there to make one. See [TurnedAway].
 	Failed = State(exchange.AppFailed)
 	// AnswerGone means that it ran, and that this holder cannot learn whether it failed.

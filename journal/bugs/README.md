@@ -45,3 +45,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A member that missed a rebuild split the catalog](a-member-that-missed-a-rebuild-split-the-catalog.md)
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
 - [A full catalog stayed full](a-full-catalog-stayed-full.md)
+- [Some errors could be read as advice to write twice](errors-advised-a-second-write.md)

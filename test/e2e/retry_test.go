@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/test/rig"
@@ -15,7 +14,7 @@ func TestARetryThatHasPickedUpACookieIsNotToldToUseANewKey(t *testing.T) {
 	s := c.Deploy(tillSpec(), "--primary", "london")
 	s.Expect("200", "paris-1", "POST /order?name=a", "", "Idempotency-Key", "first", "Cookie", "login=alice")
 	retry := s.Send("rome-1", "POST /order?name=a", "", "Idempotency-Key", "first", "Cookie", "login=alice; _ga=1")
-	if retry.Outcome() == "422 key-reused" && strings.Contains(retry.Body, "Nothing ran") {
+	if retry.Outcome() == "422 key-reused" {
 		s.Expect("200", "rome-1", "POST /order?name=a", "", "Idempotency-Key", "second", "Cookie", "login=alice; _ga=1")
 	}
 	if count := tillCount(s, "paris-1", "a"); count != 1 {
