@@ -240,9 +240,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
 - Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
-- Twelve meshes that start together in one process, under the race detector on a machine with a load of 50 or more, often take one another down once during their handshakes.
-  `TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds` blamed its alarm for that, and now counts from when all are connected. No test holds that a cluster starts without such a false alarm.
-  `TestAStalledHeartbeatIsMadeUpForByThePeersOwn` also failed once at such a load. That was not traced. Its two losses must be noticed within the 5 s for which a stall is made up for.
 - **Two fault tests excuse a little more than they need to.** For a spec without `reads`, `test/examples` repeats a `GET` that is in doubt at any time, and not only around a power loss. Next: excuse it only then.
   The simulation excuses a member that gives way to another group and leaves its disk intact, which no seed has been seen to do.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.

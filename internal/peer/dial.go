@@ -83,12 +83,17 @@ func (r *race) standing() (greeted, alone bool) {
 // handshakes would make it busier: all attempts but the first wait for a greeting
 // and then for their turn, and none is given up because a slower one timed out.
 func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duration) handshake {
+	return d.dialPatiently(ctx, protocol, stagger, handshakeTimeout)
+}
+
+// dialPatiently is dial with another bound on the wait for a greeting.
+func (d *dialer) dialPatiently(ctx context.Context, protocol string, stagger, greetingTimeout time.Duration) handshake {
 	running, decided := context.WithCancel(ctx)
 	defer decided()
 	var r race
 	results := make(chan handshake)
 	start := func(eager bool) {
-		h := d.attempt(running, protocol, &r, eager)
+		h := d.attempt(running, protocol, &r, eager, greetingTimeout)
 		select {
 		case results <- h:
 		case <-running.Done():
@@ -121,11 +126,11 @@ func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duratio
 }
 
 // attempt, if it is eager, begins TLS ahead of the greeting, which saves a round trip.
-func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bool) handshake {
+func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bool, greetingTimeout time.Duration) handshake {
 	start := time.Now()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(handshakeTimeout, func() { cancel(errNoGreeting) })
+	silence := time.AfterFunc(greetingTimeout, func() { cancel(errNoGreeting) })
 	defer silence.Stop()
 	defer time.AfterFunc(busyTimeout, func() { cancel(context.DeadlineExceeded) }).Stop()
 	failed := func(err error) handshake {

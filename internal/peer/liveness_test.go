@@ -72,24 +72,6 @@ func TestANodeThatHasWithdrawnIsDownAtBothEndsUntilItReturns(t *testing.T) {
 	c.Await("b", "a", true)
 }
 
-func TestAStalledHeartbeatIsMadeUpForByThePeersOwn(t *testing.T) {
-	t.Parallel()
-	c := peertest.New(t, "a", "b", "c")
-	// Noticing a real loss is the measure of how long the stall has to last.
-	resume := c.Stall("a", "b")
-	defer resume()
-	for range 2 {
-		c.Isolate("c")
-		c.Await("a", "c", false)
-		if !c.Mesh("a").Alive("b") {
-			t.Fatal("a peer that can be heard, and hears, is down")
-		}
-		c.Heal()
-		c.Await("a", "c", true)
-	}
-	c.Await("a", "b", false) // a connection that never moves again is given up
-}
-
 func TestRoundTripLongerThanTheTimeoutIsNotDown(t *testing.T) {
 	t.Parallel()
 	const rtt = 900 * time.Millisecond

@@ -50,7 +50,12 @@ func (d *dialing) wait(ctx context.Context) error {
 
 // handshake makes one more connection, to a peer whose distance may be known.
 func (s *session) handshake(protocol string) handshake {
-	return s.remote.dialer.dial(s.ctx, protocol, redialInterval+3*time.Duration(s.remote.rtt.Load()))
+	greetingTimeout := handshakeTimeout
+	if protocol == messagesProtocol {
+		// Failing would end the session, and its heartbeats already tell a busy peer from one that is gone.
+		greetingTimeout = busyTimeout
+	}
+	return s.remote.dialer.dialPatiently(s.ctx, protocol, redialInterval+3*time.Duration(s.remote.rtt.Load()), greetingTimeout)
 }
 
 func (s *session) openLink(d *dialing) (err error) {

@@ -46,3 +46,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
 - [A full catalog stayed full](a-full-catalog-stayed-full.md)
 - [Some errors could be read as advice to write twice](errors-advised-a-second-write.md)
+- [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)
+- [HTTPS failed though the node had a valid certificate](https-failed-though-the-node-had-a-certificate.md)
+- [A node renewed to a certificate that had expired](a-node-renewed-to-an-expired-certificate.md)

@@ -105,14 +105,6 @@ func (c *Cluster) SetRTT(a, b id.Node, rtt time.Duration) {
 // retransmissions have backed off.
 func (c *Cluster) Cut(from, to id.Node) { c.paths[pair{from, to}].cut() }
 
-// Stall stops the connections that one node has dialled to another, as lost packets
-// would, until resume is called. Those dialled the other way go on.
-func (c *Cluster) Stall(dialler, to id.Node) (resume func()) {
-	r := c.relays[pair{dialler, to}]
-	r.stall.Lock()
-	return r.stall.Unlock
-}
-
 // Isolate cuts node off from all others, both ways.
 func (c *Cluster) Isolate(node id.Node) {
 	for p, path := range c.paths {

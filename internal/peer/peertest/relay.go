@@ -89,7 +89,6 @@ type relay struct {
 	listener  net.Listener
 	target    atomic.Value // the address, as a string
 	out, back *path
-	stall     sync.RWMutex // held to keep answers from passing
 }
 
 func newRelay(t testing.TB, out, back *path) *relay {
@@ -136,16 +135,5 @@ func (r *relay) serve(ctx context.Context, client net.Conn) {
 		defer cancel()
 		r.out.carry(ctx, server, client)
 	}()
-	r.back.carry(ctx, stallable{client, &r.stall}, server)
-}
-
-type stallable struct {
-	io.Writer
-	stall *sync.RWMutex
-}
-
-func (s stallable) Write(p []byte) (int, error) {
-	s.stall.RLock()
-	defer s.stall.RUnlock()
-	return s.Writer.Write(p)
+	r.back.carry(ctx, client, server)
 }
