@@ -90,3 +90,8 @@ func TestUnlinkedFileLivesUntilClosed(t *testing.T) {
 		return used < write.Len
 	})
 }
+
+func TestNoNameLeadsToAFileThatIsNotInTheVolume(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.mustFail(unix.EINVAL, create(0, ".go-fuse-epoll-hack"))
+}

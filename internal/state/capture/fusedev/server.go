@@ -145,6 +145,8 @@ func (s *server) dispatch(request []byte) {
 		defer s.opening.RUnlock()
 	}
 	switch {
+	case op == OpLookup && isReserved(request):
+		s.send(-int32(unix.EINVAL), headerOf(request).Unique)
 	case op == opRead:
 		s.dispatchRead(request)
 	case !s.fs.MayWait(op) && s.answer(request):
@@ -157,6 +159,11 @@ func (s *server) dispatch(request []byte) {
 			}
 		})
 	}
+}
+
+// isReserved reports whether a lookup is of the name for which go-fuse makes up a file of its own, which loses what is written to it.
+func isReserved(lookup []byte) bool {
+	return headerOf(lookup).NodeId == fuse.FUSE_ROOT_ID && string(lookup[unsafe.Sizeof(fuse.InHeader{}):]) == ".go-fuse-epoll-hack\x00"
 }
 
 func (s *server) dispatchRead(request []byte) {
