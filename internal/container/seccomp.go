@@ -77,6 +77,11 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 		returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, unix.PTRACE_TRACEME)),
 		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_PARENT, unix.CLONE_PARENT)),
 	}
+	// A lease would hold up the flusher's opening of the file, and so every answer. The error is that of a file system without them.
+	const setDelegation = 1040 // F_SETDELEG, of Linux 6.19
+	for _, command := range []uint64{unix.F_SETLEASE, setDelegation} {
+		rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, command)))
+	}
 	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
 	rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, argumentOver(0, unix.AF_NETLINK)))
 	if config.Tenant != "" {

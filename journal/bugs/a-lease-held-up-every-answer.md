@@ -1,0 +1,11 @@
+# A lease held up every answer
+
+**How it showed.** An app took a write lease on one of its files, and its answers waited for 45 s.
+
+**Cause.** The flusher opens each file that is open for writing, and any open waits until a write lease has been broken. A file cannot be synced without being opened.
+
+**Fix.** Seccomp answers `F_SETLEASE` and `F_SETDELEG` with `EINVAL`, as a file system without leases does. Pretending to grant one would have told the app that nobody else has its file open.
+
+**Cost.** Containers have no leases, even outside `state`.
+
+**Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`.
