@@ -71,6 +71,27 @@ func (e Entry) Encode() []byte {
 	return w
 }
 
+// Every copy stores the latest locks, plan and placement with its volume, where they must fit beside the log's mark.
+const (
+	// MaxLocksBytes bounds [Moment.Locks].
+	MaxLocksBytes = 192 << 10
+	maxNoteBytes  = 96 << 10
+)
+
+// Check returns why an entry must not be proposed. Once committed, it would fail every copy, at every replay.
+func Check(data []byte) error {
+	e, err := Decode(data)
+	switch {
+	case err != nil:
+		return err
+	case len(e.Moment.Locks) > MaxLocksBytes:
+		return fmt.Errorf("a report of locks of %d bytes is too long", len(e.Moment.Locks))
+	case (e.Kind == Plan || e.Kind == Placement) && len(e.Payload) > maxNoteBytes:
+		return fmt.Errorf("a plan or placement of %d bytes is too long", len(e.Payload))
+	}
+	return nil
+}
+
 // Decode reverses [Entry.Encode]. The result shares memory with data.
 func Decode(data []byte) (Entry, error) {
 	r := wire.NewReader(data)

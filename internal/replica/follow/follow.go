@@ -157,6 +157,9 @@ func (f *Follower) commit(term id.Term, data, logMark []byte, decoded bool) (ent
 		if e, err = entry.Decode(data); err != nil {
 			return e, fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
+		if len(e.Moment.Locks) > entry.MaxLocksBytes { // as older programs proposed. No reader shows such a version.
+			e.Moment = entry.Moment{}
+		}
 		if err := f.apply(term, e, decoded); err != nil {
 			return e, err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -232,5 +233,30 @@ func TestATombstoneEndsTheLogAndIsMetAgain(t *testing.T) {
 		}
 		backup.checkpoint()
 		backup.crash()
+	}
+}
+
+func TestWhateverMayBeProposedFitsInTheMark(t *testing.T) {
+	m := newMember(t)
+	for _, of := range []func(size int) entry.Entry{
+		func(size int) entry.Entry {
+			return entry.Entry{Kind: entry.Report, Moment: entry.Moment{Locks: make([]byte, size)}}
+		},
+		func(size int) entry.Entry { return entry.Entry{Kind: entry.Plan, Payload: make([]byte, size)} },
+		func(size int) entry.Entry { return entry.Entry{Kind: entry.Placement, Payload: make([]byte, size)} },
+	} {
+		refused := sort.Search(2<<20, func(size int) bool { return entry.Check(of(size).Encode()) != nil })
+		m.apply(1, of(refused-1).Encode())
+	}
+	m.checkpoint()
+	m.crash()
+	m.expect(3)
+}
+
+func TestALongReportOfLocksThatIsInTheLogAlreadyStopsNoCopy(t *testing.T) {
+	m := newMember(t)
+	m.apply(1, entry.Entry{Kind: entry.Report, Moment: entry.Moment{Quiet: true, Locks: make([]byte, 1<<20)}}.Encode())
+	if m.expect(1); m.notes.moment.Quiet {
+		t.Error("readers may show a version whose locks are not known")
 	}
 }

@@ -211,6 +211,9 @@ func (l *Leader) appliedAll() bool {
 // Propose appends an entry without waiting for it to commit. A service that floods
 // the log waits here for its neighbours' sake, as it would for a narrow link.
 func (l *Leader) Propose(data []byte) error {
+	if err := entry.Check(data); err != nil {
+		return err
+	}
 	if delay := l.cfg.Flood.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
 		return ErrNotPrimary
 	}

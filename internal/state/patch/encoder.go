@@ -71,6 +71,9 @@ func (e *Encoder) Stats() Stats {
 // error. Emit owns each part, and may block to slow the encoder down. Cuts must
 // come one at a time, in order.
 func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) error) error {
+	if err := checkCut(cut); err != nil {
+		return fmt.Errorf("version %d could not be applied by the other copies: %w", cut.Version(), err)
+	}
 	index := e.index.follow(cut.Parent())
 	jobs := plan(cut, e.options.Workers)
 	var changes [][]delta.Change
@@ -85,6 +88,13 @@ func (e *Encoder) Encode(cut *volume.Cut, emit func(part []byte, last bool) erro
 	}
 	e.index.learn(index, cut.Version(), changes)
 	return nil
+}
+
+func checkCut(cut *volume.Cut) error {
+	if size := len(cut.Meta()); size > maxMetaBytes {
+		return fmt.Errorf("it changes %d bytes of names and attributes", size)
+	}
+	return cut.Check()
 }
 
 // job is what one part is to hold.

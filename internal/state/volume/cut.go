@@ -66,6 +66,27 @@ func (c *Cut) Meta() []byte {
 	return c.meta
 }
 
+// Check builds the cut's version from its metadata as a [Builder] will, and so finds whatever
+// every other copy, and the index of this one, would refuse. It reads no block.
+func (c *Cut) Check() error {
+	d := newDraft(c.parent.snapshot.state, nil)
+	for _, p := range c.positions() {
+		d.setBlock(p.ino, p.n, c.own.snapshot.block(p.ino, p.n))
+	}
+	return d.finish(c.Meta(), c.Sum())
+}
+
+// finish applies a cut's metadata to a draft that has its blocks.
+func (d *draft) finish(meta []byte, sum Sum) error {
+	if _, err := d.apply(meta, holesOnly); err != nil {
+		return err
+	}
+	if got := d.sum(); got != sum {
+		return fmt.Errorf("sum %016x, not %016x: %w", got, sum, ErrDiverged)
+	}
+	return nil
+}
+
 func (c *Cut) positions() []position {
 	c.compare()
 	return c.blocks
@@ -192,11 +213,8 @@ func (b *Builder) finish(meta []byte, sum Sum) error {
 	if err := w.usable(); err != nil {
 		return err
 	}
-	if _, err := w.draft.apply(meta, holesOnly); err != nil {
+	if err := w.draft.finish(meta, sum); err != nil {
 		return err
-	}
-	if got := w.draft.sum(); got != sum {
-		return fmt.Errorf("sum %016x, not %016x: %w", got, sum, ErrDiverged)
 	}
 	built, err := w.volume.extend(&w.draft)
 	if err != nil {

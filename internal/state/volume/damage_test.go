@@ -195,3 +195,13 @@ func crashInCheckpoint(d *crashdisk.Disk, cut *Cut, operations int) (finished bo
 	d.Crash()
 	return err == nil
 }
+
+func TestACutThatNoCopyCouldApplyIsFoundAtItsSource(t *testing.T) {
+	_, head := newMemoryHead(t)
+	ino := writeFile(head, RootInode, "file", filled('a', 2))
+	check(must(head.Seal()).Check())
+	head.amend(ino, 1, func(m *meta) { m.size = MaxFileBytes + 1 })
+	if must(head.Seal()).Check() == nil {
+		t.Error("a size that every copy refuses has passed")
+	}
+}
