@@ -49,3 +49,8 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)
 - [HTTPS failed though the node had a valid certificate](https-failed-though-the-node-had-a-certificate.md)
 - [A node renewed to a certificate that had expired](a-node-renewed-to-an-expired-certificate.md)
+- [Many file locks failed every copy](many-file-locks-failed-every-copy.md)
+- [A lease held up every answer](a-lease-held-up-every-answer.md)
+- [Listings of a large directory took the node's heap](listings-of-a-large-directory-took-the-nodes-heap.md)
+- [One service's open files failed another's writes](one-services-open-files-failed-anothers-writes.md)
+- [One file name lost what was written to it](one-file-name-lost-what-was-written-to-it.md)

@@ -119,7 +119,7 @@ func (m *Mount) flush() error {
 	} else if len(m.tracked) > 0 {
 		held, err = m.link.Pass()
 	}
-	m.locks.report.Held = locks.Merge(append(held, flocks...))
+	m.locks.report.Held = locks.Bound(locks.Merge(append(held, flocks...)))
 	if err != nil {
 		m.fs.fail(err)
 	}

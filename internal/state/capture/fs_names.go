@@ -195,37 +195,3 @@ func (fs *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 	}
 	return fs.readDir(in, func(e fuse.DirEntry) bool { return out.AddDirLookupEntry(e) != nil })
 }
-
-// readDir lists the directory as it was when the handle last read from the
-// start, so that offsets stay good while entries come and go.
-func (fs *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry) (fits bool)) fuse.Status {
-	var entries []volume.Entry
-	fs.nodes.withHandle(in.Fh, func(h *handle) { entries = h.entries })
-	if entries == nil || in.Offset == 0 {
-		var err error
-		if entries, err = fs.list(volume.Inode(in.NodeId)); err != nil {
-			return fs.status(err)
-		}
-		if !fs.nodes.keepListing(in.Fh, entries) {
-			return errTooManyOpen
-		}
-	}
-	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
-		if !add(fuse.DirEntry{Name: e.Name, Ino: uint64(e.Inode), Mode: e.Mode}) {
-			break
-		}
-	}
-	return fuse.OK
-}
-
-func (fs *fileSystem) list(dir volume.Inode) ([]volume.Entry, error) {
-	attr, err := fs.view.GetAttr(dir)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := fs.view.ReadDir(dir, "", 0)
-	return append([]volume.Entry{
-		{Name: ".", Inode: dir, Mode: syscall.S_IFDIR},
-		{Name: "..", Inode: max(attr.Parent, volume.RootInode), Mode: syscall.S_IFDIR},
-	}, entries...), err
-}

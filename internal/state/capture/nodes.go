@@ -13,12 +13,10 @@ import (
 )
 
 // An app's open files cost the node: each takes memory, and each that is tracked
-// takes a descriptor in the flusher, which all mounts share.
+// takes the flusher's time in every pass.
 const (
 	maxHandles = 1 << 18
 	maxTracked = 1 << 14
-	// maxListed bounds the entries that open directories hold, beyond the latest listing.
-	maxListed = 1 << 21
 
 	errTooManyOpen = fuse.Status(syscall.ENFILE)
 )
@@ -47,7 +45,8 @@ type node struct {
 type handle struct {
 	inode    volume.Inode
 	writable bool
-	entries  []volume.Entry // a directory's, as of the first read
+	entries  []volume.Entry // some of a directory's
+	cursor   listCursor
 }
 
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.

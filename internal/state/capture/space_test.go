@@ -1,10 +1,13 @@
 package capture
 
 import (
+	"fmt"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -87,6 +90,27 @@ func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 	}
 	if nodes.release(last); nodes.crowded() || nodes.countTracked() != maxTracked-1 {
 		t.Errorf("%d files are tracked", nodes.countTracked())
+	}
+}
+
+func TestACutCoversFilesForWhichTheFlusherHasNoDescriptors(t *testing.T) {
+	const limit, files = 200, 400
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	var usual unix.Rlimit
+	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, nil, &usual))
+	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: usual.Max}, nil))
+	defer func() { check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, &usual, nil)) }()
+	for i := range files {
+		p.must(create(i, fmt.Sprint(i)))
+	}
+	for _, text := range []string{"first", "second"} {
+		for i := range files {
+			p.must(call{Op: "write", Slot: i, Text: text}, call{Op: "fcntl", Slot: i, Flags: unix.F_SETLK, Mode: unix.F_RDLCK})
+		}
+		if held := parseReport(t, p.commit()).Held; len(held) != files {
+			t.Errorf("%d locks of %d are reported", len(held), files)
+		}
+		sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
 	}
 }
 

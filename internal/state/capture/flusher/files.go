@@ -64,18 +64,62 @@ func (s fileSet) close() {
 	clear(s)
 }
 
-// openAll passes over a file that the kernel does not have, yet or any longer:
+// errNoDescriptor reports that a set has all the descriptors that it may have.
+const errNoDescriptor = unix.EMFILE
+
+type opener func(node uint64) (fd int, err error)
+
+// try passes over a file that the kernel does not have, yet or any longer:
 // it has neither pages nor locks.
-func (s fileSet) openAll(open func(node uint64) (int, error)) error {
+func (open opener) try(node uint64) (fd int, err error) {
+	fd, err = open(node)
+	if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ETXTBSY) { // a running program is no store
+		return notOpen, nil
+	}
+	return fd, err
+}
+
+// openAll opens files until it fails with errNoDescriptor.
+func (s fileSet) openAll(open opener) error {
+	held := 0
+	for range s.opened {
+		held++
+	}
 	for node, f := range s {
 		if f.fd != notOpen {
 			continue
 		}
-		switch fd, err := open(node); {
-		case err == nil:
+		switch fd, err := open.try(node); {
+		case err != nil:
+			return err
+		case fd == notOpen:
+		case forSpeed.allows(fd, held):
 			f.fd = fd
-		case errors.Is(err, unix.ETXTBSY): // a running program, which is no store
-		case !errors.Is(err, unix.ESTALE):
+			held++
+		default:
+			_ = unix.Close(fd)
+			return errNoDescriptor
+		}
+	}
+	return nil
+}
+
+// visit calls use with each file that wanted chooses. If open is set, one that is not open is opened just for that.
+func (s fileSet) visit(open opener, wanted func(*file) bool, use func(node uint64, fd int) error) error {
+	for node, f := range s {
+		var err error
+		switch {
+		case !wanted(f):
+		case f.fd != notOpen:
+			err = use(node, f.fd)
+		case open != nil:
+			var fd int
+			if fd, err = open.try(node); err == nil && fd != notOpen {
+				err = use(node, fd)
+				_ = unix.Close(fd) // the server knows of any write that it failed
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -12,18 +12,15 @@ import (
 // maxFileLocks bounds a listing. A file with more is said to be write-locked all over.
 const maxFileLocks = 256
 
-func (m *mount) listLocks(mode Mode) (all []locks.Lock, err error) {
-	if mode == IgnoreLocks {
-		return nil, nil
-	}
-	for node, f := range m.files.opened {
-		held, err := othersLocks(f.fd, node)
-		if err != nil {
-			return nil, err
-		}
+// listLocks gives up once it has found more than a report can hold.
+func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err error) {
+	wanted := func(*file) bool { return mode != IgnoreLocks && len(all) <= locks.MaxHeld }
+	err = m.files.visit(openRest, wanted, func(node uint64, fd int) error {
+		held, err := othersLocks(fd, node)
 		all = append(all, held...)
-	}
-	return all, nil
+		return err
+	})
+	return locks.Bound(all), err
 }
 
 // othersLocks finds locks one at a time, looking on either side of each, because

@@ -49,14 +49,18 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 }
 
 func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
-	if err := m.files.openAll(func(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }); err != nil {
+	open := func(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }
+	var openRest opener
+	if err := m.files.openAll(open); errors.Is(err, errNoDescriptor) {
+		openRest = open
+	} else if err != nil {
 		return nil, err
 	}
-	held, err := m.listLocks(mode)
+	held, err := m.listLocks(mode, openRest)
 	if err != nil {
 		return nil, err
 	}
-	return held, m.flush()
+	return held, m.flush(openRest)
 }
 
 // open finds a file by its node ID, whatever it is called by now.
@@ -70,22 +74,15 @@ func (m *mount) open(node uint64, flags int) (int, error) {
 
 // flush uses fsync because nothing else does the whole job: syncfs does not wait
 // on FUSE, nor does sync_file_range before Linux 6.16, and it leaves out times.
-func (m *mount) flush() error {
+func (m *mount) flush(openRest opener) error {
 	// Starting all the writes first lets their round trips overlap.
 	for _, f := range m.files.opened {
 		if f.writable {
 			f.startWriteback()
 		}
 	}
-	for _, f := range m.files.opened {
-		if !f.writable {
-			continue
-		}
-		if err := unix.Fsync(f.fd); err != nil {
-			return err
-		}
-	}
-	return nil
+	writable := func(f *file) bool { return f.writable }
+	return m.files.visit(openRest, writable, func(_ uint64, fd int) error { return unix.Fsync(fd) })
 }
 
 func (f *file) startWriteback() {
@@ -106,6 +103,9 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 	fd, err := unix.FcntlInt(uintptr(f.fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return err
+	}
+	if !forSpeed.allows(fd, ownDescriptors) {
+		return unix.Close(fd)
 	}
 	go func() {
 		takeThread()

@@ -2,6 +2,7 @@ package flusher
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,22 +42,28 @@ func (l *Link) SetMtime(node uint64, mtime int64) (ctime int64, err error) {
 
 func (m *mount) pin(files []File) error {
 	for _, f := range files {
-		fd, err := m.open(f.Node, unix.O_PATH)
-		if err != nil {
+		if err := m.pinOne(f.Node, forSpeed); err != nil {
 			return err
 		}
-		m.pinned.get(f.Node).fd = fd
 	}
 	return nil
 }
 
 func (m *mount) tryPin(files []File) (pinned []File) {
-	for _, f := range files {
-		if fd, err := m.open(f.Node, unix.O_PATH); err == nil {
-			m.pinned.get(f.Node).fd, pinned = fd, append(pinned, f)
-		}
+	return slices.DeleteFunc(files, func(f File) bool { return m.pinOne(f.Node, forLookups) != nil })
+}
+
+func (m *mount) pinOne(node uint64, room share) error {
+	fd, err := m.open(node, unix.O_PATH)
+	if err != nil {
+		return err
 	}
-	return pinned
+	if !room.allows(fd, len(m.pinned)) {
+		_ = unix.Close(fd)
+		return errNoDescriptor
+	}
+	m.pinned.get(node).fd = fd
+	return nil
 }
 
 func (m *mount) unpin(files []File) (err error) {

@@ -65,6 +65,17 @@ func Merge(locks []Lock) []Lock {
 	return out
 }
 
+// MaxHeld bounds the locks in a report, which every copy has to store with its volume.
+const MaxHeld = 4096
+
+// Bound returns held, or in place of too many a write lock, which keeps live readers from the version.
+func Bound(held []Lock) []Lock {
+	if len(held) <= MaxHeld {
+		return held
+	}
+	return []Lock{{Inode: held[0].Inode, End: EndOfFile, Write: true}}
+}
+
 // maxHistory bounds a History, and so a report, for an app that locks ever new ranges.
 const maxHistory = 256
 

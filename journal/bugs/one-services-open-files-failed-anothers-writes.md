@@ -1,0 +1,11 @@
+# One service's open files failed another's writes
+
+**How it showed.** Once apps had as many files open as the flusher may have descriptors, the next cut of any service on the node failed, and its primary restarted.
+
+**Cause.** One flusher keeps every mount's open files open, and nothing bounded their sum. Live readers took the node's own descriptors in the same way.
+
+**Fix.** Each mount may keep 32, and more only while half of the limit is free. A pass opens and closes the rest one at a time. A reader or a standby that would need more stops.
+
+**Cost.** While that half is taken, each further open file costs a round trip in every pass, at whichever service, and readers with more than 32 open files leave their reads to the primary.
+
+**Tests.** `TestATenantsOpenFilesFailNoOtherTenantsWrites`, `TestOneServicesOpenFilesDoNotStopAnother`, `TestACutCoversFilesForWhichTheFlusherHasNoDescriptors`.
