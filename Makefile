@@ -99,6 +99,7 @@ soak: can-run build
 		-run TestSoak -rounds 40 -faults 25 -race-binary $(CURDIR)/build/driftwell-race
 	$(STORMS) -run TestStormsWithImpatientClients -rounds 16 -faults 15
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
+	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestASecondGroupNeeds|TestTwoGroups|LostForGood|WhileReadsFail' -seeds 10000
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run

@@ -1,5 +1,7 @@
 # Former members
 
+The word of every node no longer stands in for the catalog, and rosters are gone: [what replaced them](bugs/restored-machines-formed-a-second-group.md). This page has the reasoning up to then.
+
 **The problem.** A service had left three nodes. They started together, one on an old disk, one on an empty one and one on the disk that it
 had when it lost power, and elected a second primary. It took writes and won the gateways. With f = 0, one old disk was enough. An outside
 check found it. The simulation could not have, because it counted a former member's disk among the f that may be harmed.

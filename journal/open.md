@@ -14,14 +14,12 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Former members
 
-- **Former members can still form a second group if the catalog, or every node that they know, is restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)).
-  It serves until it hears of the present group, and nothing merges its writes. The 8 s for which a restored catalog is doubted are too few above 200 nodes, where mirrors probe it less often.
-  A machine that is restored with its memory asks nobody.
-- **[Rosters](former-members.md#a-second-group-gives-way) can pick the wrong group,** if the second has changed more members than the present one. [Six power losses](independent-check.md#an-attack-on-second-groups) in the second were enough, with a sound catalog. And a group with the shorter log and no leader is taken for removed members, whose
-  copies are retained for a day at most. A node that is in both groups under one ID can take entries from the wrong leader just before that stops, and its copy may then have to be rebuilt. The simulation never forms a second group.
-  To try: a list of its recoveries in each configuration, which needs a new format of the log. Or let the catalog decide, since a true successor of its record keeps f+1 of that record's voting nodes.
-- A member that is paused while all its group's voters are replaced, or restart without a clean stop, may set its copy aside, and `status` then warns of a second group that never was.
-  If the member has been running since its whole group restarted, being cut off is enough.
+- **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
+  Both groups serve until they meet, and nothing merges their writes. A machine that is restored with its memory asks nobody.
+- **A second group that restarts 32 times before the two meet takes the service.** The present group's copies are set aside, with a warning: `TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne`.
+  Its configuration is then too old to place, like that of any member which has been away for as long, and to stop for all of those would let one old disk stop a service. To try: keep every restart, outside the configuration.
+- By reading, a node that votes in both groups under one ID could take entries from the wrong leader, in the moment between their connecting and the leader's first ping. The other members' copies are not affected.
+- Until every node has been upgraded from 5eba9b2 no restart is listed, so a second group that forms then may be taken for the present one's past or future.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
   A node of ee1446f also drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.

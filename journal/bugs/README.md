@@ -54,3 +54,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Listings of a large directory took the node's heap](listings-of-a-large-directory-took-the-nodes-heap.md)
 - [One service's open files failed another's writes](one-services-open-files-failed-anothers-writes.md)
 - [One file name lost what was written to it](one-file-name-lost-what-was-written-to-it.md)
+- [Restored machines formed a second group](restored-machines-formed-a-second-group.md)
+- [The simulation could not reach a second group](the-simulation-could-not-reach-a-second-group.md)

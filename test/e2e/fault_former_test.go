@@ -230,30 +230,40 @@ func TestAFormerLoneMemberDoesNotReviveTheGroup(t *testing.T) {
 	}
 }
 
-// The former member is restored together with the catalog while the present one is down, so nothing can tell it of the move.
-func TestASecondGroupGivesWayToThePresentOne(t *testing.T) {
+// The former member is restored together with the catalog and most nodes while the present one is down, so nothing can tell it of the move.
+// Both groups acknowledge writes, and nothing can tell which is the real one.
+func TestTwoGroupsBothStopUntilAnOperatorChooses(t *testing.T) {
 	t.Parallel()
-	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b")), t.Context()
+	c, ctx := upWithShortDeadline(t, rig.Sites(10*time.Millisecond, "a", "b", "c")), t.Context()
 	s := c.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
-	faults.Together(c, c.SaveDisk, "a-1")
+	faults.Together(c, c.SaveDisk, "a-1", "c-1")
 	saveCatalog(c)
 	c.Run("move", s.Name, "--primary", "b")
 	c.Run("copy", "remove", s.Name, "--site", "a")
 	book(s, "b-1", 1, "present")
 	faults.Together(c, c.PowerOff, "b-1", devcluster.Catalog)
 	restoreCatalog(c)
-	faults.Together(c, c.RestoreDisk, "a-1")
-	faults.Together(c, c.Start, "a-1", devcluster.Catalog)
+	faults.Together(c, c.RestoreDisk, "a-1", "c-1")
+	faults.Together(c, c.Start, "a-1", "c-1", devcluster.Catalog)
 	s.Await("a second group", func(reported status.Service) bool { return reported.Primary.Node == "a-1" })
 	for i := range 50 {
 		book(s, "a-1", 2, fmt.Sprint(i))
 	}
 
 	c.Must(c.Start(ctx, "b-1"))
+	for _, node := range []string{"a-1", "b-1", "c-1"} {
+		there := &rig.Service{Cluster: c.At(node), Name: s.Name}
+		there.Await("both groups to stop, and to say what they have", func(reported status.Service) bool {
+			return reported.Primary.Node == "" && strings.Contains(reported.Problem, "a-1 has version") && strings.Contains(reported.Problem, "b-1 has version")
+		})
+		s.Expect("503 unavailable", node, "GET /stalls/1", "")
+	}
+	expectFailure(c, []string{"recover", s.Name, "--yes"}, "two histories", "--from")
+	c.Run("recover", s.Name, "--from", "b-1", "--yes")
 	for _, node := range []string{"a-1", "b-1"} {
 		there := &rig.Service{Cluster: c.At(node), Name: s.Name}
 		there.Await("the present primary, and word of the second group", func(reported status.Service) bool {
-			return reported.Primary.Node == "b-1" && strings.Contains(strings.Join(reported.Warnings, " "), "two groups")
+			return reported.Primary.Node == "b-1" && strings.Contains(strings.Join(reported.Warnings, " "), "a-1 keeps")
 		})
 		if present, second := countBookings(s, node, 1), countBookings(s, node, 2); present != 1 || second != 0 {
 			t.Errorf("%s shows %d of the present group's bookings, and %d of the second's", node, present, second)

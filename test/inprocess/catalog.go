@@ -91,7 +91,7 @@ func (m mirror) FetchStored(_ context.Context, name string) (catalog.Service, er
 
 func (m mirror) PublishMembers(_ context.Context, _ id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error {
 	return m.write(func(s *catalog.Service) bool {
-		current := !s.Voting.After(voting)
+		current := s.Voting.Admits(voting)
 		if current {
 			s.Primary, s.Members, s.Voting = primary, members, voting
 		}

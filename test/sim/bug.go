@@ -14,6 +14,7 @@ const (
 	SkipsCheckpoints     // I7: checkpoints are reported and not made
 	DriftsTooFar         // I9: clocks run at half speed, or at double
 	SkipsInquiries       // I8: members that have all restarted ask nobody whether the group has moved
+	CountsNoNodes        // I8: they go by the catalog, however few nodes have answered
 )
 
 // provoke adds the circumstances in which a bug shows, if they are otherwise so

@@ -42,7 +42,7 @@ func openChain(files disk.FS, rng *rand.Rand) (machine, []byte, error) {
 }
 
 func (c *chain) create(mark []byte) error {
-	c.sum, c.mark = 0, mark
+	c.mark = mark
 	_, err := c.checkpoint()
 	return err
 }

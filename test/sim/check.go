@@ -60,6 +60,9 @@ func (c *checker) commit() id.Index { return id.Index(len(c.terms) - 1) }
 
 // observe runs after each step of a node.
 func (c *checker) observe(n *node) {
+	if c.w.split {
+		return
+	}
 	s := n.group.Status()
 	c.record(n).lease = n.group.Lease()
 	c.checkIdentity(n, s)
@@ -113,6 +116,9 @@ func (c *checker) checkLeader(n *node, s group.Status) {
 
 // leads holds I6.
 func (c *checker) leads(n *node, term id.Term) {
+	if c.w.split {
+		return
+	}
 	// Either the state has reached the term, or the term's first entry comes next.
 	next, _ := n.log().Term(n.applied + 1)
 	if c.leaders[term] != n || n.leading != 0 || n.applied > c.commit() || c.terms[n.applied] != term && next != term {
@@ -121,6 +127,9 @@ func (c *checker) leads(n *node, term id.Term) {
 }
 
 func (c *checker) applied(n *node, e group.Entry) {
+	if c.w.split {
+		return
+	}
 	digest := n.machine.digest()
 	want, known := c.digests[e.Index]
 	switch {
@@ -138,6 +147,9 @@ func (c *checker) applied(n *node, e group.Entry) {
 // checkDurable holds I4 for a state that was just saved, opened or copied: it is
 // what the log gave at an entry, and its mark is committed.
 func (c *checker) checkDurable(n *node, index id.Index) {
+	if c.w.split {
+		return
+	}
 	if want, known := c.digests[index]; markIndex(n.mark) > c.commit() || known && n.machine.digest() != want {
 		c.w.failf("I4: the disk of %s holds a state that was not committed at entry %d", n.name, index)
 	}
@@ -150,6 +162,9 @@ func markIndex(mark []byte) id.Index {
 }
 
 func (c *checker) checkpointed(n *node) {
+	if c.w.split {
+		return
+	}
 	at, err := group.ParseMark(n.mark)
 	if err != nil {
 		c.w.failf("the checkpoint of %s: %w", n.name, err)
@@ -197,6 +212,14 @@ func (c *checker) starting(n *node) { c.record(n).electedBefore = c.elected }
 func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true }
 
 func (c *checker) event(n *node, kind string) {
+	switch {
+	case c.w.split:
+		return
+	case kind == "forked":
+		c.w.failf("%s has stopped for a second history, and there is none", n.name)
+	case n.misled && (kind == "recovered" || kind == "resumed"):
+		c.w.failf("%w", errSecondGroup)
+	}
 	r := c.record(n)
 	if kind == "recovered" && n.disk.former && c.configuration.On(n.name) == nil {
 		// The present members may have forgotten that its removal was committed, and need its vote to commit that again.

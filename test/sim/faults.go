@@ -24,6 +24,12 @@ func (w *world) scheduleFaults() {
 		}
 	}
 	faults = append(faults, w.copyDisk, w.returnFormerMembers)
+	if w.Restores {
+		faults = append(faults, w.restoreCatalog)
+	}
+	if w.FailsReads {
+		faults = append(faults, w.failOneRead, w.failOneRead)
+	}
 	if w.Migrates {
 		w.every(10*time.Second, w.copyAllDisks)
 		w.every(3*time.Second, func() { w.returnFormerMembers(nil) })
@@ -45,7 +51,7 @@ func (w *world) scheduleFaults() {
 			victim = w.anyNode()
 		}
 		if w.storm {
-			faults[w.rng.IntN(len(faults))](victim)
+			pick(w, w.faults...)(victim)
 		}
 	})
 }
@@ -61,7 +67,7 @@ func (w *world) tempt(n *node) {
 
 func (w *world) heal() {
 	w.note("heal", "")
-	w.storm, w.network.lossPercent, w.catalog.downUntil = false, 0, 0
+	w.storm, w.network.lossPercent, w.catalog.downUntil, w.publishAfter = false, 0, 0, 0
 	for _, n := range w.nodes {
 		n.failing, n.slowUntil = false, 0
 		n.disk.SetFault(nil)
@@ -181,7 +187,7 @@ func (w *world) whileDown(n *node) {
 	if w.oneIn(2) {
 		w.copyDisk(n)
 	}
-	if w.storm && w.oneIn(2) && w.mayHarm(n) {
+	if w.storm && !w.spareDisks && w.oneIn(2) && w.mayHarm(n) {
 		w.harm(n)
 	}
 	w.after(w.outage(), n.boot)
@@ -267,6 +273,25 @@ func (w *world) failOneSync(n *node) {
 	n.disk.SetFault(func(op crashdisk.Op, path string) error {
 		if op == crashdisk.Sync && strings.Contains(path, dir) {
 			if left--; left == -1 {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+}
+
+// failOneRead fails one of the next reads, on a disk that then works again.
+func (w *world) failOneRead(n *node) {
+	if !n.up {
+		return
+	}
+	w.note("bad read", "%s", n.name)
+	left := w.rng.IntN(8)
+	n.failing = true
+	n.disk.SetFault(func(op crashdisk.Op, _ string) error {
+		if op == crashdisk.Read {
+			if left--; left == -1 {
+				w.Counts["read failed"]++
 				return syscall.EIO
 			}
 		}

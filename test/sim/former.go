@@ -21,6 +21,7 @@ func (w *world) migrate(leader *node, r *group.Configuration) {
 			op = group.Remove
 		}
 		w.change(leader, group.Change{Op: op, Node: r.Members[learner].Node})
+	case len(r.VoterNodes()) <= 2*w.f+1 && n.shunned:
 	case len(r.VoterNodes()) <= 2*w.f+1:
 		w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
 	case oldest.Node == leader.name:
@@ -60,7 +61,7 @@ func (w *world) copyAllDisks() {
 // From then on its disk does not count among the f that may be harmed.
 func (w *world) isFormer(n *node) bool {
 	present := w.checker.configuration
-	recorded := w.catalog.at.Index > w.checker.record(n).lastListed
+	recorded := w.catalog.latest().Lineage().Index > w.checker.record(n).lastListed
 	return present.On(n.name) == nil && (recorded || !slices.ContainsFunc(present.Members, func(m group.Member) bool {
 		g := w.byName[m.Node].group
 		return g == nil || g.Summary().Configuration == nil || g.Summary().Configuration.On(n.name) != nil
@@ -70,7 +71,7 @@ func (w *world) isFormer(n *node) bool {
 // returnFormerMembers restarts all nodes outside the group at once, however many
 // they are, on old or empty disks. They may be cut off from the group and the catalog.
 func (w *world) returnFormerMembers(*node) {
-	if !w.storm {
+	if !w.storm || w.spareDisks {
 		return
 	}
 	formers := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !w.isFormer(n) })
@@ -79,6 +80,7 @@ func (w *world) returnFormerMembers(*node) {
 		moment = pick(w, w.history...)
 	}
 	cutOff, d := w.oneIn(2), 2*w.outage()
+	shortLists := w.Restores && w.oneIn(3)
 	for _, n := range formers {
 		n.powerOff()
 		switch {
@@ -89,7 +91,9 @@ func (w *world) returnFormerMembers(*node) {
 		case len(n.old) > 0:
 			n.disk = pick(w, n.old...).clone()
 		}
-		n.disk.former = true
+		if n.disk.former = true; shortLists {
+			n.disk.listed = formers
+		}
 		w.note("former member", "%s returns, cut off: %t", n.name, cutOff)
 		n.boot()
 		for _, other := range w.nodes {
@@ -101,6 +105,8 @@ func (w *world) returnFormerMembers(*node) {
 	}
 	if w.oneIn(3) {
 		w.loseCatalog(nil)
+	} else if w.Restores && w.oneIn(3) {
+		w.restoreCatalog(nil)
 	}
 	w.countFormerGroups(formers)
 }

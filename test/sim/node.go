@@ -30,6 +30,9 @@ type medium struct {
 	rotten, distrusted bool
 	// former is set if it was put back after its node had left the group.
 	former bool
+	// mirror is the latest record that it has of the catalog. listed are the nodes that it knows, or nil for all.
+	mirror *group.Configuration
+	listed []*node
 }
 
 func (m medium) clone() medium {
@@ -51,7 +54,11 @@ type node struct {
 	old   []medium // copies that it may come back with
 	// harmed is set from when its disk loses data until the group has made that
 	// good. At most f nodes are harmed at once.
-	harmed     bool
+	harmed bool
+	// lost keeps it from starting, and shunned keeps the operator from adding it to the group.
+	lost, shunned bool
+	// misled says that its last inquiry met a catalog that had gone back, and most nodes, and none knew the latest configuration.
+	misled     bool
 	failing    bool // its disk returns errors
 	slowUntil  time.Duration
 	process    int // counts boots
@@ -101,9 +108,10 @@ func (n *node) check(err error) bool {
 			n.kill()
 		}
 		n.w.after(n.w.upTo(2*time.Second), n.boot)
-	case n.givesWay(err):
-		n.w.note("gives way", "%s", n.name)
+	case n.tooOld(err):
+		n.w.note("too old", "%s", n.name)
 		n.kill()
+		n.disk, n.harmed = medium{Disk: crashdisk.New(n.w.rng.Uint64())}, true
 		n.w.after(n.w.upTo(2*time.Second), n.boot)
 	case n.distrusts(err):
 		n.member.fail(err)
@@ -124,7 +132,7 @@ func (n *node) distrusts(err error) bool {
 }
 
 func (n *node) boot() {
-	if n.up {
+	if n.up || n.lost {
 		return
 	}
 	w := n.w
@@ -195,6 +203,7 @@ func (n *node) kill() {
 
 func (n *node) drop() {
 	n.run++
+	n.misled = false
 	n.speculation = speculation{}
 	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
 }
@@ -204,6 +213,7 @@ func (n *node) config() group.Options {
 	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
+		Upgraded: func() bool { return true },
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],
 		OnEvent: func(kind, message string) {

@@ -26,7 +26,7 @@ func (w *world) anyNode() *node { return w.nodes[w.rng.IntN(len(w.nodes))] }
 // all, and relies on the group to refuse what is unsafe.
 func (w *world) operate() {
 	leader := w.leader()
-	if leader == nil || leader.paused {
+	if leader == nil || leader.paused || w.split || w.unmanaged {
 		return
 	}
 	configuration := leader.group.Summary().Configuration
@@ -102,7 +102,7 @@ func (w *world) repair(r *group.Configuration, c *group.Change) bool {
 	switch m := r.On(c.Node); {
 	case m == nil:
 		c.Op = group.Add
-		return voters < 2*w.f+1
+		return voters < 2*w.f+1 && !w.byName[c.Node].shunned
 	case !m.Voter && voters < 2*w.f+1:
 		c.Op = group.Promote
 	case m.Voter && voters > 2*w.f+1:

@@ -32,6 +32,9 @@ type remains struct {
 
 // synced notes that all of a node's log is durable.
 func (c *checker) synced(n *node) {
+	if c.w.split {
+		return
+	}
 	log, d := n.log(), &c.record(n).log
 	term := func(i id.Index) id.Term {
 		term, _ := log.Term(i) // zero, which matches nothing, if it is not there

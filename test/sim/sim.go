@@ -9,13 +9,15 @@
 // A run founds a group, then lets faults, clients and an operator loose on it. It
 // checks I2 to I11 after every step. At the end it heals everything, and demands
 // that every request is settled, that the copies become identical, and that the
-// group then falls silent.
+// group then falls silent. Before that, it may demand writes while f members stay lost.
+// Or it makes two groups of one, and has an operator recover the service.
 //
 // Everything runs on the caller's goroutine, but for the encoder's workers.
 package sim
 
 import (
 	"container/heap"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -56,7 +58,15 @@ type Config struct {
 	// Migrates has the group keep moving across twice as many nodes as it needs, and
 	// those that it has left come back on any disk that they ever had.
 	Migrates bool
-	Bug      Bug
+	// Restores has the catalog go back or lose its record, and former members return with short lists of the nodes.
+	Restores bool
+	// FailsReads has disks fail single reads.
+	FailsReads bool
+	// Forks makes two groups of one, in place of the storm. It implies GroupOnly and Migrates.
+	Forks bool
+	// LosesForGood ends the storm with a time in which f members stay lost, and the group must take writes.
+	LosesForGood bool
+	Bug          Bug
 	// Suspicious has followers suspect their leader far more often.
 	Suspicious bool
 	// Trace, if set, is told each fault and event.
@@ -81,19 +91,20 @@ const (
 type world struct {
 	Config
 	Result
-	rng        *rand.Rand
-	f          int
-	retain     int64
-	nodes      []*node
-	byName     map[id.Node]*node
-	network    network
-	checker    checker
-	service    *service    // nil in a run of the group only
-	reconciler *reconciler // nil if changes are asked for at random
-	faults     []func(*node)
-	history    []map[*node]medium // all the disks at earlier moments, if the group migrates
-	hints      []id.Node          // what the catalog would say of the members
-	catalog    catalog
+	rng          *rand.Rand
+	f            int
+	retain       int64
+	nodes        []*node
+	byName       map[id.Node]*node
+	network      network
+	checker      checker
+	service      *service    // nil in a run of the group only
+	reconciler   *reconciler // nil if changes are asked for at random
+	faults       []func(*node)
+	history      []map[*node]medium // all the disks at earlier moments, if the group migrates
+	hints        []id.Node          // what the catalog would say of the members
+	catalog      catalog
+	publishAfter time.Duration // until then no leader notices that the catalog has gone back
 
 	now     time.Duration
 	agenda  agenda
@@ -101,7 +112,11 @@ type world struct {
 	formed  bool
 	storm   bool // faults and needless changes are happening
 	clients bool
-	err     error
+	// spareDisks keeps faults from harming disks, and unmanaged keeps the operator from changing the group.
+	spareDisks, unmanaged bool
+	// split is set while there are two groups, which the checker cannot follow.
+	split bool
+	err   error
 }
 
 // Run simulates one seed, and returns the first broken promise as an error.
@@ -111,6 +126,9 @@ func Run(config Config) (_ Result, err error) {
 			err = fmt.Errorf("seed %d: panic: %v\n%s", config.Seed, v, debug.Stack())
 		}
 	}()
+	if config.Forks {
+		return runFork(config)
+	}
 	rng := rand.New(rand.NewPCG(config.Seed, 0))
 	w := newWorld(config, rng, []int{0, 1, 1, 1, 2, 2}[rng.IntN(6)])
 	w.form()
@@ -126,8 +144,18 @@ func Run(config Config) (_ Result, err error) {
 		w.runFor(serviceStorm)
 	}
 
-	w.heal()
+	if w.heal(); config.LosesForGood {
+		w.outlast()
+	}
 	w.settle()
+	return w.outcome()
+}
+
+func (w *world) outcome() (Result, error) {
+	if errors.Is(w.err, errSecondGroup) {
+		w.note("second group", "")
+		return w.Result, nil
+	}
 	if w.err != nil {
 		w.describe()
 		return w.Result, fmt.Errorf("seed %d, f = %d, at %v: %w", w.Seed, w.f, w.now, w.err)
@@ -165,6 +193,9 @@ func (w *world) form() {
 	w.nodes[0].found()
 	w.every(150*time.Millisecond, w.operate)
 	w.every(50*time.Millisecond, w.publishVoters)
+	if w.Restores {
+		w.every(300*time.Millisecond, w.followCatalog)
+	}
 	w.every(40*time.Millisecond, w.serveClients)
 	if w.service != nil {
 		w.every(200*time.Millisecond, w.service.arrive)
@@ -175,8 +206,7 @@ func (w *world) form() {
 
 // settle demands that the group takes writes again, converges and falls silent.
 func (w *world) settle() {
-	committed := w.checker.commit()
-	w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.staffed() })
+	w.awaitWrites()
 	w.clients = false
 	w.runUntil("settle every request", func() bool { return w.service == nil || w.service.unsettled == 0 })
 	w.runUntil("converge", w.converged)
@@ -188,6 +218,11 @@ func (w *world) settle() {
 	if w.service != nil && w.err == nil {
 		w.service.audit()
 	}
+}
+
+func (w *world) awaitWrites() {
+	committed := w.checker.commit()
+	w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.staffed() })
 }
 
 func (w *world) failf(format string, args ...any) {

@@ -109,6 +109,26 @@ func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 	explore(t, Config{GroupOnly: true, Migrates: true}, "former group", "former quorum", "inquiry", "no catalog", "recovered", "resumed", "removed")
 }
 
+func TestASecondGroupNeedsTheCatalogAndMostNodesRestored(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{GroupOnly: true, Migrates: true, Restores: true}, "former group", "old catalog", "empty catalog", "second group", "recovered", "resumed")
+}
+
+func TestTwoGroupsBothStopAndKeepTheirCopies(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{Forks: true}, "fork", "operator's recovery")
+}
+
+func TestGroupGoesOnWhileMembersAreLostForGood(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true}, "lost for good", "late network", "outlasted")
+}
+
+func TestServiceKeepsItsPromisesWhileReadsFail(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{FailsReads: true}, "read failed")
+}
+
 func TestASeedReplays(t *testing.T) {
 	t.Parallel()
 	first := chooseSeed(t)
@@ -135,10 +155,11 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"SkipsCheckpoints": {SkipsCheckpoints, "cannot be rebuilt"},
 		"DriftsTooFar":     {DriftsTooFar, "I9"},
 		"SkipsInquiries":   {SkipsInquiries, "is a former member"},
+		"CountsNoNodes":    {CountsNoNodes, "I8"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			findBreach(t, Config{Bug: c.bug, Migrates: c.bug == SkipsInquiries, Suspicious: c.bug == DriftsTooFar}, c.want)
+			findBreach(t, Config{Bug: c.bug, Migrates: c.bug == SkipsInquiries || c.bug == CountsNoNodes, Restores: c.bug == CountsNoNodes, GroupOnly: c.bug == CountsNoNodes, Suspicious: c.bug == DriftsTooFar}, c.want)
 		})
 	}
 }

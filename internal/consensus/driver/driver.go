@@ -73,6 +73,8 @@ type Machine interface {
 // block nor call the Driver. Send may drop messages but must not reorder them.
 type Network interface {
 	Send(to id.Node, msg []byte)
+	// Upgraded is [group.Options.Upgraded].
+	Upgraded() bool
 	group.Peers
 }
 
@@ -174,6 +176,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	g, err := open(group.Options{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
+		Upgraded: func() bool { return config.Network.Upgraded() },
 	}, config.Clock())
 	if err != nil {
 		return nil, fmt.Errorf("start group %s: %w", config.Service, err)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -115,9 +115,12 @@ func (d *Driver) Recorded(index id.Index, voters []id.Node) {
 	d.with(func(now time.Duration) { d.group.Recorded(now, index, voters) })
 }
 
-// Unlisted says that there is a committed configuration in which this node has no vote.
-func (d *Driver) Unlisted(at group.Position, ids roster.Roster) {
-	d.with(func(now time.Duration) { d.group.Unlisted(now, at, ids) })
+// Forked says that somebody has seen two histories of the group.
+func (d *Driver) Forked() { d.with(d.group.Forked) }
+
+// Heard tells of a committed configuration that the catalog or a peer knows of, and its members' nodes.
+func (d *Driver) Heard(other lineage.Lineage, members []id.Node) {
+	d.with(func(now time.Duration) { d.group.Heard(now, other, members) })
 }
 
 // Add makes a node a member that does not vote, or changes the kind of one that

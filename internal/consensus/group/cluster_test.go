@@ -22,6 +22,7 @@ type cluster struct {
 	inFlight   []envelope
 	savedDisks map[string]storedDisk
 	boots      Boot
+	mixed      bool // some node runs an earlier version
 
 	output []string
 	quiet  bool // messages are left out of the output
@@ -192,6 +193,7 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
 		Contacts: func() []id.Node { return nil },
+		Upgraded: func() bool { return !c.mixed },
 		OnEvent:  func(_, message string) { c.printf("event: %s", message) },
 	})
 	testkit.Check(c.t, err)

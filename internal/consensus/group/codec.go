@@ -1,6 +1,7 @@
 package group
 
 import (
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -43,9 +44,35 @@ func (p *Position) code(c wire.Codec) {
 	wire.Number(c, &p.Term)
 }
 
+// listsRestarts is added to the f of a configuration that lists any. One that lists
+// none has the form that earlier versions know, and they refuse the other.
+const listsRestarts = maxMembers
+
+func codeRestarts(c wire.Codec, r *lineage.Restarts) {
+	if wire.Number(c, &r.Count); r.Count == 0 {
+		c.R.Fail()
+	}
+	wire.List(c, &r.Last, func(restart *lineage.Restart) {
+		wire.Number(c, &restart.Nonce)
+		wire.Number(c, &restart.Term)
+		wire.Number(c, &restart.FromIndex)
+		wire.Number(c, &restart.FromTerm)
+	})
+}
+
 func (r *Configuration) code(c wire.Codec) {
 	r.At.code(c)
-	wire.Number(c, &r.F)
+	f := r.F
+	if r.Restarts.Count > 0 {
+		f += listsRestarts
+	}
+	if wire.Number(c, &f); f >= listsRestarts {
+		f -= listsRestarts
+		codeRestarts(c, &r.Restarts)
+	}
+	if c.R != nil {
+		r.F = f
+	}
 	r.Floor.code(c)
 	wire.Number(c, &r.NextID)
 	wire.List(c, &r.Members, func(m *Member) {

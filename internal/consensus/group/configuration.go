@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -80,6 +81,8 @@ type Configuration struct {
 	Floor   Position // where a new log begins, and how far any may be truncated
 	NextID  id.Member
 	Members []Member // at most one for each node
+	// Restarts tell this history from any other.
+	Restarts lineage.Restarts
 }
 
 // String lists the members, with a star on each voter.
@@ -180,6 +183,6 @@ func (r *Configuration) valid() bool {
 			return false
 		}
 	}
-	return r.voters() > 0 && r.F >= 0 && r.F < maxMembers &&
+	return r.voters() > 0 && r.F >= 0 && r.F < maxMembers && r.Restarts.Valid() &&
 		r.Floor.Index >= Origin.Index && r.Floor.Index <= r.At.Index
 }

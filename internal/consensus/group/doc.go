@@ -32,7 +32,8 @@
 //     durable checkpoints of copies at f+1 sites.
 //   - I8: a run starts with no member ID, whatever its disk says. It gets one from a
 //     leader or by a recovery (rejoin.go), or by proof of a clean stop (proof.go).
-//     Former members never become the group again (inquiry.go).
+//     Former members become a group again only if the catalog and most nodes are restored
+//     with them (inquiry.go). Both groups then stop when they meet (fork.go).
 //   - I9: no other member is elected while a [Lease] holds.
 //   - I10: a member is promoted only once it has caught up.
 //   - I11: one change of the configuration is in flight at a time.

@@ -17,7 +17,8 @@ import (
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-const durableFormat = 1
+// The state of a Group that has met a fork differs from any other only in its format.
+const durableFormat, forkedFormat = 1, 2
 
 // durable is what a Group keeps beside its log. It is saved before the entries
 // or the truncation that depend on it.
@@ -29,13 +30,18 @@ type durable struct {
 	pending       []*Configuration // later ones in the log; on disk, also some that never got there
 	lost          bool             // the log may lack entries that this node acknowledged
 	removed       bool
+	forked        bool // the group has two histories
 	claim         claim
 	proofs        []proof
 }
 
 func (d *durable) code(c wire.Codec) {
 	format := durableFormat
-	if wire.Number(c, &format); format != durableFormat {
+	if d.forked {
+		format = forkedFormat
+	}
+	wire.Number(c, &format)
+	if d.forked = format == forkedFormat; format != durableFormat && !d.forked {
 		c.R.Fail()
 	}
 	wire.Number(c, &d.term)

@@ -1,67 +1,104 @@
 package group
 
 // An inquiry cannot stop former members if all that they can ask has gone back in time with them.
-// They then form a second group. It gives way when it hears of a configuration that supersedes its
-// own (see package roster), but not as a removed member does, because it may have acknowledged writes.
+// They then form a second group, and nothing can tell afterwards which of the two is the present one.
+// So members that have gone on from their disks commit a restart before anything else, which makes
+// the two histories differ for good (see package lineage). A member that finds out that there are two
+// stops, and keeps its log and its copy as they are. Only an operator may choose between them.
 
 import (
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// leaderMissedFor is how long a group still seems to work after its leader has said that it stops.
-// That leader may have been the first to give way, and then passes the news on.
-const leaderMissedFor = 10 * time.Second
+// ErrTooOld ends a Group whose configuration is too old to tell whether it is of the group's history.
+// It has left its log and its copy as they were. Neither may be used again, and the copy may not be erased.
+var ErrTooOld = errors.New("the group has restarted too often since this member last heard from it")
 
-// Superseded is the error of a Group that is, or may be, part of a second group. It has left its log and
-// its copy as they were. Neither may be used in the present group, which has the configuration at At.
-type Superseded struct {
-	At     Position
-	Roster roster.Roster
+// Lineage returns the configuration's place in its history. A nil one precedes all others.
+func (r *Configuration) Lineage() lineage.Lineage {
+	if r == nil {
+		return lineage.Lineage{}
+	}
+	return lineage.Lineage{Index: r.At.Index, Term: r.At.Term, Restarts: r.Restarts}
 }
 
-func (*Superseded) Error() string {
-	return "the service has another group, which this member was no longer part of"
+// isLater reports whether a committed configuration has come from this member's. If it is of another history, the member stops.
+func (g *Group) isLater(other lineage.Lineage) bool {
+	order := lineage.Compare(other, g.configuration.Lineage())
+	if order == lineage.Forked {
+		g.stopForFork()
+	}
+	return order == lineage.Later && !g.forked
 }
 
-// Roster returns the configuration's member IDs.
-func (r *Configuration) Roster() roster.Roster {
-	ids := roster.Roster{Next: r.NextID, Nodes: map[id.Member]id.Node{}}
-	for _, m := range r.Members {
-		ids.Nodes[m.ID] = m.Node
-		if m.Voter {
-			ids.Voters = append(ids.Voters, m.ID)
-		} else {
-			ids.Others = append(ids.Others, m.ID)
+// Forked tells the Group that somebody has seen two histories of it.
+func (g *Group) Forked(now time.Duration) { g.run(now, g.stopForFork) }
+
+func (g *Group) stopForFork() {
+	if g.forked {
+		return
+	}
+	g.forked = true
+	g.dropID()
+	g.save()
+	g.event("forked", "the service has two histories, so %s has stopped, and keeps what it has until an operator chooses one", g.options.Self)
+	for _, to := range g.knownPeers() {
+		g.tellOfFork(to)
+	}
+}
+
+func (g *Group) tellOfFork(to contact) {
+	if g.options.Upgraded() {
+		g.send(to, &forkNotice{})
+	} else {
+		g.send(to, &absence{})
+	}
+}
+
+// oweRestart notes that this run, or another voter's, goes on from a disk that may be a former member's. A restart
+// from a term that anybody had reached by now may be on those disks too, so only a later one will do.
+func (g *Group) oweRestart() {
+	g.restartAfter = max(g.restartAfter, g.term)
+	for _, r := range g.rejoin.reports {
+		g.restartAfter = max(g.restartAfter, r.term)
+	}
+}
+
+func (g *Group) owesRestart() bool {
+	return g.restartAfter != 0 && g.configuration.Restarts.Latest().Term <= g.restartAfter && g.options.Upgraded()
+}
+
+// restarting reports whether a leader has yet to commit its restart. It takes no proposal until then,
+// so each disk that holds one also knows that the restart has committed.
+func (g *Group) restarting() bool {
+	return g.lead.owesRestart && g.configuration.Restarts.Latest().Term != g.term
+}
+
+// advanceRestart comes before any other change of the configuration.
+func (g *Group) advanceRestart() {
+	if g.restarting() && g.established() && len(g.pending) == 0 {
+		next, from := g.configuration.clone(), g.configuration.At
+		next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
+		g.proposeConfiguration(next)
+	}
+}
+
+// Heard tells the Group of a committed configuration that the catalog or a peer knows of, and its members' nodes. If that
+// is later than its own and leaves it out, the member stops counting on its leader, and so asks all the nodes
+// that it knows of. Only their answer can remove it.
+func (g *Group) Heard(now time.Duration, other lineage.Lineage, members []id.Node) {
+	g.run(now, func() {
+		switch {
+		case !g.isLater(other) || g.self == 0 || slices.Contains(members, g.options.Self):
+		case g.lead != nil:
+			g.resign("the group has had later members without it")
+		default:
+			g.loseLeader()
 		}
-	}
-	slices.Sort(ids.Voters)
-	return ids
-}
-
-// isLater reports whether a committed configuration supersedes this member's.
-func (g *Group) isLater(at Position, ids roster.Roster) bool {
-	own := g.configuration
-	return own == nil || roster.Later(ids, at.Index, own.Roster(), own.At.Index)
-}
-
-// failIfForked takes a later configuration, and ends the Group if that is not of its own history.
-//
-// A group whose log is the shorter cannot prove that. So it is enough that it seems to work, although all its voters
-// have been replaced. A member that was only paused while they were may be mistaken, which costs a copy's space.
-func (g *Group) failIfForked(at Position, ids roster.Roster) bool {
-	if g.configuration == nil || ids.Next == 0 { // an earlier version sends no roster, and so cannot say which group is the present one
-		return false
-	}
-	own := g.configuration.Roster()
-	contradictsLog := at.Index <= g.configuration.At.Index || g.base() < at.Index && at.Index <= g.commit && !g.holds(at)
-	seemsToWork := g.self != 0 && (g.leader.id != 0 || g.now < g.leaderMissedUntil || g.inquiry.passed)
-	outvoted := !ids.SharesVoter(own) && (slices.Contains(own.Voters, g.self) || !ids.Has(g.self))
-	if contradictsLog || roster.Forked(ids, own) || seemsToWork && outvoted {
-		g.fail(&Superseded{at, ids})
-	}
-	return g.err != nil
+	})
 }

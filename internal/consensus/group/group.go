@@ -52,6 +52,8 @@ type Options struct {
 	RetainBytes int64
 	// BurstBytes of entries may be on their way to a follower before it has shown that it can take more.
 	BurstBytes int64
+	// Upgraded reports whether every node can read a configuration that lists restarts. Once true, it stays so.
+	Upgraded func() bool
 	// OnEvent is told of each step that an operator would want explained.
 	OnEvent func(kind, message string)
 }
@@ -96,7 +98,8 @@ type Group struct {
 	catchUp     catchUp
 	reported    readiness
 
-	leaderMissedUntil time.Duration // see fork.go
+	// restartAfter, unless it is zero, is a term after which a restart must commit before this member serves. See fork.go.
+	restartAfter id.Term
 }
 
 type contact struct {
@@ -190,6 +193,9 @@ func (g *Group) run(now time.Duration, input func()) {
 		g.advanceStop()
 		return
 	}
+	if g.forked {
+		return
+	}
 	g.advanceRejoin()
 	g.advanceCopy()
 	g.advanceRemovalNotices()
@@ -275,6 +281,9 @@ func (g *Group) LivenessChanged(now time.Duration, node id.Node) {
 		g.election.resend.reset()
 		g.rejoin.resend.reset()
 		g.inquiry.again.reset()
+		if g.forked && g.alive(node) && g.configuration.On(node) != nil {
+			g.tellOfFork(contact{node: node})
+		}
 	})
 }
 

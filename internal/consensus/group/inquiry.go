@@ -19,12 +19,11 @@ package group
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -42,11 +41,11 @@ const (
 
 // Findings are the result of an inquiry.
 type Findings struct {
-	// Latest is where the latest committed configuration that anyone named stands in the
-	// log, Roster has its IDs, and Contacts are nodes that may have it.
-	Latest   Position
-	Roster   roster.Roster
+	// Latest is the latest committed configuration that anyone named, and Contacts are nodes that may have it.
+	Latest   lineage.Lineage
 	Contacts []id.Node
+	// Forked says that they were not all of one history, or that somebody knows of two.
+	Forked bool
 	// Ended says that somebody knows the service to be deleted, or recovered as a new incarnation.
 	Ended bool
 	// Silent lists the cluster's nodes, and the recorded voters, that did not answer. Answered counts those that did.
@@ -66,7 +65,6 @@ type Findings struct {
 
 type inquiry struct {
 	wanted, running bool
-	passed          bool      // one has let this run go on
 	findings        *Findings // of the last that ended
 	endedAt         time.Duration
 	again           retry
@@ -87,17 +85,34 @@ func (g *Group) Inquired(now time.Duration, findings Findings) {
 	g.run(now, func() {
 		q := &g.inquiry
 		q.running, q.findings, q.endedAt = false, &findings, now
-		// A leader may have published a change, and crashed before its disk knew that the change had committed.
-		if i := slices.IndexFunc(g.pending, func(r *Configuration) bool { return r.At == findings.Latest }); i >= 0 && reflect.DeepEqual(g.pending[i].Roster(), findings.Roster) {
-			g.adopt(g.pending[i])
-		}
-		if g.configuration != nil && g.isLater(findings.Latest, findings.Roster) {
+		if findings.Forked {
+			g.stopForFork()
+		} else if g.isLater(findings.Latest) && g.configuration != nil {
 			g.rejoin.resend.reset() // to greet the new contacts
-			if !slices.Equal(findings.Roster.Voters, g.configuration.Roster().Voters) {
-				g.rejoin.claim = claim{}
-			}
 		}
 	})
+}
+
+// foundLater reports whether the last inquiry named a configuration that this member has not reached.
+func (g *Group) foundLater() bool {
+	if g.inquiry.findings == nil {
+		return false
+	}
+	order := lineage.Compare(g.inquiry.findings.Latest, g.configuration.Lineage())
+	return order == lineage.Later || order == lineage.Forked
+}
+
+// adoptFound adopts a pending configuration that an inquiry has shown to be committed. A leader
+// may have published a change, and crashed before any disk knew that the change had committed.
+func (g *Group) adoptFound() {
+	if !g.foundLater() {
+		return
+	}
+	for _, r := range g.knownConfigurations() {
+		if lineage.Compare(r.Lineage(), g.inquiry.findings.Latest) == lineage.Same {
+			g.adopt(r)
+		}
+	}
 }
 
 // confirmCurrent reports whether a recent inquiry shows that the group has not
@@ -106,7 +121,6 @@ func (g *Group) confirmCurrent() bool {
 	q := &g.inquiry
 	if q.findings != nil && g.now-q.endedAt < findingsLifetime {
 		if g.rejoin.problem = g.objection(q.findings); g.rejoin.problem == "" {
-			q.passed = true
 			return true
 		}
 	}
@@ -118,12 +132,11 @@ func (g *Group) confirmCurrent() bool {
 
 // objection says why findings do not let this member go on, or is empty if they do.
 func (g *Group) objection(f *Findings) string {
-	known := !g.isLater(f.Latest, f.Roster) || slices.ContainsFunc(g.knownConfigurations(), func(r *Configuration) bool { return r.At == f.Latest })
 	silentVoters := slices.DeleteFunc(slices.Clone(f.RecordedVoters), func(node id.Node) bool { return !slices.Contains(f.Silent, node) })
 	switch {
 	case f.Ended:
 		return "the service has been deleted or recovered"
-	case !known:
+	case g.foundLater():
 		return fmt.Sprintf("the group changed its members at entry %d, which the disks of the members that it knows have forgotten", f.Latest.Index)
 	case !f.CatalogRead:
 		return mustMakeSure + "is waiting for the catalog"
@@ -176,12 +189,18 @@ func (r *Configuration) VoterNodes() []id.Node {
 	return nodes
 }
 
-// SavedConfiguration returns the committed configuration in the state that a Group keeps beside
-// its log, or nil. It is how a node answers an inquiry, even if it runs no Group.
-func SavedConfiguration(state []byte) *Configuration {
+// Saved returns the committed configuration in the state that a Group keeps beside its log, or nil, and
+// whether the Group has met a fork. It is how a node answers an inquiry, even if it runs no Group.
+func Saved(state []byte) (_ *Configuration, forked bool) {
 	var saved durable
 	if decode(state, &saved) != nil {
-		return nil
+		return nil, false
 	}
-	return saved.configuration
+	return saved.configuration, saved.forked
+}
+
+// SavedConfiguration is [Saved] for a caller that wants only the configuration.
+func SavedConfiguration(state []byte) *Configuration {
+	r, _ := Saved(state)
+	return r
 }

@@ -29,7 +29,7 @@ func TestTheCatalogProvesThatAPendingRemovalHasCommitted(t *testing.T) {
 	c.runFor(time.Minute, func() {
 		if c.settle(); a.inquiring {
 			voters := recorded.VoterNodes()
-			a.answerInquiry(Findings{Latest: recorded.At, Roster: recorded.Roster(), Contacts: voters, CatalogRead: true, Answered: len(voters), RecordedVoters: voters})
+			a.answerInquiry(Findings{Latest: recorded.Lineage(), Contacts: voters, CatalogRead: true, Answered: len(voters), RecordedVoters: voters})
 		}
 	})
 	if a.group.lead == nil {

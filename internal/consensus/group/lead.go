@@ -17,12 +17,13 @@ const witnessNoticeDelay = 50 * time.Millisecond
 
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
-	first      id.Index // of the term's first entry
-	inherited  bool     // all entries before first were known to be committed when it was elected
-	followers  map[id.Member]*follower
-	lease      leaseState
-	transferee id.Member // nonzero while a handover holds up proposals
-	swap       []Change  // what is left to propose of that handover's
+	first       id.Index // of the term's first entry
+	inherited   bool     // all entries before first were known to be committed when it was elected
+	owesRestart bool     // see [Group.restarting]
+	followers   map[id.Member]*follower
+	lease       leaseState
+	transferee  id.Member // nonzero while a handover holds up proposals
+	swap        []Change  // what is left to propose of that handover's
 }
 
 // follower is the leader's view of a member, itself included.
@@ -53,7 +54,7 @@ func (f *follower) forget() {
 
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
-	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), followers: map[id.Member]*follower{}}
+	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), owesRestart: g.owesRestart(), followers: map[id.Member]*follower{}}
 	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
 	g.follow(contact{g.self, g.options.Self})
 	g.trackFollowers(g.configuration)
@@ -133,6 +134,7 @@ func (g *Group) advanceLeadership() {
 	if g.checkQuorum(); g.lead == nil {
 		return
 	}
+	g.advanceRestart()
 	g.observeFollowers()
 	if g.advanceHandover(); g.lead == nil {
 		return

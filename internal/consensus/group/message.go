@@ -46,6 +46,7 @@ const (
 	tagStopAck
 	tagAbsence
 	tagRemovalNotice
+	tagForkNotice
 )
 
 var bodies = [...]func() body{
@@ -67,6 +68,7 @@ var bodies = [...]func() body{
 	tagStopAck:             func() body { return new(stopAck) },
 	tagAbsence:             func() body { return new(absence) },
 	tagRemovalNotice:       func() body { return new(removalNotice) },
+	tagForkNotice:          func() body { return new(forkNotice) },
 }
 
 // tags is the reverse of bodies.
@@ -314,6 +316,11 @@ func (b *stopNotice) code(c wire.Codec) {
 type stopAck struct{ boot Boot }
 
 func (b *stopAck) code(c wire.Codec) { wire.Number(c, &b.boot) }
+
+// forkNotice says that the group has two histories, and that its sender has stopped.
+type forkNotice struct{}
+
+func (*forkNotice) code(wire.Codec) {}
 
 // absence says that no member runs on the sending node.
 type absence struct{}

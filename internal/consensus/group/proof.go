@@ -191,8 +191,11 @@ func (g *Group) advanceClaim() {
 		s.claim = claim{}
 		s.resend.reset()
 	case silent || g.synced < s.claimTakenAt:
+	case g.foundLater(): // its voters may be others
+		g.confirmCurrent()
 	// A holder that has restarted too may be a former member on an old disk.
 	case !anyHolder(func(r *report) bool { return !r.votes }) || g.confirmCurrent():
+		g.oweRestart()
 		g.takeID(m.ID)
 		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.options.Self, m.ID)
 	}

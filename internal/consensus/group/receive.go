@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -24,6 +25,23 @@ func (g *Group) Receive(now time.Duration, from id.Node, data []byte) error {
 
 func (g *Group) receive(node id.Node, m *message) {
 	g.sender = contact{m.from, node}
+	switch m.body.(type) {
+	case *forkNotice:
+		g.stopForFork()
+		return
+	case *absence:
+		g.onAbsence()
+		return
+	}
+	if !g.forked {
+		g.route(m)
+	}
+	if g.forked {
+		g.tellOfFork(contact{node: node})
+	}
+}
+
+func (g *Group) route(m *message) {
 	switch b := m.body.(type) {
 	case *hello:
 		g.onHello(b)
@@ -37,9 +55,6 @@ func (g *Group) receive(node id.Node, m *message) {
 	case *stopAck:
 		g.onStopAck(b)
 		return
-	case *absence:
-		g.onAbsence()
-		return
 	case *removalNotice:
 		g.onRemovalNotice(b)
 		return
@@ -51,7 +66,7 @@ func (g *Group) receive(node id.Node, m *message) {
 	case *preVote:
 		g.adopt(b.configuration)
 	}
-	if g.err == nil && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
+	if g.err == nil && !g.forked && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
@@ -135,13 +150,14 @@ func (g *Group) dispatch(m *message) {
 	}
 }
 
-// adopt puts a committed configuration in force, unless it is old.
+// adopt puts a committed configuration in force, unless it is old or of another history.
 func (g *Group) adopt(r *Configuration) {
 	old := g.configuration
-	if r == nil || old != nil && r.At == old.At {
+	if r == nil || !g.isLater(r.Lineage()) {
 		return
 	}
-	if ids := r.Roster(); !g.isLater(r.At, ids) || g.failIfForked(r.At, ids) {
+	if old != nil && !g.removed && lineage.TooOld(old.Lineage(), r.Lineage()) {
+		g.fail(ErrTooOld)
 		return
 	}
 	if g.lead != nil && !g.holds(r.At) {

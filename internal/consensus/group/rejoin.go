@@ -59,7 +59,7 @@ func (g *Group) beginRejoin() {
 // rejoining reports whether this run is collecting reports. A member that is below its
 // minimum log and has no leader goes on doing so, in case the log that set the minimum is lost.
 func (g *Group) rejoining() bool {
-	return g.stopping == nil && !g.removed && (g.self == 0 || g.belowMinLog() && g.leader.id == 0)
+	return g.stopping == nil && !g.removed && !g.forked && (g.self == 0 || g.belowMinLog() && g.leader.id == 0)
 }
 
 func (g *Group) belowMinLog() bool { return g.last().before(g.minLog) }
@@ -83,6 +83,10 @@ func (g *Group) onHello(h *hello) {
 		if g.lead != nil && m != nil && h.claim == 0 {
 			g.lead.followers[m.ID].returnedAs = h.boot
 		}
+	}
+	// The sender may be about to recover, and then to elect this member.
+	if h.round > 1 && g.self != 0 && g.leader.id == 0 && m != nil && m.Voter {
+		g.oweRestart()
 	}
 	r := g.report()
 	r.answers, r.vouches = *h, g.redeemProof(h)
@@ -167,7 +171,10 @@ func (g *Group) knownConfigurations() []*Configuration {
 }
 
 func (g *Group) advanceRejoin() {
-	if !g.rejoining() {
+	if g.rejoining() {
+		g.adoptFound()
+	}
+	if g.err != nil || !g.rejoining() {
 		return
 	}
 	s := &g.rejoin
@@ -287,6 +294,7 @@ func (g *Group) recover() {
 		}
 	}
 	if g.self == 0 {
+		g.oweRestart()
 		g.prepareLog()
 		g.term, g.vote = max(g.term, term)+1, 0
 		g.takeID(g.configuration.On(g.options.Self).ID)

@@ -10,9 +10,7 @@ package group
 
 import (
 	"slices"
-	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/roster"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -54,24 +52,6 @@ func (g *Group) onRemovalNotice(d *removalNotice) {
 }
 
 func (g *Group) onAbsence() {
-	if g.sender.node == g.leader.node {
-		g.leaderMissedUntil = g.now + leaderMissedFor
-	}
 	g.markAbsent(g.sender.node)
 	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool { return d.node == g.sender.node })
-}
-
-// Unlisted tells the Group that the catalog or a peer knows of a committed configuration in which this
-// node has no vote. If that is later than its own and leaves it out, the member stops counting on its
-// leader, and so asks all the nodes that it knows of. Only their answer can remove it.
-func (g *Group) Unlisted(now time.Duration, at Position, ids roster.Roster) {
-	g.run(now, func() {
-		switch {
-		case !g.isLater(at, ids) || g.failIfForked(at, ids) || g.self == 0 || ids.Has(g.self):
-		case g.lead != nil:
-			g.resign("the group has had later members without it")
-		default:
-			g.loseLeader()
-		}
-	})
 }

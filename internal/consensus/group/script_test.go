@@ -78,7 +78,7 @@ var commands = map[string]func(*cluster, arguments){
 		f := Findings{CatalogRead: a.HasArg("catalog"), RecordedVoters: a.list("catalog"), Silent: a.list("silent"), Contacts: a.list("known-to")}
 		f.NodesUnknown, f.CatalogYoung, f.Answered = a.HasArg("nodes-unknown"), a.HasArg("young"), len(n.cluster.nodes)-len(f.Silent)
 		for _, name := range f.Contacts {
-			f.Latest = SavedConfiguration(n.cluster.node(name).wal.State(logName)).At
+			f.Latest = SavedConfiguration(n.cluster.node(name).wal.State(logName)).Lineage()
 		}
 		n.answerInquiry(f)
 	}),

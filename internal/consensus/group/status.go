@@ -25,6 +25,8 @@ type Summary struct {
 	Established bool
 	// Removed says that this node is not a member, and that its copy can go.
 	Removed bool
+	// Forked says that the group has two histories. The member has stopped for good, and keeps its log and its copy.
+	Forked bool
 	// Configuration is the newest known to be committed, or nil. It must not be modified.
 	Configuration *Configuration
 	// Absent counts the members whose nodes have said that they are not running.
@@ -65,7 +67,7 @@ type MemberStatus struct {
 func (g *Group) Summary() Summary {
 	s := Summary{
 		Leader: g.leader.node, Term: g.term, Self: g.self, Kind: g.kind(), Admitted: g.catchUp.admitted,
-		HasCopy: g.copy.present, Established: g.established(), Removed: g.removed, Configuration: g.configuration, Absent: len(g.absent),
+		HasCopy: g.copy.present, Established: g.established(), Removed: g.removed, Forked: g.forked, Configuration: g.configuration, Absent: len(g.absent),
 	}
 	if g.err != nil {
 		s.Leader, s.Admitted = "", false
@@ -81,6 +83,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return "it has failed: " + g.err.Error(), false
 	case g.stopping != nil:
 		return "it is stopping", false
+	case g.forked:
+		return "it has stopped, because the service has two histories", true
 	case g.removed:
 		return "it is not a member", false
 	case g.self == 0 && (g.rejoin.problem == "" || g.rejoin.leaderSeen > max(g.rejoin.began, g.now-stuckAfter)):

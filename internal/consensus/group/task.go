@@ -84,7 +84,7 @@ func (g *Group) nextTask() Task {
 		if sources := g.sources(); len(sources) > 0 && g.now >= c.fetchAt {
 			return Task{Kind: Fetch, Sources: sources}
 		}
-	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.transferee == 0:
+	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.transferee == 0 && !g.restarting():
 		return Task{Kind: Lead, Term: g.term}
 	case next <= g.commit:
 		return Task{Kind: Apply, From: next, Through: g.commit}

@@ -117,11 +117,11 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 }
 
 // PublishMembers updates a service's hints and voters, and always advances its
-// revision. It refuses a primary that knows less than the record does.
+// revision. It refuses a primary that knows less than the record does, or is of another history.
 func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting) error {
 	_, err := c.updateLive(ctx, service, func(s *Service) error {
-		if s.Voting.After(voting) {
-			return conflictf("%s has had later members than these", service.Name)
+		if !s.Voting.Admits(voting) {
+			return conflictf("%s has had later members than these, or has two histories", service.Name)
 		}
 		s.Primary, s.Members, s.Voting = primary, slices.Clone(members), voting
 		return nil

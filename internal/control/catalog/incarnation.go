@@ -117,6 +117,10 @@ func (s Service) with(other Service) (_ Service, news bool) {
 	}
 	heads := s.heads()
 	for _, head := range other.heads() {
+		if i := slices.IndexFunc(heads, head.forksFrom); i >= 0 {
+			news = news || !heads[i].Voting.Forked
+			heads[i].Voting.Forked, head.Voting.Forked = true, true
+		}
 		if !slices.ContainsFunc(heads, func(known Service) bool { return !rivals(known, head) && !head.newerThan(known) }) {
 			heads = append(slices.DeleteFunc(heads, func(known Service) bool { return !rivals(known, head) && head.newerThan(known) }), head)
 			news = true

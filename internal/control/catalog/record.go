@@ -30,7 +30,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -91,13 +91,21 @@ type Voting struct {
 	Voters []id.Node `json:"voters"`
 	Index  id.Index  `json:"index"`
 	Term   id.Term   `json:"term"`
-	// Roster keeps a second group from taking the record, however long its log is.
-	Roster roster.Roster `json:"roster,omitzero"`
+	// Restarts keep another history from taking the record, however long its log is.
+	Restarts lineage.Restarts `json:"restarts,omitzero"`
+	// Forked is set for good by a mirror that has seen records of two histories.
+	Forked bool `json:"forked,omitempty"`
 }
 
-// After reports whether v supersedes other.
-func (v Voting) After(other Voting) bool {
-	return roster.Later(v.Roster, v.Index, other.Roster, other.Index)
+// Lineage returns the entry's place in its history.
+func (v Voting) Lineage() lineage.Lineage {
+	return lineage.Lineage{Index: v.Index, Term: v.Term, Restarts: v.Restarts}
+}
+
+// Admits reports whether next may replace v, because it is the same or has come from it.
+func (v Voting) Admits(next Voting) bool {
+	order := lineage.Compare(v.Lineage(), next.Lineage())
+	return !v.Forked && (order == lineage.Same || order == lineage.Earlier)
 }
 
 // Publication is what a service's primary has last said of its releases. The
@@ -133,7 +141,14 @@ func (s Service) newerThan(other Service) bool {
 	if (s.State == Deleted) != (other.State == Deleted) {
 		return s.State == Deleted
 	}
-	return cmp.Or(roster.Compare(s.Voting.Roster, other.Voting.Roster), cmp.Compare(s.Revision, other.Revision)) > 0
+	order := lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage())
+	return order == lineage.Later || order != lineage.Earlier && s.Revision > other.Revision
+}
+
+// forksFrom reports whether two records show that their one incarnation has two histories.
+func (s Service) forksFrom(other Service) bool {
+	return s.ID == other.ID && s.State != Deleted && other.State != Deleted &&
+		(s.Voting.Forked || other.Voting.Forked || lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage()) == lineage.Forked)
 }
 
 // Node is the record of one node, which registers itself.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
@@ -125,32 +125,42 @@ func TestASecondGroupCannotKeepTheRecord(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
 	formerNode, presentNode := cluster.Config(node("a")), cluster.Config(node("b"))
-	publish := func(c *catalog.Catalog, service id.Service, primary id.Node, member id.Member, index id.Index) error {
-		ids := roster.Roster{Next: member + 1, Voters: []id.Member{member}}
-		return c.PublishMembers(t.Context(), service, primary, []id.Node{primary}, catalog.Voting{Voters: []id.Node{primary}, Index: index, Roster: ids})
+	publish := func(c *catalog.Catalog, service id.Service, primary id.Node, index id.Index) error {
+		voting := catalog.Voting{Voters: []id.Node{primary}, Index: index, Term: 2}
+		if primary == "a" {
+			voting.Restarts = voting.Restarts.With(lineage.Restart{Nonce: 7, Term: 2, FromIndex: 1, FromTerm: 1})
+		}
+		return c.PublishMembers(t.Context(), service, primary, []id.Node{primary}, voting)
 	}
 	a, stop := follow(t, formerNode)
 	shop := deploy(t, a, declare("shop")).ID
 	stop()
 	b, stop := follow(t, presentNode)
-	check(t, publish(b, shop, "b", 3, 9))
+	check(t, publish(b, shop, "b", 9))
+	wantConflict(t, "publishing a second group to a sound catalog", publish(b, shop, "a", 100))
 	stop()
 	cluster.Stop(0)
 	check(t, os.RemoveAll(cluster.Members[0].Dir))
 	cluster.Start(0)
 	a, _ = follow(t, formerNode)
 	for range 3 {
-		check(t, publish(a, shop, "a", 1, 100))
+		check(t, publish(a, shop, "a", 100))
 	}
 
 	b, _ = follow(t, presentNode)
 	await(t, "the mirror has read all records", b.Connected)
-	if record, _ := b.Service("shop"); record.Primary != "b" || !b.Unstored("shop") {
-		t.Fatalf("the present group's mirror names %s, and notices the loss: %v", record.Primary, b.Unstored("shop"))
+	if record, _ := b.Service("shop"); !record.Voting.Forked {
+		t.Fatalf("the present group's mirror has not noticed the fork: %+v", record.Voting)
 	}
-	check(t, publish(b, shop, "b", 3, 9))
-	await(t, "the second group hears of the present one", func() bool { record, _ := a.Service("shop"); return record.Primary == "b" })
-	wantConflict(t, "publishing the second group again", publish(a, shop, "a", 1, 101))
+	wantConflict(t, "publishing over another history", publish(b, shop, "b", 200))
+	check(t, publish(a, shop, "a", 101))
+	await(t, "a later record arrives", func() bool { record, _ := b.Service("shop"); return record.Voting.Index == 101 })
+	if record, _ := b.Service("shop"); !record.Voting.Forked {
+		t.Error("a later record has made the mirror forget the fork")
+	}
+	if record, err := b.Reincarnate(t.Context(), shop, "b"); err != nil || record.Voting.Forked {
+		t.Errorf("a recovery does not end the fork: %+v, %v", record.Voting, err)
+	}
 }
 
 // The catalog is rebuilt as docs/operating.md advises. Until a service's leader has written its record back, etcd

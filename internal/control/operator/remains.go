@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 )
@@ -29,6 +30,8 @@ type Remains struct {
 	LogEnd group.Position
 	// Configuration is the last that its log knows to be committed, or nil.
 	Configuration *group.Configuration
+	// Forked says that its member has stopped because there are two histories. The other may be out of reach.
+	Forked bool
 }
 
 // Stretch is consecutive entries of a log.
@@ -65,7 +68,14 @@ func CompareEnds(a, b group.Position) int {
 // Route returns how far the logs of its own history can take a copy, and by which legs. Two logs of
 // one history that share an entry agree on all before it, so one may take over wherever another leaves off.
 func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
-	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source || forked(r, other) })
+	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source })
+	// Two histories use the same terms and indexes. A configuration from before they parted
+	// precedes both, but the entries that follow it belong to the one with the same restarts.
+	if anyForked(all) || slices.ContainsFunc(all, func(other Remains) bool { return other.Forked }) {
+		all = slices.DeleteFunc(all, func(other Remains) bool {
+			return forked(r, other) || other.Configuration.Lineage().Restarts.Latest() != r.Configuration.Lineage().Restarts.Latest()
+		})
+	}
 	var stops []group.Position
 	for _, other := range all {
 		for _, s := range other.Log {
@@ -98,7 +108,12 @@ func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
 
 // forked reports whether two nodes' logs of one incarnation are known to be of two histories.
 func forked(a, b Remains) bool {
-	return false
+	return a.Source == b.Source && lineage.Compare(a.Configuration.Lineage(), b.Configuration.Lineage()) == lineage.Forked
+}
+
+// anyForked reports whether any two of them are.
+func anyForked(all []Remains) bool {
+	return slices.ContainsFunc(all, func(a Remains) bool { return slices.ContainsFunc(all, func(b Remains) bool { return forked(a, b) }) })
 }
 
 // Survey asks the nodes for their remains. A node that is up and cannot say is an error, since it may have the most.

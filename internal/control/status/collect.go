@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
@@ -50,6 +51,11 @@ func Collect(ctx context.Context, peers *peer.Mesh, services Catalog, self id.No
 				c.add(r.Node, r.Value)
 				next = slices.Concat(next, r.Value.Group.Nodes(), r.Value.LastVoters, r.Value.SetAsideAt)
 			}
+			if r.Value.Group.Forked { // the other history's members could be anywhere
+				for _, p := range peers.Stats() {
+					next = append(next, p.Node)
+				}
+			}
 		}
 		next = slices.DeleteFunc(next, func(n id.Node) bool { return slices.Contains(c.Asked, n) })
 	}
@@ -71,10 +77,29 @@ func (c *Reports) Primary() (id.Node, error) {
 	return c.Best, nil
 }
 
+// Forked reports whether a member has found that the service has two histories.
+func (c *Reports) Forked() bool {
+	return slices.ContainsFunc(c.Asked, func(node id.Node) bool { return c.Reports[node].Group.Forked })
+}
+
+func (c *Reports) describeFork() string {
+	var copies []string
+	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
+		if r := c.Reports[node]; r.Group.HasCopy && r.Group.Configuration != nil {
+			copies = append(copies, fmt.Sprintf("%s has version %d of the group at %v", node, r.Version, r.Group.Configuration.VoterNodes()))
+		}
+	}
+	return fmt.Sprintf("the service has two histories, as it can after machines have been restored, and both have stopped (%s); choose one with `driftwell recover %s --from NODE`",
+		cmp.Or(strings.Join(copies, "; "), "no copy can be reached"), c.Record.ID.Name)
+}
+
 // WhyNoPrimary explains that to an operator.
 func (c *Reports) WhyNoPrimary() string {
 	if c.Record.Contested() {
 		return catalog.ErrContested.Error()
+	}
+	if c.Forked() {
+		return c.describeFork()
 	}
 	for _, node := range c.Asked {
 		if r := c.Reports[node]; r.Group.Stuck {

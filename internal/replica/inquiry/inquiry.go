@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
@@ -90,18 +90,27 @@ type answer struct {
 
 // sighting is a committed configuration that somebody knows of, and the nodes that may have it.
 type sighting struct {
-	At     group.Position
-	Roster roster.Roster `json:",omitzero"`
-	Nodes  []id.Node
+	At       group.Position
+	Restarts lineage.Restarts `json:",omitzero"`
+	Nodes    []id.Node
 	// voters stay with the node that has seen it.
 	voters []id.Node
 	Ended  bool // the incarnation is over, which is later than any configuration
+	// Forked says that another history has been seen too.
+	Forked bool `json:",omitempty"`
+}
+
+func (s sighting) lineage() lineage.Lineage {
+	return lineage.Lineage{Index: s.At.Index, Term: s.At.Term, Restarts: s.Restarts}
 }
 
 func later(a, b sighting) sighting {
-	if b.Ended || !a.Ended && roster.Later(b.Roster, b.At.Index, a.Roster, a.At.Index) {
-		return b
+	order := lineage.Compare(b.lineage(), a.lineage())
+	forked := a.Forked || b.Forked || order == lineage.Forked
+	if b.Ended || !a.Ended && order == lineage.Later {
+		a = b
 	}
+	a.Forked = forked && !a.Ended
 	return a
 }
 
@@ -136,29 +145,27 @@ func (s *Service) Inquire(service id.Service, done func(group.Findings)) {
 // LastVoters returns the voters that this node's log last heard of, even if the node has
 // left the group. They lead a gateway or an operator on when the catalog's record is old.
 func (s *Service) LastVoters(service id.Service) []id.Node {
-	if saved := s.saved(service); saved != nil {
-		return saved.VoterNodes()
-	}
-	return nil
+	return s.saved(service).voters
 }
 
-func (s *Service) saved(service id.Service) *group.Configuration {
+// saved returns what the node's log knows of a service.
+func (s *Service) saved(service id.Service) sighting {
 	logs, err := s.logs()
 	if err != nil {
-		return nil
+		return sighting{}
 	}
-	return group.SavedConfiguration(logs.State(service.String()))
+	return s.sightingOf(logs.State(service.String()))
 }
 
-// latest returns what the node's mirror and log know of a service.
-func (s *Service) latest(service id.Service) sighting {
-	return later(s.mirrored(service), s.sightingOf(s.saved(service)))
-}
-
-func (s *Service) sightingOf(saved *group.Configuration) (seen sighting) {
+func (s *Service) sightingOf(state []byte) (seen sighting) {
+	saved, forked := group.Saved(state)
 	if saved != nil {
-		seen = sighting{At: saved.At, Roster: saved.Roster(), Nodes: append(saved.VoterNodes(), s.peers.Self()), voters: saved.VoterNodes()}
+		seen = sighting{At: saved.At, Restarts: saved.Restarts, Nodes: []id.Node{s.peers.Self()}, voters: saved.VoterNodes()}
+		for _, m := range saved.Members {
+			seen.Nodes = append(seen.Nodes, m.Node)
+		}
 	}
+	seen.Forked = forked
 	return seen
 }
 
@@ -170,8 +177,8 @@ func (s *Service) answer(_ context.Context, _ id.Node, q question) (answer, erro
 	}
 	a := answer{Latest: map[int]sighting{}, CatalogUpFor: s.catalog.ConnectedFor()}
 	for i, service := range q.Services {
-		seen := later(s.mirrored(service), s.sightingOf(group.SavedConfiguration(logs.State(service.String()))))
-		if seen.At.Index != 0 || seen.Ended {
+		seen := later(s.mirrored(service), s.sightingOf(logs.State(service.String())))
+		if seen.At.Index != 0 || seen.Ended || seen.Forked {
 			a.Latest[i] = seen
 		}
 	}
@@ -199,7 +206,7 @@ func (s *Service) mirrored(service id.Service) sighting {
 		return sighting{Ended: record.ID.Incarnation > service.Incarnation}
 	}
 	at := group.Position{Index: record.Voting.Index, Term: record.Voting.Term}
-	return sighting{At: at, Roster: record.Voting.Roster, Nodes: record.Members, voters: record.Voting.Voters, Ended: record.State == catalog.Deleted}
+	return sighting{At: at, Restarts: record.Voting.Restarts, Forked: record.Voting.Forked, Nodes: record.Members, voters: record.Voting.Voters, Ended: record.State == catalog.Deleted}
 }
 
 // knownNodes includes those that have called this node, which a mirror on an old disk may not list.
@@ -246,7 +253,7 @@ func (s *Service) runRound() {
 			seen = later(seen, a.Latest[i])
 		}
 		f := findings[i]
-		f.Latest, f.Roster, f.Contacts, f.Ended, f.Silent = seen.At, seen.Roster, seen.Nodes, seen.Ended, silent
+		f.Latest, f.Forked, f.Contacts, f.Ended, f.Silent = seen.lineage(), seen.Forked, seen.Nodes, seen.Ended, silent
 		f.Answered, f.NodesUnknown, f.CatalogYoung = listed-len(silent), f.NodesUnknown && !whole[i], f.CatalogRead && catalogUpFor < correctionTime
 		r.done(f)
 	}

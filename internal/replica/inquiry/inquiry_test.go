@@ -63,7 +63,7 @@ func (n node) log() (*wal.WAL, error) {
 
 func TestWhatAnInquiryFinds(t *testing.T) {
 	moved := catalog.Service{ID: shop, Members: []id.Node{"x"}, Voting: catalog.Voting{Voters: []id.Node{"x"}, Index: 9, Term: 2}}
-	latest := group.Position{Index: 9, Term: 2}
+	latest := moved.Voting.Lineage()
 	damaged, bereft := node{damagedCache: true}, node{damagedCache: true, catalog: true, rebuilt: true, connectedFor: time.Hour}
 	// Node a asks. Node c is connected to it, and on nobody's list.
 	for name, test := range map[string]struct {

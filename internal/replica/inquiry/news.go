@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/consensus/roster"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 )
@@ -21,7 +20,7 @@ const (
 	newsTimeout = time.Minute
 )
 
-// news has configurations in which its receiver has no vote, by [id.Service.String].
+// news has configurations in which its receiver has no vote, or whose groups have forked, by [id.Service.String].
 type news map[string]sighting
 
 // PeerChanged tells a node that has come up what it may have missed. It never blocks.
@@ -31,7 +30,7 @@ func (s *Service) PeerChanged(node id.Node) {
 		missed := news{}
 		for _, name := range names {
 			if service, err := id.ParseService(name); err == nil {
-				if seen := s.latest(service); seen.Roster.Next != 0 && !slices.Contains(seen.voters, node) {
+				if seen := later(s.mirrored(service), s.saved(service)); seen.Forked || seen.At.Index != 0 && !slices.Contains(seen.voters, node) {
 					missed[name] = seen
 				}
 			}
@@ -42,11 +41,11 @@ func (s *Service) PeerChanged(node id.Node) {
 	})
 }
 
-// PassOn tells the nodes of a second group what one of them has found out. It never blocks.
-func (s *Service) PassOn(service id.Service, present *group.Superseded, nodes []id.Node) {
-	for _, node := range nodes {
-		s.call(node, func(ctx context.Context) {
-			_, _ = peer.CallJSON[struct{}](ctx, s.peers, node, methodNews, news{service.String(): {At: present.At, Roster: present.Roster}})
+// TellOfFork tells every peer that a service has two histories, since this node may not know the members of the other. It never blocks.
+func (s *Service) TellOfFork(service id.Service) {
+	for _, p := range s.peers.Stats() {
+		s.call(p.Node, func(ctx context.Context) {
+			_, _ = peer.CallJSON[struct{}](ctx, s.peers, p.Node, methodNews, news{service.String(): {Forked: true}}) // if it has gone down, it is told when it returns
 		})
 	}
 }
@@ -84,7 +83,7 @@ func (s *Service) hear(_ context.Context, _ id.Node, n news) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// OnNews sets the function that is called when [Service.Heard] has something new.
+// OnNews sets the function that is called when [Service.Tell] has something new.
 func (s *Service) OnNews(onNews func(id.Service)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -93,21 +92,32 @@ func (s *Service) OnNews(onNews func(id.Service)) {
 
 func (s *Service) isNews(service id.Service, seen sighting) bool {
 	saved := s.saved(service)
-	return saved == nil || roster.Compare(seen.Roster, saved.Roster()) > 0
+	order := lineage.Compare(seen.lineage(), saved.lineage())
+	return !saved.Forked && (seen.Forked || order == lineage.Later || order == lineage.Forked)
 }
 
-// Heard returns a configuration that a peer has told of, until the node's log has caught up with it.
-func (s *Service) Heard(service id.Service) (at group.Position, ids roster.Roster, ok bool) {
+// Listener is a member of a group.
+type Listener interface {
+	Forked()
+	Heard(other lineage.Lineage, members []id.Node)
+}
+
+// Tell passes on what peers have told of a service, until the node's log has caught up with it.
+func (s *Service) Tell(service id.Service, member Listener) {
 	s.mu.Lock()
 	seen, ok := s.heard[service]
 	s.mu.Unlock()
-	if ok && !s.isNews(service, seen) {
+	switch {
+	case !ok:
+	case !s.isNews(service, seen):
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.heard[service].At == seen.At {
+		if now := s.heard[service]; now.At == seen.At && now.Forked == seen.Forked {
 			delete(s.heard, service)
 		}
-		return at, ids, false
+	case seen.Forked:
+		member.Forked()
+	default:
+		member.Heard(seen.lineage(), seen.Nodes)
 	}
-	return seen.At, seen.Roster, ok
 }

@@ -44,7 +44,7 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:
 		m.recordFailure(action.Err)
-		m.recordFailure(m.giveWayIfSuperseded(v))
+		m.recordFailure(m.giveWayIfTooOld(v))
 		effect = func(v *view) { m.loaded, v.run, v.standing = nil, nil, &standing{nodes: v.standing.nodes} }
 	case lifecycle.Announce:
 		m.announceAbsence()
@@ -203,18 +203,13 @@ func (m *Member) recordFailure(err error) {
 	}
 }
 
-// giveWayIfSuperseded follows a run. If that was part of a second group, the copy is
+// giveWayIfTooOld follows a run. If that may have been part of another history, the copy is
 // set aside, and the next run begins as on an empty disk.
-func (m *Member) giveWayIfSuperseded(v view) error {
-	if v.run == nil {
+func (m *Member) giveWayIfTooOld(v view) error {
+	if v.run == nil || !errors.Is(v.run.driver.Err(), group.ErrTooOld) {
 		return nil
 	}
-	present, ok := errors.AsType[*group.Superseded](v.run.driver.Err())
-	if !ok {
-		return nil
-	}
-	m.node.Inquiries.PassOn(m.ID, present, v.standing.nodes)
-	if err := m.SetCopyAside("former members seem to have formed a second group, and the present one has been heard from"); err != nil {
+	if err := m.SetCopyAside("the group has restarted too often to tell whether this copy is of its history"); err != nil {
 		return err
 	}
 	return m.node.Logs.Remove(m.ID.String())

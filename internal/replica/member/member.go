@@ -263,22 +263,20 @@ func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Cou
 // RecordChanged reports a change to the service's record in the catalog.
 func (m *Member) RecordChanged(record catalog.Service) {
 	m.publishedSpec.Store(new(record.Spec))
-	listed := record.Voting.Voters
-	if record.Voting.Roster.Next == 0 { // an earlier version wrote it, so the group could not tell that it is still a member
-		listed = record.Members
-	}
-	if r := m.view.Load().run; r != nil && !slices.Contains(listed, m.node.Self) {
-		r.driver.Unlisted(group.Position{Index: record.Voting.Index, Term: record.Voting.Term}, record.Voting.Roster)
+	switch r := m.view.Load().run; {
+	case r == nil:
+	case record.Voting.Forked:
+		r.driver.Forked()
+	default:
+		r.driver.Heard(record.Voting.Lineage(), record.Members)
 	}
 	m.alert()
 }
 
-// HeedNews tells the group of any later configuration that a peer has named.
+// HeedNews tells the group of any later configuration, or any fork, that a peer has named.
 func (m *Member) HeedNews() {
-	if at, ids, ok := m.node.Inquiries.Heard(m.ID); ok {
-		if r := m.view.Load().run; r != nil {
-			r.driver.Unlisted(at, ids)
-		}
+	if r := m.view.Load().run; r != nil {
+		m.node.Inquiries.Tell(m.ID, r.driver)
 	}
 }
 

@@ -35,7 +35,7 @@ func (n *Node) SurveyLog(service id.Service) (operator.Remains, error) {
 		return r, err
 	}
 	log := logs.Log(service.String())
-	r.Configuration = group.SavedConfiguration(log.State())
+	r.Configuration, r.Forked = group.Saved(log.State())
 	var open *operator.Stretch
 	for next, end := log.First(), log.Last()+1; next < end; {
 		entries := readOn(log, next, end)

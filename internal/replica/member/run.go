@@ -42,6 +42,7 @@ type run struct {
 	observing sync.Mutex
 	// lastLeader is the leader at the last reading, or empty if there was none.
 	lastLeader id.Node
+	toldOfFork bool
 
 	// recovered is set if the run began with an operator's recovery, and spread once the group may acknowledge writes.
 	recovered bool
@@ -143,6 +144,10 @@ func (r *run) observe() {
 	}
 	r.lastLeader = group.Leader
 	_ = r.checkSpread() // while the new copies are sure to be up
+	if group.Forked && !r.toldOfFork {
+		r.toldOfFork = true
+		r.node.Inquiries.TellOfFork(r.ID)
+	}
 	r.step(func() {
 		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
 		if len(s.nodes) == 0 {

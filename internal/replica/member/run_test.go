@@ -58,3 +58,5 @@ func TestGatewaysAreToldWhenACopyIsAboutToAnswer(t *testing.T) {
 		}
 	}
 }
+
+func (noNetwork) Upgraded() bool { return true }

@@ -72,11 +72,12 @@ func (r *Reconciler) hints() (members []id.Node, voting catalog.Voting, stale bo
 	group := r.cfg.Group.Status()
 	members = slices.Sorted(slices.Values(group.Nodes()))
 	present := group.Configuration
-	voting = catalog.Voting{Voters: present.VoterNodes(), Index: present.At.Index, Term: present.At.Term, Roster: present.Roster()}
+	voting = catalog.Voting{Voters: present.VoterNodes(), Index: present.At.Index, Term: present.At.Term, Restarts: present.Restarts}
 	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
 	inDoubt := len(members) > 1 && slices.ContainsFunc(group.Members, func(m driver.MemberStatus) bool { return (m.Voter || m.Returning) && !m.Recorded })
 	lost := r.cfg.Catalog.Unstored(r.cfg.Service.Name)
-	return members, voting, inDoubt || lost || record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
+	restarted := record.Voting.Restarts.Count != voting.Restarts.Count
+	return members, voting, inDoubt || lost || restarted || record.Primary != r.cfg.Self || !slices.Equal(record.Members, members) || !slices.Equal(record.Voting.Voters, voting.Voters)
 }
 
 // askMembersForRecord finds what earlier leaders published, which a mirror that

@@ -1,0 +1,24 @@
+# Restored machines formed a second group
+
+**How it showed.** A service had left three machines. They were restored from old disks, out of the catalog's reach, and served. After a few power losses they even displaced the present group.
+
+**Cause.** A group that had restarted went on with the word of the catalog *or* of every node that it knew, and that list was on the restored disks.
+Rosters of member IDs then guessed which group was the real one. The guess also dropped some copies, and raised false alarms.
+
+**Fix.** Three rules, and no guess.
+
+1. A group that has restarted as a whole needs the catalog, its voters and most nodes (`consensus/group/inquiry.go`). A sound catalog refuses former members by its record, and
+   most nodes expose one that has gone back. One that has lost the record counts as an answer, so services return by themselves after a rebuild.
+2. Members that go on from their disks commit a restart before anything else (`fork.go`, package `lineage`). Two histories then never precede each other. Both stop, and keep what they have.
+3. Only an operator chooses, with `recover --from`.
+
+**What cannot be fixed.** Restore a quorum of the catalog, the old voters and most nodes to one moment, and cut them off. Each process has the same disk and gets the same messages as after a power cut
+at that moment, from which the others have not returned. That case must serve, so this one does. Nor can the right group be picked afterwards: let the restored group move on too, and the two histories
+are mirror images that differ only in wall-clock time (I9).
+
+**Cost.** A whole group, and so every restart with f = 0, waits while the catalog or half of the nodes are out of reach. If the catalog or all nodes have restarted too, it waits a further 8 s.
+A leader commits one more entry before it serves, and writes to the catalog, if it has taken its old ID back and no restart has been committed since. That adds up to two round trips to that election,
+which after a rolling restart may be a later failover. A configuration that lists restarts has a new form, which is written only once all nodes are upgraded.
+
+**Tests.** `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`, `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup`,
+`TestAWholeGroupRestartsWithTheCatalogAndMostNodes`, `TestTwoGroupsBothStopAndKeepTheirWrites`, `TestTwoGroupsBothStopUntilAnOperatorChooses`, `TestACopyThatIsTooOldToPlaceIsSetAside`.

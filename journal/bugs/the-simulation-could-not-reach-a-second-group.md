@@ -1,0 +1,17 @@
+# The simulation could not reach a second group
+
+**How it showed.** Its seeds passed while restored machines could take a service, and while one lost site and one clean restart could stop it.
+
+**Cause.** It healed everything before it demanded progress. It never restored the catalog, shortened a list of nodes, failed a single read or recovered a service, and it excused a member that gave way.
+
+**Fix.** Four new kinds of run, and a member that stops for a fork fails any run that has one history.
+
+- `Restores` puts the catalog back or empties it, and shortens lists of nodes. Former members may go on only if the catalog has gone back and most nodes know no better.
+- `Forks` runs one seed twice up to a moment, lets one world move on and cuts the other's power, and then puts the two together. Both must stop and keep their entries.
+  A new incarnation then goes on from either. That is a model of `recover`, whose own code is tested in `test/inprocess`.
+- `LosesForGood` demands writes while f members stay lost, also after a clean restart with a late network.
+- `FailsReads` fails single reads.
+
+**Cost.** About a minute of one core in CI.
+
+**Tests.** `TestASecondGroupNeedsTheCatalogAndMostNodesRestored`, `TestTwoGroupsBothStopAndKeepTheirCopies`, `TestGroupGoesOnWhileMembersAreLostForGood`, `TestServiceKeepsItsPromisesWhileReadsFail`, `TestPlantedBugsAreFound`.

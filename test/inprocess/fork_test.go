@@ -1,0 +1,201 @@
+package inprocess
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// The former members are restored with the catalog and all the nodes that they know, and so form a second group. That cannot be
+// prevented, and neither group can be shown to be the real one. Then one link is mended.
+func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		longerLog, powerLosses int
+		choosesSecond          bool
+	}{
+		"the second's log is the longer":           {longerLog: 0},
+		"the second's log is the shorter":          {longerLog: 3},
+		"the second has given out more member IDs": {longerLog: 3, powerLosses: 8},
+		"the operator chooses the second":          {longerLog: 3, choosesSecond: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 6)
+				c.leaveOldDisksBehind()
+				former, present := c.machines[:3], c.machines[3:]
+				c.restoreWithTheCatalog(former, present)
+				busy := c.machines[test.longerLog]
+				c.consensusRedundantAt(busy)
+				for range 100 {
+					testkit.Must(busy.operator.Verify(t.Context(), serviceName))
+				}
+				for i := range 1 + test.powerLosses {
+					m := busy // for a configuration at the end of that log
+					if i > 0 {
+						m = former[i%3]
+					}
+					c.powerOff(m)
+					c.boot(m)
+					time.Sleep(5 * time.Second)
+					c.consensusRedundantAt(m)
+				}
+				c.consensusBook(former[0], "second")
+				c.consensusBook(present[0], "present")
+				time.Sleep(time.Second)
+				chosen, other, want := c.consensusRedundantAt(present[0]), c.consensusRedundantAt(former[0]), "present"
+				if test.choosesSecond {
+					chosen, other, want = other, chosen, "second"
+				}
+
+				c.sever(former[1], present[1], false)
+				c.sever(present[1], former[1], false)
+				time.Sleep(5 * time.Second)
+				c.expectAllStopped()
+				for _, m := range c.machines {
+					c.powerOff(m)
+					m.restored = nil
+					c.boot(m)
+				}
+				c.consensusMend()
+				time.Sleep(time.Minute)
+				c.expectAllStopped()
+
+				at := present[2]
+				if _, err := at.operator.PlanRecovery(t.Context(), serviceName); err == nil || !strings.Contains(err.Error(), "--from") {
+					t.Fatalf("a recovery that names no node: %v", err)
+				}
+				testkit.Check(t, at.operator.Recover(t.Context(), serviceName, testkit.Must(at.operator.PlanRecoveryFrom(t.Context(), serviceName, chosen.Primary.Node))))
+				c.consensusRedundantAt(at)
+				if customers := c.consensusCustomers(at); !slices.Equal(customers, []string{want}) {
+					t.Errorf("the bookings are %q, want %q", customers, want)
+				}
+				time.Sleep(time.Minute)
+				for _, m := range c.machines {
+					if was := other.Member(m.Name); was.Up && was.Role != status.RoleWitness {
+						c.expectSetAside(m, other)
+					}
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) expectAllStopped() {
+	c.t.Helper()
+	for _, m := range c.machines {
+		if s := testkit.Must(m.operator.Status(c.t.Context(), serviceName)); s.Primary.Node != "" || !strings.Contains(s.Problem, "two histories") {
+			c.t.Fatalf("%s sees the primary %q and the problem %q", m.Name, s.Primary.Node, s.Problem)
+		}
+		if code, _ := c.consensusCall(m, http.MethodGet, "/bookings", ""); code != http.StatusServiceUnavailable {
+			c.t.Fatalf("%s answers a read with %d", m.Name, code)
+		}
+	}
+}
+
+// expectSetAside demands that a machine has set a copy aside, with all that the service once had.
+func (c *cluster) expectSetAside(m *machine, once status.Service) {
+	c.t.Helper()
+	dir := filepath.Join("set-aside", serviceName+"@1")
+	copies, err := m.disk.List(dir)
+	if err != nil {
+		c.t.Fatalf("%s has set nothing aside: %v", m.Name, err)
+	}
+	kept := testkit.Must(volume.Open(m.disk, filepath.Join(dir, copies[0]), volume.Options{}))
+	if version := kept.Stats().Version; version < once.Version {
+		c.t.Errorf("%s has kept version %d of %d", m.Name, version, once.Version)
+	}
+	testkit.Check(c.t, kept.Close())
+}
+
+// The group restarts so often that its configurations no longer show whether a former member's copy is of its history.
+func TestACopyThatIsTooOldToPlaceIsSetAside(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		c.leaveOldDisksBehind()
+		former, present := c.machines[0], c.machines[3:]
+		c.consensusBook(present[0], "saved")
+		c.machines[1].oldRecord.Store(nil)
+		c.machines[1].disk = crashdisk.New(1)
+		c.boot(c.machines[1]) // so that most nodes are up
+		for range lineage.MaxRestarts + 1 {
+			voters := c.consensusRedundantAt(present[0]).Members
+			for _, m := range c.machines {
+				if slices.ContainsFunc(voters, func(v status.MemberStatus) bool { return v.Node == m.Name && v.Up }) {
+					c.powerOff(m)
+					c.boot(m)
+				}
+			}
+			time.Sleep(3 * time.Second)
+		}
+		former.oldRecord.Store(nil)
+		c.boot(former)
+		time.Sleep(time.Minute)
+		c.expectSetAside(former, status.Service{})
+		c.consensusRedundantAt(former)
+		if customers := c.consensusCustomers(former); !slices.Equal(customers, []string{"saved"}) {
+			t.Errorf("the bookings are %q", customers)
+		}
+	})
+}
+
+// The second group restarts so often that its configurations no longer show where it left the present one's history.
+func TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne(t *testing.T) {
+	if testkit.KnownBug(t, "the second group has taken the service") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		c.leaveOldDisksBehind()
+		former, present := c.machines[:3], c.machines[3:]
+		c.restoreWithTheCatalog(former, present)
+		c.consensusRedundantAt(former[0])
+		for range 100 { // or the present group's position alone would give the fork away
+			testkit.Must(former[0].operator.Verify(t.Context(), serviceName))
+		}
+		for range lineage.MaxRestarts + 3 {
+			c.consensusRedundantAt(former[0])
+			for _, m := range former {
+				c.powerOff(m)
+				c.boot(m)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		c.consensusMend()
+		time.Sleep(time.Minute)
+		for _, m := range c.machines {
+			if s := testkit.Must(m.operator.Status(t.Context(), serviceName)); slices.ContainsFunc(former, func(f *machine) bool { return f.Name == s.Primary.Node }) {
+				t.Fatalf("the second group has taken the service: %s sees the primary %s", m.Name, s.Primary.Node)
+			}
+		}
+	})
+}
+
+// Most nodes are gone for good, so a group that restarts can never be sure that it has not moved.
+func TestAnOperatorCanEndTheWaitForMostNodes(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		a := c.machines[0]
+		c.create(consensusSpec("f: 0\n"))
+		c.consensusBook(a, "saved")
+		c.powerOff(c.machines[1])
+		c.powerOff(a)
+		c.boot(a)
+		time.Sleep(time.Minute)
+		if s := testkit.Must(a.operator.Status(t.Context(), serviceName)); s.Primary.Node != "" || !strings.Contains(s.Problem, "1 of 2 have answered, and not b") {
+			t.Fatalf("the primary is %q, and the problem %q", s.Primary.Node, s.Problem)
+		}
+		testkit.Check(t, a.operator.Recover(t.Context(), serviceName, testkit.Must(a.operator.PlanRecoveryFrom(t.Context(), serviceName, a.Name))))
+		if customers := c.consensusCustomers(a); !slices.Equal(customers, []string{"saved"}) {
+			t.Errorf("the bookings are %q", customers)
+		}
+	})
+}

@@ -1,0 +1,260 @@
+package sim
+
+// Former members that are restored with the catalog and most nodes cannot tell that from a power cut. So one seed is run
+// twice, up to the moment of the snapshots. In one world the group goes on and moves away. In the other the power is
+// cut, and only some nodes return. Each has one history, and is checked as usual. Then they are put together.
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+)
+
+// history is what one of two groups has committed.
+type history struct {
+	nodes         []*node
+	configuration *group.Configuration
+	last          group.Position
+	// keepers have a copy, and a log that reaches the last entry.
+	keepers []*node
+	digest  uint64
+}
+
+// runFork makes two groups of one, and lets them meet. It demands that both stop, that
+// neither loses a copy or an entry, and that an operator can go on from either.
+func runFork(config Config) (Result, error) {
+	config.GroupOnly, config.Migrates = true, true
+	w, other := snapshotted(config), snapshotted(config)
+	formers := w.moveAway()
+	if w.err == nil {
+		present := w.historyOf(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(formers, n) }), w)
+		if other.goOnWithOnly(formers); other.err == nil {
+			w.meet(other, present, w.historyOf(formers, other))
+		}
+		w.err = cmp.Or(w.err, other.err)
+	}
+	return w.outcome()
+}
+
+func snapshotted(config Config) *world {
+	rng := rand.New(rand.NewPCG(config.Seed, 0))
+	w := newWorld(config, rng, []int{0, 1, 1, 2}[rng.IntN(4)])
+	w.form()
+	w.shake(w.upTo(5 * time.Second))
+	w.leave(func(m group.Member) bool { return !m.Voter }, false)
+	w.runFor(time.Second)
+	for _, n := range w.nodes {
+		n.shunned = false
+	}
+	if w.oneIn(3) {
+		w.stopAllCleanly(nil) // so that the disks hold proofs
+		w.runFor(200 * time.Millisecond)
+	}
+	return w
+}
+
+// shake lets some faults that harm no disk loose, and then waits until the group has committed writes and is at rest.
+func (w *world) shake(d time.Duration) {
+	w.storm, w.spareDisks = true, true
+	for end := w.now + d; w.now < end && w.err == nil; w.runFor(w.upTo(2 * time.Second)) {
+		pick(w, w.crash, w.crashAll, w.stopCleanly, w.stopAllCleanly, w.pause, w.isolate, w.loseCatalog)(w.anyNode())
+	}
+	w.storm = false
+	w.runFor(10 * time.Second)
+	w.heal()
+	w.awaitWrites()
+	w.clients = false
+	w.runUntil("come to rest", func() bool {
+		if !w.staffed() {
+			return false
+		}
+		s := w.leader().group.Status()
+		return s.Applied == s.Last && !slices.ContainsFunc(s.Members, func(m group.MemberStatus) bool { return m.Match < s.Last })
+	})
+	w.clients = true
+}
+
+// leave takes the group off some of its members, for good. With replace, others take their places.
+func (w *world) leave(leaves func(group.Member) bool, replace bool) {
+	for _, m := range w.checker.configuration.Members {
+		w.byName[m.Node].shunned = leaves(m)
+	}
+	w.unmanaged = true
+	w.runUntil("leave some nodes", func() bool {
+		leader, n := w.leader(), w.anyNode()
+		switch m := w.checker.configuration.On(n.name); {
+		case leader == nil || !n.shunned && !replace:
+		case n == leader && n.shunned:
+			w.handOver(leader, w.anyNode().name, group.Swap{})
+		case n.shunned:
+			w.change(leader, group.Change{Op: group.Remove, Node: n.name})
+		case m == nil && slices.ContainsFunc(w.checker.configuration.Members, func(m group.Member) bool { return m.Site == n.site && !w.byName[m.Node].shunned }):
+		case m == nil:
+			w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
+		default:
+			w.change(leader, group.Change{Op: group.Promote, Node: n.name})
+		}
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.shunned && !w.isFormer(n) })
+	})
+	w.unmanaged = false
+}
+
+// moveAway takes the group off all its present members, and returns the nodes that are then outside it.
+func (w *world) moveAway() []*node {
+	w.heal()
+	w.awaitWrites()
+	w.leave(func(group.Member) bool { return true }, true)
+	w.shake(w.upTo(10 * time.Second))
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !w.isFormer(n) })
+}
+
+// goOnWithOnly cuts the power, and brings back only the namesakes of some nodes of another world. They list no others.
+func (w *world) goOnWithOnly(back []*node) {
+	w.rng = rand.New(rand.NewPCG(w.Seed, 1))
+	for _, n := range w.nodes {
+		n.powerOff()
+		n.lost = !slices.ContainsFunc(back, func(b *node) bool { return b.name == n.name })
+		n.shunned = n.lost
+	}
+	listed := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.lost })
+	for _, n := range listed {
+		n.disk.listed = listed
+	}
+	w.heal()
+	w.shake(w.upTo(20 * time.Second))
+}
+
+// historyOf describes what the namesakes of some nodes have done in a world, which is at rest.
+func (w *world) historyOf(nodes []*node, in *world) history {
+	c := &in.checker
+	h := history{nodes: nodes, configuration: c.configuration, last: group.Position{Index: c.commit(), Term: c.terms[c.commit()]}, digest: c.digests[c.commit()]}
+	for _, m := range c.configuration.Members {
+		if m.Kind == group.Full {
+			h.keepers = append(h.keepers, w.byName[m.Node])
+		}
+	}
+	return h
+}
+
+// meet gives the second group's disks to their nodes, lets it start again by itself, and then wakes the present group.
+func (w *world) meet(other *world, present, second history) {
+	w.split, w.clients = true, false
+	for _, n := range present.nodes {
+		if n.paused = true; w.oneIn(3) {
+			n.powerOff()
+		}
+		w.network.changed(n)
+	}
+	sound := w.catalog
+	w.catalog = other.catalog
+	for _, n := range second.nodes {
+		n.powerOff()
+		theirs := other.byName[n.name]
+		if theirs.wal != nil && !theirs.check(theirs.wal.Sync()) {
+			return
+		}
+		n.disk = theirs.disk.clone()
+	}
+	for _, n := range second.nodes {
+		n.boot()
+	}
+	w.runFor(w.upTo(10 * time.Second))
+	if w.oneIn(2) {
+		w.catalog = sound
+	}
+	w.heal()
+	w.every(time.Second, w.spreadNews)
+	w.runUntil("stop on both sides", func() bool { return w.hasStopped(present) && w.hasStopped(second) })
+	for range 3 {
+		pick(w, w.crash, w.crashAll, w.stopCleanly, w.stopAllCleanly)(w.anyNode())
+		w.runFor(10 * time.Second)
+	}
+	w.heal()
+	for _, h := range []history{present, second} {
+		if !w.hasStopped(h) {
+			w.failf("the group %v has gone on after the fork", h.configuration)
+		}
+		for _, n := range h.keepers {
+			if w.err == nil && !n.reaches(h) {
+				w.failf("the fork has cost %s its copy of the group %v", n.name, h.configuration)
+			}
+		}
+	}
+	if w.err == nil {
+		w.note("fork", "both groups have stopped")
+		w.recoverFrom(pick(w, pick(w, present, second).keepers...))
+	}
+}
+
+// spreadNews models what nodes tell the peers that they meet.
+func (w *world) spreadNews() {
+	from := w.anyNode()
+	for _, to := range w.nodes {
+		if !w.split || from == to || !w.network.works(from, to) {
+			continue
+		}
+		if saved, forked := group.Saved(from.log().State()); forked {
+			to.step(func(g *group.Group) { g.Forked(to.now()) })
+		} else if saved != nil && !slices.Contains(saved.VoterNodes(), to.name) {
+			to.hear(saved)
+		}
+	}
+}
+
+// hasStopped reports whether all of a history's members have, in a way that lets an operator recover the service.
+func (w *world) hasStopped(h history) bool {
+	return !slices.ContainsFunc(h.configuration.Members, func(m group.Member) bool {
+		n := w.byName[m.Node]
+		if n.group == nil {
+			return true
+		}
+		s := n.group.Summary()
+		return !s.Forked || !s.Stuck || s.Self != 0 || s.Admitted || n.leading != 0 || lineage.Compare(h.configuration.Lineage(), s.Configuration.Lineage()) == lineage.Forked
+	})
+}
+
+// reaches applies the node's log to its copy, as a recovery does, and reports whether that gives all that a history had committed.
+func (n *node) reaches(h history) bool {
+	if n.mark == nil {
+		return false
+	}
+	c := n.machine.(*chain)
+	n.check(driver.Replay(n.log(), c.mark, n.log().Last(), c.apply))
+	return markIndex(c.mark) >= h.last.Index && c.sum == h.digest
+}
+
+// recoverFrom models an operator's recovery: a new incarnation, with a log of its own, begins from one node's copy.
+func (w *world) recoverFrom(founder *node) {
+	sum := founder.machine.digest()
+	for _, n := range w.nodes {
+		n.powerOff()
+		n.disk, n.old, n.shunned = medium{Disk: crashdisk.New(w.rng.Uint64())}, nil, false
+	}
+	w.runFor(20 * time.Second) // for the old incarnation's messages, which the new one would never see
+	w.split, w.formed, w.clients, w.hints, w.checker, w.catalog = false, false, true, nil, newChecker(w), catalog{}
+	for _, n := range w.nodes {
+		n.boot()
+	}
+	founder.machine.(*chain).sum = sum
+	founder.found()
+	if w.runUntil("form again", w.staffed) {
+		w.formed = true
+		w.note("operator's recovery", "from %s", founder.name)
+		w.settle()
+	}
+}
+
+// tooOld takes an error, and reports whether it ends a member that the group has truly left that many restarts behind.
+func (n *node) tooOld(err error) bool {
+	if !errors.Is(err, group.ErrTooOld) {
+		return false
+	}
+	return n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+)
+
+// outlast loses f members for good, amid changes of members and a bad network. It demands writes
+// without them, and again after another member has restarted cleanly with its network late.
+func (w *world) outlast() {
+	w.awaitWrites()
+	w.runUntil("repair its disks", func() bool {
+		return w.staffed() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.harmed && !w.isFormer(n) })
+	})
+	if w.err != nil {
+		return
+	}
+	for range w.f {
+		n := w.byName[pick(w, w.checker.configuration.Members...).Node]
+		w.note("lost for good", "%s", n.name)
+		n.powerOff()
+		n.lost = true
+	}
+	w.faults, w.storm, w.spareDisks = []func(*node){w.pause, w.isolate, w.cutLinks, w.stallLink, w.loseMessages, w.suspect, w.loseCatalog}, true, true
+	w.runFor(w.upTo(10 * time.Second))
+	w.heal()
+	w.awaitWritesWithoutTheLost()
+
+	w.unmanaged = true
+	w.runFor(10 * time.Second)
+	if n := w.byName[pick(w, w.checker.configuration.Members...).Node]; !n.lost && w.err == nil {
+		w.restartWithLateNetwork(n)
+		w.awaitWritesWithoutTheLost()
+	}
+	for _, n := range w.nodes {
+		n.lost = false
+	}
+	w.unmanaged = false
+	w.heal()
+}
+
+func (w *world) awaitWritesWithoutTheLost() {
+	committed := w.checker.commit()
+	if w.runUntil("take writes while members are lost for good", func() bool { return w.checker.commit() > committed+10 }) {
+		w.Counts["outlasted"]++
+	}
+}
+
+func (w *world) restartWithLateNetwork(n *node) {
+	w.note("late network", "%s", n.name)
+	w.checker.leaving(n)
+	n.whenLeft = func() {
+		n.powerOff()
+		late := w.outage()
+		for _, other := range w.nodes {
+			w.cut(n, other, late)
+		}
+		n.boot()
+	}
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
+	w.runFor(2 * time.Second)
+}
