@@ -7,10 +7,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Readers
 
-- A live reader could show half of a write in which a server died, if that server is not its container's first process and the app answers for it. Until the first process exits too, nothing tells the primary.
-  This was found by reading, beside [the case that was fixed](bugs.md#primary-a-live-reader-showed-a-write-in-which-a-sidecar-had-died). To try: after a 5xx answer to a write, call no cut quiet for a moment.
-- A live reader could show half of what a background job does, if the job holds no lock on a file under `state`. This was found by reading ([the attack](independent-check.md#read-and-not-reproduced)).
-- **Readers can show half of a write that was answered with a stream of events,** with no fault at all. If a move stops that write halfway, a retry gets `answer-gone` and not `in-doubt`.
+- Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
+  its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md).
 
 ### Former members
 
@@ -197,7 +195,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
-- **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second or its answer has become a stream. A retry gets `in-doubt`.
+- **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second that has not begun its answer. A retry gets `in-doubt`.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

@@ -162,7 +162,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 // mayBeDisposable names the files that kept the app from having readers, if a second trial could show them to hold no data.
 func (t *trial) mayBeDisposable() (names []string) {
 	const most = 8
-	if !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, t.failed) {
+	if t.cfg.Spec.Outbound || !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, t.failed) {
 		return nil
 	}
 	for _, change := range t.changed {

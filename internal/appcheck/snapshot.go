@@ -85,6 +85,9 @@ func (t *trial) tryRestart(ctx context.Context) error {
 
 // concludeSnapshots also passes what it finds on to live readers, which must meet the same conditions.
 func (t *trial) concludeSnapshots(context.Context) error {
+	if t.cfg.Spec.Outbound {
+		t.find(SnapshotReaders, Failed, "The spec has `outbound: true`. A reader cannot reach the outside, so none is run.")
+	}
 	if !slices.Contains(t.shown, true) {
 		t.find(SnapshotReaders, Untested, needSamples)
 	}

@@ -158,6 +158,8 @@ func checkImportDir(dir string) error {
 // advice returns one line about what a deploy cannot tell the tenant but `check` can, or nothing.
 func (f specFile) advice(deployed admin.Deployed) string {
 	switch {
+	case f.ReadersNotice() != "":
+		return f.ReadersNotice()
 	case f.HasWeakReads() && f.Readers == spec.ReadersNone:
 		return fmt.Sprintf("With `readers: none` the primary answers every read, whatever its level; `driftwell check %s` says which readers the app can have.", f.path)
 	case deployed.Release == 1 && !deployed.Unchanged:

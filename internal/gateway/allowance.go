@@ -61,7 +61,7 @@ func (c *allowances) set(client string, version id.Version, allowance time.Durat
 	}
 }
 
-func (d *delivery) usesSnapshots() bool { return d.svc.Spec.Readers == spec.ReadersSnapshot }
+func (d *delivery) usesSnapshots() bool { return d.svc.Spec.ReaderKind() == spec.ReadersSnapshot }
 
 // allowance returns how long the request may wait for a snapshot, however near the primary is.
 func (d *delivery) allowance() time.Duration {

@@ -33,7 +33,7 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	if a.Replayed {
 		h.Set(headerReplayed, "true")
 	}
-	if a.Stream != nil && v.state.newestRules.update(v.svc).Spec.Readers != spec.ReadersNone { // A write may have met a later release.
+	if a.Stream != nil && v.state.newestRules.update(v.svc).Spec.ReaderKind() != spec.ReadersNone { // A write may have met a later release.
 		v.session.markStream()
 	} else if exchange.NoStreams.In(a.Header) {
 		v.session.streamMark = 0

@@ -115,7 +115,7 @@ var (
 // must go to the primary. A copy that is on trial gets a duplicate in the background, which starts its
 // reader and keeps no client waiting.
 func (d *delivery) readIndexed(ctx context.Context) outcome {
-	if d.req.Write || !d.req.Need.Linearizable || d.req.Subscribes() || d.endless || d.svc.Spec.Readers != spec.ReadersLive {
+	if d.req.Write || !d.req.Need.Linearizable || d.req.Subscribes() || d.endless || d.svc.Spec.ReaderKind() != spec.ReadersLive {
 		return outcome{}
 	}
 	via, ok := d.route.pickIndexed()

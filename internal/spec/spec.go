@@ -176,6 +176,28 @@ func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 	return s.checkDirectoriesOf(next, forced)
 }
 
+// ReaderKind returns the kind of reader that is run, which may be less than the spec asks for.
+func (s Spec) ReaderKind() Readers {
+	switch {
+	case s.Outbound: // A reader has no way out, and would answer without what the primary would have asked for.
+		return ReadersNone
+	case s.Readers == ReadersLive && len(s.Scratch) > 0: // What a live reader kept there would be a cache that no write reaches.
+		return ReadersSnapshot
+	}
+	return s.Readers
+}
+
+// ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
+func (s Spec) ReadersNotice() string {
+	switch kind := s.ReaderKind(); {
+	case kind == s.Readers:
+		return ""
+	case kind == ReadersNone:
+		return "With `outbound: true` the primary answers every read, since a reader cannot reach the outside. Remove `readers` from the spec."
+	}
+	return "With `scratch`, snapshot readers stand in for live ones, which would keep a stale cache there. Set `readers: snapshot`."
+}
+
 // HasWeakReads reports whether the level of any read would let a reader answer it alone.
 func (s Spec) HasWeakReads() bool {
 	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })

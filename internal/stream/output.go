@@ -40,6 +40,9 @@ type Hold interface {
 	Wait(ctx context.Context) error
 }
 
+// EndWatcher is a source that must know when its end, and so all that it has given, is waiting at the [Gate].
+type EndWatcher interface{ EndHeld() }
+
 // Options are an [Output]'s. The zero value is valid.
 type Options struct {
 	// Patient makes the source wait for a slow client for as long as it takes.
@@ -94,6 +97,9 @@ func (o *Output) fill() {
 		data, err := b.read(o.source)
 		heldBytes, full := o.push(chunk{data: bytes.Clone(data), err: err, hold: o.gate.Hold()})
 		if err != nil {
+			if watcher, ok := o.source.(EndWatcher); ok {
+				watcher.EndHeld()
+			}
 			return
 		}
 		if full && !o.awaitClient(max(heldBytes-catchUpBytes, 0)) {

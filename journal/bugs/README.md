@@ -56,3 +56,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [One file name lost what was written to it](one-file-name-lost-what-was-written-to-it.md)
 - [Restored machines formed a second group](restored-machines-formed-a-second-group.md)
 - [The simulation could not reach a second group](the-simulation-could-not-reach-a-second-group.md)
+- [A move killed a write that had been told 200](a-move-killed-a-write-that-had-been-told-200.md)
+- [A live reader showed half of a write, a start-up or a stop](a-live-reader-showed-half-of-a-write.md)
+- [A live reader showed half of a job that holds no lock](a-live-reader-showed-half-of-a-job.md)
+- [A reader answered without the outside](a-reader-answered-without-the-outside.md)

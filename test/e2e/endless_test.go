@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -71,7 +72,7 @@ func (s *subscription) awaitInterruption() {
 func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	spec := rig.Hostile("mmap").With(rig.Spec{"consistency": "session", "readers": "live", "limits": rig.Spec{"body": "1MiB"}})
+	spec := rig.Hostile("mmap").With(rig.Spec{"consistency": "session", "readers": "live", "limits": rig.Spec{"body": "1MiB", "request_timeout": "10s"}})
 	s := c.Deploy(spec, "--primary", "london")
 	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
 	pad := "&pad=" + strings.Repeat("x", 4096)
@@ -89,7 +90,6 @@ func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 			}
 			open = append(open, events)
 		}
-		s.Expect("409 answer-gone", node.Name, "POST /events", "", "Idempotency-Key", node.Name)
 
 		// This is three times the limit on a body.
 		long := subscribe(t, s, node.Name, "GET /events?type=text/plain&count=750"+pad)
@@ -98,11 +98,23 @@ func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 		}
 	}
 
+	// A write that never ends is given up on at its deadline, and then holds up no move.
+	for _, node := range c.Nodes() {
+		c.Eventually("a write to be given up on", func() error {
+			if retry := s.Send(node.Name, "POST /events", "", "Idempotency-Key", node.Name); retry.Status != http.StatusServiceUnavailable && retry.Status != http.StatusGatewayTimeout {
+				if retry.Outcome() != "409 no-answer" {
+					t.Errorf("its retry got %s", retry.Outcome())
+				}
+				return nil
+			}
+			return errors.New("its retry still waits")
+		})
+	}
 	c.Run("move", s.Name, "--primary", "rome")
 	for _, events := range open {
 		events.awaitInterruption()
 	}
-	s.Expect("409 answer-gone", "rome-1", "POST /events", "", "Idempotency-Key", "rome-1")
+	s.Expect("409 in-doubt", "rome-1", "POST /events", "", "Idempotency-Key", "rome-1")
 	for _, e := range c.Events(s.Name) {
 		if e.Kind == "app-failed" {
 			t.Errorf("a stream cost the app its life: %s", e.Message)

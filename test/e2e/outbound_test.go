@@ -171,3 +171,20 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 	c.Must(c.Kill(t.Context(), "london-1"))
 	says(t, s.Expect("200", string(backup.Node), "POST /reach?url=https://example.com", ""), "welcome")
 }
+
+// A read that asks an outside service cannot be answered at a reader, and must then go to the primary.
+func TestAReadThatNeedsTheOutsideIsNotAnsweredWithoutIt(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	s := deployEverywhere(c, purseSpec().With(rig.Spec{"outbound": true, "readers": "snapshot"}))
+	const read = "GET /rate?url=http://" + publicIP
+	says(t, s.Expect("200", "london-1", read, ""), "welcome") // the control
+	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+		if answer := s.Send(purseFar, read, ""); answer.Body != "welcome" {
+			t.Fatalf("%s answered %s %q", answer.Header.Get("Driftwell-Served-By"), answer.Outcome(), answer.Body)
+		}
+	}
+}

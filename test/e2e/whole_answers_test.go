@@ -65,7 +65,7 @@ func TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole(t *testing.T
 func TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	s := c.Deploy(tillSpec(), "--primary", "london")
+	s := c.Deploy(tillSpec().With(rig.Spec{"limits": rig.Spec{"request_timeout": "4s"}}), "--primary", "london") // a move waits for a write until then
 	answers := map[string]*http.Response{}
 	for _, request := range []string{"GET /export HTTP/1.1", "GET /export HTTP/1.0", "POST /progress?wait=25s&name=a HTTP/1.0"} {
 		answers[request] = tillOpen(s, "paris-1", request)

@@ -117,6 +117,8 @@ func (*mount) Hold() func()                { return func() {} }
 func (*mount) HeldFor() time.Duration      { return 0 }
 func (*mount) Locks() []byte               { return nil }
 func (*mount) LocksDue() bool              { return false }
+func (*mount) Changes() uint64             { return 0 }
+func (*mount) LastChanged() string         { return "" }
 func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
 
@@ -230,10 +232,10 @@ func (p *process) Done() <-chan struct{}                     { return p.alive.Do
 func (p *process) Err() error                                { return context.Cause(p.alive) }
 func (p *process) Stop(context.Context, time.Duration) error { return p.Close() }
 
-func (*process) Responsive() bool  { return true }
-func (*process) LostSidecar() bool { return false }
-func (*process) Freeze() error     { return nil }
-func (*process) Thaw() error       { return nil }
+func (*process) Responsive() bool { return true }
+func (*process) Ending() bool     { return false }
+func (*process) Freeze() error    { return nil }
+func (*process) Thaw() error      { return nil }
 
 func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
 

@@ -111,8 +111,12 @@ func (s Service) Member(node id.Node) MemberStatus {
 	return MemberStatus{}
 }
 
-// readerWarnings has one if readers are stopped for changing files. They all run one app, so one speaks for all.
+// readerWarnings has one if the spec rules its own readers out, or they are stopped for changing files.
+// They all run one app, so one speaks for all.
 func (c *Reports) readerWarnings() []string {
+	if notice := c.Record.Spec.ReadersNotice(); notice != "" {
+		return []string{notice}
+	}
 	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
 		if change := c.Reports[node].Reader.Unfit; change != "" {
 			return []string{fmt.Sprintf("The reader at %s was stopped before it had answered, because %s. "+
@@ -128,7 +132,7 @@ func (c *Reports) Status() Service {
 	status := Service{
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
-		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.Readers,
+		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
 		status.Sidecars = append(status.Sidecars, sidecar.Name)

@@ -58,6 +58,24 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 	return resume, err
 }
 
+// drainStreamed is drain for a command that must go ahead although writes are streaming their answers. Their clients have
+// been told 200, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
+//
+// It first waits for those that are running with the gate open, so that one long write costs other clients nothing.
+func (l *Leader) drainStreamed(ctx context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
+	if p.AwaitStreamedWrites(l.ctx) {
+		ctx = l.ctx
+	}
+	resume, err = drain(ctx, p, timeout)
+	for err != nil && p.AwaitStreamedWrites(l.ctx) { // The gate stays shut, so they run out.
+		earlier := resume
+		ctx = l.ctx
+		resume, err = drain(ctx, p, timeout)
+		earlier()
+	}
+	return ctx, resume, err
+}
+
 // finish has the app of a drained primary stop in order. The caller must call the resume
 // that it returns, which also starts the app again, in place of the one from the drain.
 func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
@@ -122,7 +140,9 @@ func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 func (l *Leader) handOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
 	if p := l.Primary(); p != nil {
-		resume, err := drain(ctx, p, drainTimeout)
+		var resume func()
+		var err error
+		ctx, resume, err = l.drainStreamed(ctx, p, drainTimeout)
 		defer func() {
 			// A deposed primary is about to be stopped. Held writes that ran before that could no longer be sent on.
 			if l.cfg.Group.Status().Leader == l.cfg.Self {
@@ -177,7 +197,15 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	if p == nil {
 		return ErrUndrained
 	}
-	resume, err := drain(ctx, p, timeout)
+	var resume func()
+	var err error
+	if next != nil {
+		_, resume, err = l.drainStreamed(ctx, p, timeout)
+	} else if p.Stats().StreamedWrites > 0 { // Sleep can wait.
+		return ErrUndrained
+	} else {
+		resume, err = drain(ctx, p, timeout)
+	}
 	defer func() { resume() }()
 	if err == nil {
 		err = awaitLastCut(p)

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -75,6 +76,9 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	stats := p.Stats()
+	if stats.NoLiveReaders != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Snapshot readers stand in for the live ones, because %v.", stats.NoLiveReaders))
+	}
 	r.Streams = p.Streams()
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy

@@ -8,7 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -102,28 +101,29 @@ func (p *Primary) waitOutStall() error {
 }
 
 // seal makes the next version of the volume. due says whether there is anything to propose.
-func (p *Primary) seal(quiet bool) (s sealedCut, due bool, err error) {
-	last := p.app.recovered.Load() // before the cut, which may hold less than a run has done by its end
-	live := p.cfg.Spec.Readers == spec.ReadersLive
-	// The app may have answered a write in which its sidecar died. Asking can wait for the mount, so it too comes before the cut.
-	lostSidecar := live && last != nil && last.LostSidecar()
+func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
+	watch := p.watchCut(noWrites)
+	// A write that ended without a change would hide its version from readers until the next.
+	due = p.showable(watch) && p.cfg.Unquiet || p.barHasChanged()
+	var changes uint64
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}
-			// A snapshot recovers by itself, but a live reader would show what the app's next start rolls back.
-			if live && p.app.mayNeedRecovery(last, lostSidecar, p.cfg.Unquiet) {
-				quiet = false
-			}
-			// A write that ended without a change would hide its version from readers until the next.
-			if due = s.cut != nil || p.cfg.Mount.LocksDue() || quiet && p.cfg.Unquiet; due {
-				p.cfg.Unquiet = !quiet
-				s.moment = entry.Moment{Quiet: quiet, Locks: p.cfg.Mount.Locks()}
+			changes = p.cfg.Mount.Changes()
+			if due = due || s.cut != nil || p.cfg.Mount.LocksDue(); due {
+				s.moment.Locks = p.cfg.Mount.Locks()
 			}
 			return nil
 		})
 	})
+	if due {
+		p.concludeCut(watch, changes, &s.moment)
+		p.cfg.Unquiet = !s.moment.Quiet
+	} else {
+		p.concludeCut(watch, changes, nil)
+	}
 	if err != nil && s.cut != nil {
 		s.cut.Release()
 	}

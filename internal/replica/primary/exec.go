@@ -20,6 +20,7 @@ const (
 
 // Exec serves one command of package execution. It calls ready once it can take one, and until then nothing
 // has run. To the pipeline the command is the app's background work, so no cut or drain waits for it.
+// To readers it is a write, and they are shown nothing new until it ends.
 func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWriteCloser, ready func() error) error {
 	defer p.commands.Add(-1)
 	if p.commands.Add(1) > MaxCommands {
@@ -32,6 +33,8 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 	if err := ready(); err != nil {
 		return err
 	}
+	p.beginWork(1)
+	defer p.endCommand()
 	return execution.Serve(ctx, transport, execution.Runner{
 		Gate: func(source io.ReadCloser) io.ReadCloser { return p.streams.Hold(source) },
 		Start: func(request execution.Request, stdout, stderr io.Writer) (execution.Process, error) {

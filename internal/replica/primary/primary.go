@@ -10,6 +10,7 @@
 // A Primary lasts for at most one term, and any failure ends it. Each request is served
 // on its caller's goroutine. The Primary owns three more: one keeps the app running, one
 // takes cuts, and one encodes and proposes them. Each open stream has one of its own, and a second while its write is unfinished.
+// With live readers, another asks after the health of an app that has failed a write.
 package primary
 
 import (
@@ -51,6 +52,8 @@ type Mount interface {
 	Activity() <-chan struct{}
 	Locks() []byte
 	LocksDue() bool
+	Changes() uint64
+	LastChanged() string
 }
 
 // Encoder turns a cut into the payloads of log entries.
@@ -68,8 +71,8 @@ type App interface {
 	// Done is closed when every process of the container is dead.
 	Done() <-chan struct{}
 	Err() error
-	// LostSidecar reports whether a sidecar has begun to exit, which the app can notice before Done is closed.
-	LostSidecar() bool
+	// Ending reports whether the app or a sidecar has begun to exit, which shows in its files before Done is closed.
+	Ending() bool
 	// Stop asks the app and then its sidecars to exit, kills each that takes longer than grace, and returns when all are dead.
 	Stop(ctx context.Context, grace time.Duration) error
 	// Close kills the container and returns when it is dead.
@@ -95,6 +98,8 @@ type Config struct {
 	Spool *exchange.Spool
 	// Unquiet says that a write was running when Head's version was cut.
 	Unquiet bool
+	// Locks is that cut's report.
+	Locks []byte
 	// Launch starts the app on Mount.
 	Launch func() (App, error)
 	// Proven, if set, makes this a trial start: nothing is cut until it is healthy
@@ -126,6 +131,7 @@ type Primary struct {
 	commands atomic.Int32
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
+	work    work
 	// leftUnanswered is set once any run has outlived a write that it did not answer.
 	leftUnanswered atomic.Bool
 	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.
@@ -134,6 +140,8 @@ type Primary struct {
 	// mu guards the pipeline and its timers. See [Primary.update].
 	mu       sync.Mutex
 	pipeline *pipeline.Pipeline
+	// streamed has a channel for each write whose answer is still streaming, which is closed when no drain need wait for it.
+	streamed map[*attempt]chan struct{}
 	// hold is the latest that streams have asked for.
 	hold *sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
@@ -160,15 +168,16 @@ func Start(cfg Config) (*Primary, error) {
 	p := &Primary{
 		cfg: cfg, ledger: keys, started: time.Now(),
 		pipeline: pipeline.New(pipeline.Config{
-			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.Readers != spec.ReadersNone,
+			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 		}),
-		taskDue: make(chan struct{}, 1),
+		taskDue: make(chan struct{}, 1), streamed: map[*attempt]chan struct{}{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
+	p.work.inherit(cfg.Locks, cfg.Release)
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() {
-		if p.update(p.pipeline.AppStarted); cfg.Unquiet || cfg.Spec.Readers == spec.ReadersLive {
+		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}
 	}}
@@ -197,8 +206,8 @@ func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 // SlowestWrite returns about how long the slowest of the app's recent writes took.
 func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite }
 
-// Drain holds new writes, and returns once those under way have finished and
-// their cut is proposed. No cut follows it, so the log can come to rest even if
+// Drain holds new writes, and returns once those under way have finished, streamed
+// ones too, and their cut is proposed. No cut follows it, so the log can come to rest even if
 // the app does not. Whether or not Drain succeeds, the caller must call resume
 // for the Primary to go on.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
@@ -226,6 +235,8 @@ type Stats struct {
 	// AppFailures counts the app's recent failures, and AppError is the last.
 	AppFailures int
 	AppError    error
+	// NoLiveReaders says why snapshots stand in for the live readers that the spec asks for, if they must.
+	NoLiveReaders error
 
 	// BytesWritten counts the app's changed blocks in all cuts. BytesShipped counts
 	// their entries, which hold the ledger's changes too.
@@ -234,6 +245,8 @@ type Stats struct {
 	LedgerBytes                int64
 	// Writes counts the write requests that have ended, and whose effects have been cut.
 	Writes uint64
+	// StreamedWrites counts those whose answers are streaming.
+	StreamedWrites int
 	// Queued counts the requests that wait for their turn. Stalled is the time for which
 	// no write was admitted, because too many were uncommitted.
 	Queued  int
@@ -245,8 +258,11 @@ func (p *Primary) Stats() Stats {
 	s := Stats{
 		BytesWritten: p.bytesWritten.Load(), BytesShipped: p.bytesShipped.Load(),
 		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
-		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(),
+		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(), NoLiveReaders: p.liveReadersBarred(),
 	}
+	p.mu.Lock()
+	s.StreamedWrites = len(p.streamed)
+	p.mu.Unlock()
 	status := p.status()
 	s.Queued, s.Stalled = status.Waiting, status.StalledFor
 	s.Healthy, s.AppFailures, s.AppError = p.app.health()

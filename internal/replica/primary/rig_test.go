@@ -24,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -49,23 +50,30 @@ type rig struct {
 	hosts   []string
 	queues  map[string]spec.Queue
 	readers spec.Readers
+	health  string
+	release id.Release
 	unquiet bool
-	files   int
+	// lastLocks is the report of the last entry.
+	lastLocks []byte
+	files     int
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 
 	full       atomic.Bool
+	locked     atomic.Bool
 	deposed    atomic.Bool
 	launches   atomic.Int32
 	inApp      atomic.Int32
 	confirms   atomic.Int32
+	changes    atomic.Uint64
 	finishSlow chan struct{}
 	// appEnds has the app's end of each stream.
 	appEnds chan net.Conn
 
-	mu       sync.Mutex
-	holding  bool
-	proposed [][]byte
+	mu        sync.Mutex
+	holding   bool
+	proposed  [][]byte
+	lastQuiet bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -95,11 +103,12 @@ func (r *rig) failOver() {
 	}
 	s, startTime := spec.Default(), r.startTime
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
+	s.Health = r.health
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
-		Unquiet: r.unquiet,
+		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
@@ -148,6 +157,8 @@ func (r *rig) commit() {
 func (r *rig) Propose(data []byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	e, _ := entry.Decode(data)
+	r.lastLocks, r.lastQuiet = e.Moment.Locks, e.Moment.Quiet
 	if r.proposed = append(r.proposed, data); !r.holding {
 		r.commit()
 	}
@@ -169,7 +180,8 @@ func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error
 }
 
 func (r *rig) Activity() <-chan struct{}                                 { return nil }
-func (r *rig) Locks() []byte                                             { return nil }
+func (r *rig) Changes() uint64                                           { return r.changes.Load() }
+func (r *rig) LastChanged() string                                       { return "file" }
 func (r *rig) LocksDue() bool                                            { return false }
 func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { return emit(nil, true) }
 
@@ -236,6 +248,12 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 			header.Set("Content-Type", "text/event-stream")
 		}
 		return &exchange.Answer{Status: http.StatusOK, Header: header, Stream: appStream{near}}, nil
+	case "/socket":
+		near, far := net.Pipe()
+		c.appEnds <- far
+		return &exchange.Answer{Status: http.StatusSwitchingProtocols, Header: http.Header{}, Stream: appStream{near}}, nil
+	case "/failing":
+		return &exchange.Answer{Status: http.StatusBadGateway, Body: exchange.NewBody([]byte("failed"))}, nil
 	case "/breaking":
 		near, far := net.Pipe()
 		c.appEnds <- far
@@ -273,7 +291,7 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 }
 
 func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
-func (c *counter) LostSidecar() bool     { return c.lostSidecar.Load() }
+func (c *counter) Ending() bool          { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }
 func (c *counter) Err() error            { return errors.New("dead") }
 
@@ -284,4 +302,11 @@ func (c *counter) Close() error {
 
 func (c *counter) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported
+}
+
+func (r *rig) Locks() []byte {
+	if r.locked.Load() {
+		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode()
+	}
+	return locks.Report{}.Encode()
 }

@@ -33,7 +33,7 @@ func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.A
 }
 
 func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	a, readers := p.attemptAt(req), p.cfg.Spec.Readers
+	a, readers := p.attemptAt(req), p.cfg.Spec.ReaderKind()
 	a.AnyCopy = readers == spec.ReadersLive || readers == spec.ReadersSnapshot && !req.Need.Linearizable
 	a.AnyCopy = a.AnyCopy && !req.Subscribes()
 	// The app is hung up on only for a long poll. Any other read must keep its place for as long as the app works on it.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -129,9 +130,9 @@ func TestStreamsShareAWaitAndHoldNoPlace(t *testing.T) {
 	withRig(t, func(r *rig) {
 		var all []*subscriber
 		for i := range 3 * usualLimit {
-			all = append(all, r.subscribe(r.post(fmt.Sprint(i), "/stream")))
+			all = append(all, r.subscribe(r.post(fmt.Sprint(i), "/socket")))
 		}
-		r.expect(r.post("0", "/stream"), "answer-gone")
+		r.expect(r.post("0", "/socket"), "answer-gone")
 		before, confirmed := r.primary.Stats(), r.confirms.Load()
 		for _, s := range all {
 			s.say("tick")
@@ -144,7 +145,7 @@ func TestStreamsShareAWaitAndHoldNoPlace(t *testing.T) {
 		}
 		testkit.Must(r.primary.Drain(r.t.Context()))
 		r.failOver()
-		r.expect(r.post("0", "/stream"), "answer-gone")
+		r.expect(r.post("0", "/socket"), "answer-gone")
 	})
 }
 
@@ -164,6 +165,35 @@ func TestAWriteLastsUntilItsStreamedAnswerEnds(t *testing.T) {
 		if stats := r.primary.Stats(); stats.UnquietCuts == stats.Cuts {
 			r.t.Errorf("readers are never shown the write: %+v", stats)
 		}
+	})
+}
+
+func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
+	for _, uri := range []string{"/progress", "/stream"} {
+		withRig(t, func(r *rig) {
+			s := r.subscribe(r.post("a", uri))
+			s.say("half")
+			s.expect("half")
+			drained := make(chan struct{})
+			go func() { defer close(drained); testkit.Must(r.primary.Drain(r.t.Context())) }()
+			if <-time.After(10 * time.Second); notify.Closed(drained) {
+				r.t.Fatalf("the drain did not wait for %s", uri)
+			}
+			testkit.Check(r.t, s.app.Close())
+			<-drained
+			r.failOver()
+			s.expect("end")
+			r.expect(r.post("a", uri), "replayed half")
+		})
+	}
+}
+
+func TestAWriteAnsweredWithEventsThatAFailoverCutsShortIsInDoubt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.post("a", "/stream"))
+		r.failOver()
+		s.expect("interrupted")
+		r.expect(r.post("a", "/stream"), "in-doubt")
 	})
 }
 
@@ -190,7 +220,10 @@ func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
 		overdue.expect("more")
 
 		moved := r.subscribe(r.post("b", "/progress"))
-		testkit.Must(r.primary.Drain(r.t.Context()))
+		began := time.Now()
+		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) < r.primary.cfg.Spec.Limits.RequestTimeout-time.Second {
+			r.t.Errorf("the drain gave the write only %v", time.Since(began))
+		}
 		r.failOver()
 		moved.expect("interrupted")
 		r.expect(r.post("a", "/progress"), "in-doubt")

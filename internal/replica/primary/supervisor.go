@@ -47,6 +47,7 @@ type run struct {
 	// overdue is set once a write has missed its deadline.
 	overdue    atomic.Bool
 	unanswered unanswered
+	doubts     doubts
 }
 
 // beginWrite counts a write until endWrite is called.
@@ -243,13 +244,9 @@ func (s *supervisor) health() (healthy bool, failures int, lastErr error) {
 	return s.healthy != nil, s.failures, s.lastErr
 }
 
-// mayNeedRecovery reports whether the files may hold work that was cut short, and that the app has yet to undo
-// or finish. last is the last run that became healthy, and unquiet says that the last cut was not quiet.
-func (s *supervisor) mayNeedRecovery(last *run, lostSidecar, unquiet bool) bool {
-	if last == nil {
-		return unquiet
-	}
-	return (lostSidecar || notify.Closed(last.Done())) && (unquiet || s.wasStopped(last) == nil)
+// isServing reports whether a run that has become healthy is neither dead nor being stopped.
+func (s *supervisor) isServing(r *run) bool {
+	return r != nil && !notify.Closed(r.Done()) && s.wasStopped(r) == nil
 }
 
 // withContainer calls f with the only container that can write until f returns.

@@ -7,26 +7,31 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // isUnfinished reports whether the app may still be working on the write that it has begun to
-// answer. A WebSocket or a stream of events is not meant to end, so its write is over with its head.
+// answer. A WebSocket is not meant to end, so its write is over with its head.
 func isUnfinished(answer *exchange.Answer) bool {
-	return answer.Stream != nil && answer.Status != http.StatusSwitchingProtocols && !app.IsEvents(answer.Header)
+	return answer.Stream != nil && answer.Status != http.StatusSwitchingProtocols
 }
 
 // releaseHead returns the answer of an unfinished write once the write's ID is committed. Until
-// the answer ends, the write is set aside like a long poll, and a fault leaves it in doubt (I3).
+// the answer ends, the write holds up no cut, a drain waits for it, and a fault leaves it in doubt (I3).
 func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) (*exchange.Answer, error) {
-	p.update(func(now time.Duration) { p.pipeline.SetAside(now, &a.Attempt) })
+	p.update(func(now time.Duration) {
+		p.streamed[a] = make(chan struct{})
+		p.pipeline.BeginStream(now, &a.Attempt)
+	})
 	headAt, hold := p.now(), p.nextHold()
 	answer.Stream = p.followWrite(a, current, answer)
 	p.gateStream(current, req, answer)
@@ -45,11 +50,27 @@ func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer)
 	source, head := answer.Stream, exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()}
 	finished, markFinished := context.WithCancel(current.streams)
 	var once sync.Once
-	finish := func(record ledger.Record) { once.Do(func() { a.finish(record); markFinished() }) }
-	overdue := time.AfterFunc(a.began+p.cfg.Spec.Limits.RequestTimeout-p.now(), func() { finish(ledger.Record{State: ledger.Running}) })
+	finish := func(record ledger.Record) {
+		once.Do(func() {
+			if record.State == ledger.Running {
+				p.doubt(current, 0)
+			} else {
+				p.doubt(current, head.Status)
+			}
+			a.finish(record)
+			markFinished()
+		})
+	}
+	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
+	overdue := time.AfterFunc(a.began+p.cfg.Spec.Limits.RequestTimeout-p.now(), func() {
+		finish(ledger.Record{State: ledger.Running})
+		releaseDrain()
+	})
 	fromApp, toClient := io.Pipe()
+	passedOn, markPassedOn := context.WithCancel(p.ctx)
 	go func() {
 		defer overdue.Stop()
+		defer releaseDrain()
 		rest := &relayedBody{source: source, client: toClient}
 		record := p.recordOf(head, rest)
 		if record.State == ledger.Running && finished.Err() == nil && current.mayBeWorkingAfter(rest.err) {
@@ -57,8 +78,33 @@ func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer)
 		}
 		finish(record) // before the end is passed on, so that it waits for this record's cut
 		_ = toClient.CloseWithError(rest.err)
+		// The end must leave before a drain is over, or a whole answer would look broken.
+		<-passedOn.Done()
+		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
 	}()
-	return &followedConn{Conn: source, fromApp: fromApp, finished: finished}
+	return &followedConn{Conn: source, fromApp: fromApp, finished: finished, markPassedOn: markPassedOn}
+}
+
+func (p *Primary) endStream(a *attempt) {
+	p.update(func(time.Duration) {
+		close(p.streamed[a])
+		delete(p.streamed, a)
+		p.pipeline.EndStream()
+	})
+}
+
+// AwaitStreamedWrites waits for the writes whose answers are streaming now, and reports whether there were any. It holds up no
+// other write. Each lasts for limits.request_timeout at most.
+func (p *Primary) AwaitStreamedWrites(ctx context.Context) (waited bool) {
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	p.mu.Lock()
+	ends := slices.Collect(maps.Values(p.streamed))
+	p.mu.Unlock()
+	for _, end := range ends {
+		notify.Await(ctx, end)
+	}
+	return len(ends) > 0 && ctx.Err() == nil
 }
 
 // recordOf reads the rest of an answer, and returns what the ledger is to say of its write.
@@ -101,13 +147,18 @@ func (b *relayedBody) Read(p []byte) (n int, _ error) {
 // followedConn is the client's end of an unfinished write's answer. Closing it hangs up on the app only once the write is over.
 type followedConn struct {
 	stream.Conn
-	fromApp  *io.PipeReader
-	finished context.Context
+	fromApp      *io.PipeReader
+	finished     context.Context
+	markPassedOn func()
 }
 
 func (c *followedConn) Read(p []byte) (int, error) { return c.fromApp.Read(p) }
 
+// EndHeld implements [stream.EndWatcher].
+func (c *followedConn) EndHeld() { c.markPassedOn() }
+
 func (c *followedConn) Close() error {
+	c.markPassedOn()
 	context.AfterFunc(c.finished, func() { _ = c.Conn.Close() })
 	return c.fromApp.Close()
 }

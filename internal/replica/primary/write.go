@@ -189,6 +189,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 		return p.turnBack(a, exchange.Starting, errStarting)
 	}
 	a.began, a.run = p.now(), current
+	p.beginWork(0)
 	current.beginWrite()
 	answer, err := current.Open(context.Background(), req)
 	current.endWrite()
@@ -224,6 +225,11 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	}
 	if fate == exchange.InDoubt && !notify.Closed(current.dead) {
 		fate = exchange.NoAnswer
+	}
+	if err == nil {
+		p.doubt(current, answer.Status)
+	} else {
+		p.doubt(current, 0)
 	}
 	a.finish(record)
 	return p.release(a, answer, fate)

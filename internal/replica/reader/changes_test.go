@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/test/apps"
@@ -43,7 +44,7 @@ func TestAJobThatBeginsAfterSetUpNeverShows(t *testing.T) {
 			t.Parallel()
 			g := newRig(t, imageOf(t, images.Hostile, "mmap"), kind,
 				apps.EnvTicker+"="+ticker, apps.EnvTickAtStart+"=1", apps.EnvTickWhenSetUp+"=1")
-			_, _, _ = g.read("/tick", 0, patience)
+			_, _, _ = g.read("/tick", 0, time.Second)
 			g.write("/setup", "")
 			readTicksUntilThreeReadersAreCaught(g)
 		})
@@ -56,12 +57,23 @@ func TestAFileThatTheAppDiscardsAsItStartsIsNotExcused(t *testing.T) {
 			t.Run(ticker+"/"+string(kind), func(t *testing.T) {
 				t.Parallel()
 				g := newRig(t, imageOf(t, images.Hostile, "mmap"), kind, apps.EnvTicker+"="+ticker, apps.EnvTickWhenSetUp+"=1")
-				g.wantRefusal("/copy-header?to=100", 0, patience)
+				g.wantRefusalsUntilCaught("/copy-header?to=100", 0)
 				g.wantEvent("reader-", `"ticks`)
-				g.wantRefusal("/copy-header?to=200", g.write("/setup", ""), patience)
+				g.wantRefusalsUntilCaught("/copy-header?to=200", g.write("/setup", ""))
 			})
 		}
 	}
+}
+
+// wantRefusalsUntilCaught reads until one more container has been stopped for changing its files.
+func (g *rig) wantRefusalsUntilCaught(uri string, atLeast id.Version) {
+	g.t.Helper()
+	caught := func() uint64 { stats := g.Stats(); return stats.Restarts + stats.Demotions }
+	before := caught()
+	eventually(g.t, "a reader is caught", func() bool {
+		g.wantRefusal(uri, atLeast, briefly)
+		return caught() > before
+	})
 }
 
 func readTicksUntilThreeReadersAreCaught(g *rig) {
@@ -81,9 +93,9 @@ func readTicksUntilThreeReadersAreCaught(g *rig) {
 func TestASnapshotThatWritesAsItStartsNeverAnswers(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, sqlApp), spec.ReadersSnapshot, "JOURNAL=wal", "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
-	g.wantRefusal(count, 0, time.Second)
+	g.wantRefusalsUntilCaught(count, 0)
 	g.wantEvent(EventRestarted, `wrote to "app.db-wal"`)
-	g.wantRefusal(count, 0, time.Second)
+	g.wantRefusalsUntilCaught(count, 0)
 }
 
 func TestSQLiteHasReadersOnlyOnceItsIndexIsDeclared(t *testing.T) {

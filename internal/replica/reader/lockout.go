@@ -21,6 +21,8 @@ type lockout struct {
 	// hidden pins the last of those cuts, so that a snapshot can be started on it.
 	hidden  *volume.View
 	demoted bool
+	// barred says that the primary has asked for it, and told the tenant why.
+	barred bool
 }
 
 func (l *lockout) hide(view *volume.View) {
@@ -47,7 +49,7 @@ func (r *Reader) locksAllow(version id.Version, report locks.Report) bool {
 	if view, err := r.cfg.Volume.ViewAt(version); err == nil { // else the volume has failed, which its owner deals with
 		r.lockout.hide(view)
 	}
-	if r.lockout.since.IsZero() {
+	if _, r.lockout.barred = report.Bar(); r.lockout.since.IsZero() || r.lockout.barred {
 		r.lockout.since = time.Now()
 		r.wakeSupervisor()
 	}
@@ -60,7 +62,7 @@ func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
 	if l.hidden == nil || r.current == nil && !r.demand.open {
 		return never
 	}
-	if due := l.since.Add(lockoutLimit); now.Before(due) {
+	if due := l.since.Add(lockoutLimit); now.Before(due) && !l.barred {
 		return due
 	}
 	r.retireLive()
@@ -68,6 +70,8 @@ func (r *Reader) demoteIfLockedOut(now time.Time) (next time.Time) {
 	r.stats.Demotions++
 	r.show(l.hidden.Version(), nil)
 	l.hide(nil)
-	r.report(now, EventDemoted, lockoutMessage)
+	if !l.barred {
+		r.report(now, EventDemoted, lockoutMessage)
+	}
 	return never
 }

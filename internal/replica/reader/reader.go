@@ -19,6 +19,7 @@
 //  2. The reader is shown only cuts at which no write lock was held. While the
 //     primary's app keeps one for good, snapshot readers stand in. An app that dies
 //     loses its locks, so the primary then calls no cut quiet until it has recovered.
+//     Where no lock shows half-done work, the primary bars live readers by one that it makes up.
 //  3. Reads are drained before it moves, and whatever it changed is undone.
 //  4. The primary's read locks are held on its mount.
 //  5. It is replaced if the primary took a write lock where it holds a lock, or if
@@ -158,7 +159,7 @@ func (r *Reader) Close() {
 func (r *Reader) Committed(version id.Version, quiet bool, lockReport []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	kind := r.cfg.Launcher.Spec.Readers
+	kind := r.cfg.Launcher.Spec.ReaderKind()
 	if kind == spec.ReadersNone || r.cfg.Launcher.Image == nil || r.ctx.Err() != nil {
 		return
 	}
@@ -241,11 +242,7 @@ func (r *Reader) kind(now time.Time) spec.Readers {
 	if r.lockout.demoted || now.Before(r.schedule.demotedUntil) {
 		return spec.ReadersSnapshot
 	}
-	// What a live reader keeps in scratch is a cache, which no write reaches.
-	if declared := r.cfg.Launcher.Spec; declared.Readers == spec.ReadersLive && len(declared.Scratch) > 0 {
-		return spec.ReadersSnapshot
-	}
-	return r.cfg.Launcher.Spec.Readers
+	return r.cfg.Launcher.Spec.ReaderKind()
 }
 
 // wakeSupervisor makes the supervisor look again.

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -195,6 +196,18 @@ func TestRule2LastingWriteLockDemotes(t *testing.T) {
 	}
 }
 
+func TestRule2ABarTurnsToSnapshotsAtOnce(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.post("/sql", insert)
+	barred := g.commit(false)
+	g.Committed(barred, true, locks.Report{}.WithBar(1).Encode())
+	eventually(t, "it is demoted", func() bool { return !g.Live() })
+	g.wantRead(count, barred, "1")
+	if g.Stats().Advances > 0 {
+		t.Error("the live reader was shown the cut")
+	}
+}
+
 func TestRule2StoreThatIsAlwaysLockedGetsSnapshots(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, images.Hostile, "bolt"), spec.ReadersLive)
@@ -291,9 +304,9 @@ func TestRule6ReaderThatWrites(t *testing.T) {
 func TestRule6ReaderThatWritesAtStart(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=wal", "START=CREATE TABLE IF NOT EXISTS starts (n); INSERT INTO starts VALUES (1)")
-	g.wantRefusal(count, 0, time.Second)
+	g.wantRefusalsUntilCaught(count, 0)
 	g.wantEvent(EventDemoted, `wrote to "app.db-wal"`)
-	g.wantRefusal(count, g.write("/sql", insert), time.Second)
+	g.wantRefusalsUntilCaught(count, g.write("/sql", insert))
 	if kind := g.Stats().Kind; kind != spec.ReadersSnapshot {
 		t.Errorf("its readers are %s", kind)
 	}

@@ -38,7 +38,7 @@ func (s *Store) StandByFor(ctx context.Context, declared spec.Spec) error {
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 	return capture.Options{
-		Locks: declared.Readers == spec.ReadersLive, OverdraftBytes: capture.UsualOverdraftBytes,
+		Locks: declared.ReaderKind() == spec.ReadersLive, Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
 	}
 }
@@ -89,6 +89,8 @@ type Head struct {
 	Mount sandbox.Mount
 	// Quiet says that no write request was running at the view's version.
 	Quiet bool
+	// Locks is the report of that version's cut.
+	Locks []byte
 }
 
 // Lead gives the volume's writable view to a new primary, mounted as it wants. No entry is applied while start
@@ -101,7 +103,7 @@ func (s *Store) Lead(want Mounting, start func(Head) (*primary.Primary, error)) 
 	if err != nil {
 		return nil, err
 	}
-	if s.primary, err = start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet}); err != nil {
+	if s.primary, err = start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet, Locks: s.follower.Moment().Locks}); err != nil {
 		return nil, errors.Join(err, mount.Close())
 	}
 	return s.primary, nil

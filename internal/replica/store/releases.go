@@ -49,7 +49,7 @@ func (s *Store) loadReleases() error {
 	}
 	if old == nil || old.Current.Number != current.Number {
 		s.Reader.Switch(s.cfg.Sandbox.BareLauncher(current, sandbox.Reader))
-		if current.Spec.Readers == spec.ReadersLive {
+		if current.Spec.ReaderKind() == spec.ReadersLive {
 			locks.Prepare()
 		}
 	}

@@ -56,6 +56,8 @@ type fileSystem struct {
 	entryGate     sync.RWMutex // shared by each open and each flock; Advance excludes them
 	advancing     atomic.Bool  // so an open may have to wait
 	tampering     tamperLog
+	dataChanges   atomic.Uint64 // see [Mount.Changes]
+	lastChanged   atomic.Uint64
 	warming       *warming
 	prefetch      prefetcher
 	undo          undoList

@@ -57,9 +57,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	inode, writeback := volume.Inode(in.NodeId), in.WriteFlags&fuse.WRITE_CACHE != 0
 	var n int
 	status := fs.change(func(now int64) (err error) {
-		if !writeback {
+		if !writeback || !fs.opts.Follow {
 			fs.noteTampering("wrote to", inode)
-		} else if fs.opts.Follow {
+		} else {
 			if fs.noteTampering(storedVerb, inode); fs.undo.takes(inode, int64(in.Offset), len(data)) {
 				n = len(data)
 				return nil

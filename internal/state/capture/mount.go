@@ -37,7 +37,7 @@ type Options struct {
 	// Follow makes a reader's mount. It writes through the page cache, since with
 	// the writeback cache the kernel would not hear of new sizes and times.
 	Follow bool
-	// Disposable has the names, in any directory, of the files that the app on a following mount may change.
+	// Disposable has the names, in any directory, of the files that hold no data. The app on a following mount may change them.
 	Disposable []string
 	// MaxPrivateBytes, if set, is how much it may write between two advances before the mount fails.
 	MaxPrivateBytes int64

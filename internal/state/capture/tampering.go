@@ -64,8 +64,12 @@ func (fs *fileSystem) noteNameChange(verb string, attr volume.Attr) {
 }
 
 func (fs *fileSystem) note(t Tampering) {
+	if !fs.opts.Follow {
+		fs.countChange(t.inode)
+		return
+	}
 	// Only a live reader's mount keeps track of locks, and its app may do no more than store.
-	if excusable := !t.Named && (!fs.opts.Locks || t.Verb == storedVerb); !fs.opts.Follow || excusable && fs.isDisposable(t.inode) {
+	if excusable := !t.Named && (!fs.opts.Locks || t.Verb == storedVerb); excusable && fs.isDisposable(t.inode) {
 		return
 	}
 	l := &fs.tampering
@@ -76,6 +80,21 @@ func (fs *fileSystem) note(t Tampering) {
 		l.changes = append(l.changes, t)
 	}
 }
+
+// countChange takes a change on a primary's mount.
+func (fs *fileSystem) countChange(inode volume.Inode) {
+	if fs.opts.Locks && !fs.isDisposable(inode) {
+		fs.lastChanged.Store(uint64(inode))
+		fs.dataChanges.Add(1)
+	}
+}
+
+// Changes counts the changes to names and bytes that have reached a primary's mount, other than to disposable files.
+// Inside seal that is all of them. It needs [Options.Locks].
+func (m *Mount) Changes() uint64 { return m.fs.dataChanges.Load() }
+
+// LastChanged returns the path of the file that Changes has last counted, if it is still known.
+func (m *Mount) LastChanged() string { return m.fs.nodes.path(volume.Inode(m.fs.lastChanged.Load())) }
 
 // noteRemoved forgets a file that the app made and removed again while it was starting,
 // as many do to see whether they can write. No answer can have come from it.

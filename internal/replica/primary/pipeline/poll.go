@@ -84,13 +84,17 @@ func (p *Pipeline) findPolls(now time.Duration) {
 	p.forgetPollers(now)
 }
 
-// SetAside treats a running write whose answer has become a stream as it does a long poll.
-func (p *Pipeline) SetAside(now time.Duration, a *Attempt) {
-	if !a.aside {
+// BeginStream takes a running write whose answer has become a stream. It is set aside like a long poll. But its
+// client may have been told of its success, so a drain waits for [Pipeline.EndStream], which must follow Finished.
+func (p *Pipeline) BeginStream(now time.Duration, a *Attempt) {
+	if p.streamedWrites++; !a.aside {
 		p.setAside(now, a)
 		p.Tick(now)
 	}
 }
+
+// EndStream undoes one call of BeginStream.
+func (p *Pipeline) EndStream() { p.streamedWrites-- }
 
 // setAside returns the poll's path, or nil if there is no room for it. A write keeps
 // its claim, and its ID goes into the next cut as if it were listed as running (I3).

@@ -108,6 +108,9 @@ func (h *History) Merge(other History) {
 	}
 }
 
+// Empty reports whether no write lock was taken.
+func (h History) Empty() bool { return !h.all && len(h.ranges) == 0 }
+
 // Overlaps reports whether any part of l was write-locked.
 func (h History) Overlaps(l Lock) bool { return h.all || slices.ContainsFunc(h.ranges, l.overlaps) }
 
@@ -127,6 +130,21 @@ func (r Report) Covers(l Lock) bool {
 	return slices.ContainsFunc(r.Held, func(h Lock) bool {
 		return h.Inode == l.Inode && h.flags() == l.flags() && h.Start <= l.Start && l.End <= h.End
 	})
+}
+
+// WithBar adds a write lock on no file, by which a primary keeps its cuts from live readers. Every version of the
+// program understands that. The lock carries a number for the next primary.
+func (r Report) WithBar(number uint64) Report {
+	r.Held = append([]Lock{{Start: number, End: number, Write: true}}, r.Held...)
+	return r
+}
+
+// Bar returns what [Report.WithBar] was given, if it made the report.
+func (r Report) Bar() (number uint64, barred bool) {
+	if len(r.Held) == 0 || r.Held[0].Inode != 0 {
+		return 0, false
+	}
+	return r.Held[0].Start, true
 }
 
 // Encode returns the report as it travels in the log. It is never empty.

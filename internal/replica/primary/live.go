@@ -1,0 +1,206 @@
+package primary
+
+// A snapshot is a real start on files that kill -9 could have left. A live reader does not start again, so it would
+// show half-done work that the app shows to nobody, and that its next start undoes. This file decides which cuts
+// are kept from live readers. None of its rules has a timer.
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
+)
+
+// healthRetry is the rest after an app has not become healthy again in all the time that a start may take.
+const healthRetry = time.Second
+
+// Why live readers are barred.
+var (
+	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
+	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
+	errBackground = errors.New("the app changes its files with no write running and no file lock held, so they could show half of its work; " +
+		"set `readers: snapshot`, or have it take a lock")
+)
+
+// doubts is what a run has left in an unknown state.
+type doubts struct {
+	// lasting is set by a write whose end only the app's death can prove.
+	lasting atomic.Pointer[error]
+	// failed counts the writes that were answered with a 5xx, since the app last began to show itself healthy.
+	failed atomic.Int32
+}
+
+// work follows what changes the app's files: writes, commands, and whatever the app does unasked.
+type work struct {
+	mu sync.Mutex
+	// begun counts the writes and commands that have begun, and commands those that are running.
+	begun, commands int
+	// idle is the run that has had nothing to do since the last cut, if any has. The mount had counted changesAtCut.
+	idle         *run
+	changesAtCut uint64
+	// unasked is set if it has changed a file all the same, before it was given work again.
+	unasked bool
+	// locked says that the last report had a write lock, held or taken. What is written under it may come in the next cut.
+	locked bool
+	// background is set for good once the release has been seen to work unasked without a lock.
+	background bool
+	// barred says whether the last report barred live readers.
+	barred bool
+}
+
+func (p *Primary) hasLiveReaders() bool { return p.cfg.Spec.ReaderKind() == spec.ReadersLive }
+
+// inherit takes over what an earlier primary's last report says.
+func (w *work) inherit(lastReport []byte, release id.Release) {
+	report, _ := locks.ParseReport(lastReport) // one that is missing says nothing
+	forRelease, barred := report.Bar()
+	w.barred, w.background = barred, barred && forRelease != 0 && forRelease == uint64(release)
+}
+
+// beginWork must come before a write or a command reaches the app.
+func (p *Primary) beginWork(commands int) {
+	w := &p.work
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unasked = w.unasked || w.idle != nil && p.cfg.Mount.Changes() != w.changesAtCut
+	w.idle, w.begun, w.commands = nil, w.begun+1, w.commands+commands
+}
+
+func (p *Primary) endCommand() {
+	p.work.mu.Lock()
+	p.work.commands--
+	p.work.mu.Unlock()
+	p.wantCut(0)
+}
+
+// doubt must come before a write is finished. status is that of its answer, or zero if it has no whole one.
+// A 5xx may come from a proxy whose server has died. The app must then be healthy anew, which is all that a start would prove.
+func (p *Primary) doubt(current *run, status int) {
+	switch d := &current.doubts; {
+	case !p.hasLiveReaders():
+	case status == 0:
+		d.lasting.CompareAndSwap(nil, &errUnanswered)
+	case status < http.StatusInternalServerError:
+	case p.cfg.Spec.Health == "":
+		d.lasting.CompareAndSwap(nil, &errNoHealth)
+	case d.failed.Add(1) == 1:
+		go p.awaitRecovery(current)
+	}
+}
+
+// awaitRecovery returns when the app has been healthy since its last 5xx, or is dead.
+func (p *Primary) awaitRecovery(current *run) {
+	for p.ctx.Err() == nil && !notify.Closed(current.Done()) {
+		failed := current.doubts.failed.Load()
+		if current.WaitHealthy(p.ctx) != nil {
+			notify.Sleep(p.ctx, healthRetry)
+		} else if current.doubts.failed.Add(-failed) == 0 {
+			p.wantCut(0)
+			return
+		}
+	}
+}
+
+// A cutWatch is how things stood as a cut began.
+type cutWatch struct {
+	// run is the last that had become healthy. The cut may hold less than a later one has done.
+	run   *run
+	begun int
+	// quiet says that no write or command was running, and sound that the app needed no recovery.
+	quiet, sound bool
+}
+
+func (p *Primary) watchCut(noWrites bool) cutWatch {
+	last := p.app.recovered.Load()
+	p.work.mu.Lock()
+	defer p.work.mu.Unlock()
+	return cutWatch{
+		run: last, begun: p.work.begun, quiet: noWrites && p.work.commands == 0,
+		sound: p.app.isServing(last) && last.doubts.failed.Load() == 0,
+	}
+}
+
+// showable reports whether readers may be shown a cut, as far as was known when it began.
+func (p *Primary) showable(c cutWatch) bool { return c.quiet && (c.sound || !p.hasLiveReaders()) }
+
+// barHasChanged reports whether readers need a report for that reason alone.
+func (p *Primary) barHasChanged() bool {
+	barred := p.liveReadersBarred() != nil
+	p.work.mu.Lock()
+	defer p.work.mu.Unlock()
+	return barred != p.work.barred
+}
+
+// liveReadersBarred returns why snapshots must stand in for live readers, if they must.
+func (p *Primary) liveReadersBarred() error {
+	p.work.mu.Lock()
+	defer p.work.mu.Unlock()
+	return p.reasonToBar(p.app.recovered.Load())
+}
+
+// reasonToBar takes the last run that became healthy, if any has. The caller holds p.work.mu.
+func (p *Primary) reasonToBar(last *run) error {
+	if !p.hasLiveReaders() {
+		return nil
+	} else if p.work.background {
+		return errBackground
+	}
+	if last != nil {
+		if why := last.doubts.lasting.Load(); why != nil {
+			return *why
+		}
+	}
+	return nil
+}
+
+// concludeCut corrects a sealed cut's moment by what has happened since it began. The moment is nil if
+// nothing is to be proposed. changes is the mount's count at the seal.
+func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) {
+	// An app that dies loses its locks before the news of its death arrives. Asking can wait for the mount, so it comes after the cut.
+	c.sound = c.sound && p.hasLiveReaders() && p.app.isServing(c.run) && (moment == nil || !c.run.Ending())
+	w := &p.work
+	w.mu.Lock()
+	c.quiet = c.quiet && w.begun == c.begun
+	unasked := c.sound && (w.unasked || w.idle == c.run && changes != w.changesAtCut)
+	if w.idle, w.changesAtCut, w.unasked = nil, changes, false; c.quiet && c.sound && c.run.doubts.lasting.Load() == nil {
+		w.idle = c.run
+	}
+	var news error
+	if moment != nil {
+		if moment.Quiet = p.showable(c); p.hasLiveReaders() {
+			news = p.barIfNeeded(moment, c.run, unasked)
+		}
+	}
+	w.mu.Unlock()
+	if news != nil {
+		p.cfg.Report("reader-demoted", fmt.Sprintf("snapshot readers replace the live readers, because %v", news))
+	}
+}
+
+// barIfNeeded puts a bar into a moment's report, and returns its reason if that is news. The caller holds p.work.mu.
+func (p *Primary) barIfNeeded(moment *entry.Moment, last *run, unasked bool) (news error) {
+	w := &p.work
+	report, err := locks.ParseReport(moment.Locks)
+	locked := err != nil || report.WriteHeld() || !report.Taken.Empty()
+	if unasked && !locked && !w.locked && !w.background {
+		w.background, news = true, fmt.Errorf("%w (it changed %.200q)", errBackground, p.cfg.Mount.LastChanged())
+	}
+	why := p.reasonToBar(last)
+	if news == nil && !w.barred {
+		news = why
+	}
+	if w.locked, w.barred = locked, why != nil; w.background {
+		moment.Locks = report.WithBar(uint64(p.cfg.Release)).Encode()
+	} else if w.barred {
+		moment.Locks = report.WithBar(0).Encode()
+	}
+	return news
+}

@@ -1,0 +1,12 @@
+# A reader answered without the outside
+
+**How it showed.** A read that asks an outside service got 404 from a reader, and 200 from the primary.
+
+**Cause.** Only the primary has the outbound network, and an app may turn a failed connection into any answer.
+
+**Fix.** A spec with `outbound: true` gets no readers. It is still accepted, and `deploy`, `status` and `check` say why. Condemning only a reader whose network had refused a connection would
+have been a guess, since an app can find out that it has no way out without trying.
+
+**Cost.** The primary answers all the reads of such a service, even if the app calls out only in writes.
+
+**Test.** `TestAReadThatNeedsTheOutsideIsNotAnsweredWithoutIt`.

@@ -1,0 +1,103 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// These are the controls: Driftwell knows that such work is under way.
+func TestAReaderShowsNoHalfOfWorkThatDriftwellCanSee(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	for _, how := range []string{"", "chunks", "locked-job", "dying"} {
+		purseStaysWhole(s, func() { s.Send("london-1", "POST /move?pause=2s&how="+how, "") })
+	}
+	purseStaysWhole(s, func() { s.Cluster.Run("move", s.Name, "--primary", "newyork") })
+}
+
+func TestAReaderShowsNoHalfOfAWriteThatIsAnsweredWithEvents(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=events", "") })
+}
+
+func TestAReaderShowsNoHalfOfAWriteWhoseServerDiedBehindASupervisor(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec().With(rig.Spec{"command": []string{"/purse", "supervised"}}))
+	purseStaysWhole(s, func() { s.Expect("502", "london-1", "POST /move?how=dying", "") })
+}
+
+func TestAReaderShowsNoHalfOfAWriteWhoseConnectionTheAppDropped(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() {
+		if answer := s.Send("london-1", "POST /move?pause=2s&how=dropping", ""); answer.Status != 409 {
+			t.Errorf("the dropped write got %s", answer.Outcome())
+		}
+	})
+}
+
+// No request runs and nothing fails. The new primary is not healthy yet, and so would show nobody its files.
+func TestAReaderShowsNoHalfOfANewPrimarysStartUp(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	s.Expect("200", "london-1", "POST /move-at-start", "")
+	purseStaysWhole(s, func() { s.Cluster.Run("move", s.Name, "--primary", "newyork") })
+}
+
+// The job's lock hides it, until the app that holds the lock is gone.
+func TestAReaderShowsNoLockedJobThatTheNextPrimaryRollsBack(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec().WithEnv("SLOW_RECOVERY", "1"))
+	purseStaysWhole(s, func() {
+		s.Expect("200", "london-1", "POST /move?pause=1m&how=locked-job", "")
+		time.Sleep(300 * time.Millisecond)
+		s.Cluster.Run("move", s.Name, "--primary", "newyork")
+	})
+}
+
+func TestAReaderShowsNoHalfOfAStopThatOutlastedItsGrace(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec().With(rig.Spec{"stop_grace": "1s"}).WithEnv("MOVE_AT_STOP", "1", "SLOW_RECOVERY", "1"))
+	purseStaysWhole(s, func() { s.Cluster.Run("move", s.Name, "--primary", "newyork") })
+}
+
+// A running service cannot tell this job from two that are each finished. So `driftwell check` must not recommend a reader that shows it.
+func TestAReaderShowsNoHalfOfAJobThatHoldsNoLock(t *testing.T) {
+	t.Parallel()
+	c := &rig.Cluster{T: t}
+	binary, err := rig.Binary()
+	c.Must(err)
+	samples := filepath.Join(t.TempDir(), "requests.yaml")
+	c.Must(os.WriteFile(samples, []byte("- {request: 'POST /move?pause=20ms'}\n- {request: GET /coins}\n"), 0o600))
+	out, _ := exec.CommandContext(t.Context(), binary, "check", c.WriteSpec(purseSpec()), "--requests", samples, "--json").Output()
+	var report struct {
+		Readers string `json:"recommended_readers"`
+	}
+	c.Must(json.Unmarshal(out, &report))
+	if t.Logf("it recommends `readers: %s`", report.Readers); report.Readers == "none" {
+		return
+	}
+	s := purseDeploy(t, purseSpec().With(rig.Spec{"readers": report.Readers}))
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=job", "") })
+}
+
+// The tenant has not asked `driftwell check`. The job begins while nothing else runs, which gives it away.
+func TestLiveReadersGiveWayToAJobThatHoldsNoLock(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	job := func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=later-job", "") }
+	purseStaysWhole(s, job)
+	s.Cluster.Run("move", s.Name, "--primary", "newyork")
+	s.Await("a warning", func(seen status.Service) bool {
+		return strings.Contains(strings.Join(seen.Warnings, " "), "no write running")
+	})
+}
