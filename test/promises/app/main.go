@@ -6,10 +6,12 @@
 //	app supervisor       does that too, and answers for it as a reverse proxy
 //	app prefork          does that too, and keeps the listening socket open meanwhile
 //	app proxy            only the proxy, for a server that is a sidecar
+//	app sloppy           the server, behind an HTTP implementation that frames some answers wrongly
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
-// that spoils the data and exits.
+// that spoils the data and exits. VISITS=1 has reads store into a mapped file, CACHE=1 has them answer
+// from memory, PIDFILE=1 needs a write to start, and SECRET is printed.
 package main
 
 import (
@@ -33,6 +35,7 @@ const (
 	frontPort    = "8080"
 	backPort     = "8081"
 	inherited    = "inherited" // in place of a port: the first of the files that the server is given
+	sloppy       = "sloppy"    // in place of a port: the front one, served by [serveSloppily]
 	restartDelay = 500 * time.Millisecond
 )
 
@@ -40,6 +43,8 @@ func main() {
 	switch os.Args[1] {
 	case "serve":
 		log.Fatal(serve(os.Args[2]))
+	case "sloppy":
+		log.Fatal(serve(sloppy))
 	case "script":
 		keepRunning(frontPort)
 	case "prefork":
@@ -67,6 +72,23 @@ func serve(port string) error {
 		s.add(chain.BadRelease, chain.BadRelease, func() {})
 		time.Sleep(100 * time.Millisecond) // long enough for a cut
 		return errors.New("the migration failed")
+	}
+	if os.Getenv("VISITS") != "" {
+		s.visits = s.mapCounter("visits")
+	}
+	if os.Getenv("CACHE") != "" {
+		view := s.view()
+		s.cache.Store(&view)
+	}
+	if os.Getenv("PIDFILE") != "" {
+		_ = os.Remove(s.path("pid"))
+		check(os.WriteFile(s.path("pid"), []byte(time.Now().String()), 0o644))
+	}
+	if secret := os.Getenv("SECRET"); secret != "" {
+		log.Print("the secret is ", secret)
+	}
+	if port == sloppy {
+		return serveSloppily(must(net.Listen("tcp", ":"+frontPort)), routes(s))
 	}
 	if port == inherited {
 		return http.Serve(must(net.FileListener(os.NewFile(3, port))), routes(s))

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -24,7 +26,19 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("GET /pose", servePose)
 	mux.HandleFunc("POST /write", s.serveWrite)
 	mux.HandleFunc("POST /queue/{when}", s.serveWrite)
-	return mux
+	mux.HandleFunc("GET /order", s.serveWrite)
+	mux.HandleFunc("POST /headers", func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
+	mux.HandleFunc("GET /flood", serveFlood)
+	mux.HandleFunc("POST /fill", s.serveFill)
+	mux.HandleFunc("DELETE /fill", s.serveEmpty)
+	mux.HandleFunc("POST /nest", s.serveNest)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(chain.HeaderAnswers, r.Header.Get(chain.HeaderAttempt))
+		// Between them, common frameworks overlook case, parameters, dots and spare slashes.
+		name, _, _ := strings.Cut(r.URL.Path, ";")
+		r.URL.Path, r.URL.RawPath = path.Clean(strings.ToLower(name)), ""
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // serveRead also refreshes a cookie, as analytics and sliding sessions do. On request it has a
@@ -37,7 +51,13 @@ func (s *store) serveRead(w http.ResponseWriter, r *http.Request) {
 	case "later":
 		time.AfterFunc(20*time.Millisecond, sideEffect)
 	}
+	if s.visits != nil {
+		s.visits.Add(1)
+	}
 	view := s.view()
+	if cached := s.cache.Load(); cached != nil {
+		view = *cached
+	}
 	http.SetCookie(w, &http.Cookie{Name: "seen", Value: strconv.Itoa(view.Length), Path: "/"})
 	_ = json.NewEncoder(w).Encode(view)
 }
@@ -75,6 +95,8 @@ func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
 	case chain.Failing:
 		w.WriteHeader(http.StatusInternalServerError)
 		_ = json.NewEncoder(w).Encode(s.add(order.Write, attempt, pause))
+	case chain.Busy:
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case chain.Events, chain.Chunked:
 		if order.Shape == chain.Events {
 			w.Header().Set("Content-Type", "text/event-stream")

@@ -30,6 +30,9 @@ type store struct {
 
 	mu    sync.RWMutex
 	count *atomic.Uint64 // mapped by the first write, so never in a reader
+
+	visits *atomic.Uint64             // if set, each read counts itself in this file, which no answer shows
+	cache  atomic.Pointer[chain.View] // if set, reads answer from it, and only writes refresh it
 }
 
 const countSize = 4096
@@ -55,7 +58,7 @@ func (s *store) flock(how int) (unlock func()) {
 	}
 	f := must(os.Open(s.path("log")))
 	err := error(syscall.EINTR)
-	for err == syscall.EINTR {
+	for errors.Is(err, syscall.EINTR) {
 		err = syscall.Flock(int(f.Fd()), how)
 	}
 	check(err)
@@ -74,12 +77,16 @@ func (s *store) setHead(length int, hash string) {
 
 func (s *store) setCount(length int) {
 	if s.count == nil {
-		f := must(os.OpenFile(s.path("count"), os.O_RDWR, 0))
-		defer f.Close()
-		page := must(syscall.Mmap(int(f.Fd()), 0, countSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
-		s.count = (*atomic.Uint64)(unsafe.Pointer(&page[0]))
+		s.count = s.mapCounter("count")
 	}
 	s.count.Store(uint64(length))
+}
+
+func (s *store) mapCounter(name string) *atomic.Uint64 {
+	f := must(os.OpenFile(s.path(name), os.O_RDWR, 0))
+	defer f.Close()
+	page := must(syscall.Mmap(int(f.Fd()), 0, countSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
+	return (*atomic.Uint64)(unsafe.Pointer(&page[0]))
 }
 
 func (s *store) readCount() int {
@@ -108,10 +115,12 @@ func (s *store) hashAt(length int) string {
 
 // recover changes nothing unless the files are new or hold half of a write.
 func (s *store) recover() error {
+	check(os.MkdirAll(s.dir, 0o755))
 	if _, err := os.Stat(s.path("head")); errors.Is(err, fs.ErrNotExist) {
 		check(os.WriteFile(s.path("log"), nil, 0o644))
 		check(os.WriteFile(s.path("count"), make([]byte, countSize), 0o644))
 		check(os.WriteFile(s.path("damage"), nil, 0o644))
+		check(os.WriteFile(s.path("visits"), make([]byte, countSize), 0o644))
 		s.setHead(0, chain.Origin)
 	} else if err != nil {
 		return err
@@ -142,7 +151,11 @@ func (s *store) add(write, attempt string, halfway func()) chain.View {
 	halfway()
 	s.setCount(length + 1)
 	s.setHead(length+1, entry.Hash)
-	return s.look()
+	view := s.look()
+	if s.cache.Load() != nil {
+		s.cache.Store(&view)
+	}
+	return view
 }
 
 // read calls f while no write is running.

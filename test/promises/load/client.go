@@ -45,8 +45,8 @@ type Client struct {
 // Request is a write, as it is sent in every attempt.
 type Request struct {
 	chain.Order
-	Path    string
-	Keyless bool
+	Method, Path string
+	Keyless      bool
 
 	caller string
 	made   time.Duration
@@ -63,7 +63,7 @@ func (c *Client) Begin(kind record.Kind) *record.Attempt {
 // NewRequest makes up a write that has not been sent.
 func (c *Client) NewRequest(order chain.Order) *Request {
 	order.Write = c.crowd.newName("w")
-	return &Request{Order: order, Path: ordinaryPath, caller: c.name, made: c.crowd.recorder.Now()}
+	return &Request{Order: order, Method: "POST", Path: ordinaryPath, caller: c.name, made: c.crowd.recorder.Now()}
 }
 
 // Send makes one attempt at a write.
@@ -73,7 +73,7 @@ func (c *Client) send(kind record.Kind, r *Request, caller string) *record.Attem
 	a := c.Begin(kind)
 	a.Write, a.Shape = r.Write, r.Shape
 	body, _ := json.Marshal(r.Order)
-	req := c.Request(a, "POST", r.Path, body)
+	req := c.Request(a, r.Method, r.Path, body)
 	req.Header.Set("Authorization", "Bearer "+caller)
 	if !r.Keyless {
 		req.Header.Set("Idempotency-Key", r.Write)
@@ -114,12 +114,19 @@ func isSettled(a *record.Attempt) bool {
 }
 
 // Read makes one read.
-func (c *Client) Read(level string) *record.Attempt { return c.read(level, "") }
+func (c *Client) Read(level string) *record.Attempt { return c.ReadPath(level, "/read/"+level) }
 
-func (c *Client) read(level, query string) *record.Attempt {
+// ReadPath makes one read of a path that has the level.
+func (c *Client) ReadPath(level, path string) *record.Attempt {
 	a := c.Begin(record.Read)
 	a.Level = level
-	return c.Do(a, c.Request(a, "GET", "/read/"+level+query, nil))
+	return c.Do(a, c.Request(a, "GET", path, nil))
+}
+
+// Ask makes a request that neither shows the log nor adds to it.
+func (c *Client) Ask(method, path string, body []byte) *record.Attempt {
+	a := c.Begin(record.Other)
+	return c.Do(a, c.Request(a, method, path, body))
 }
 
 func (c *Client) lookUp(kind record.Kind, r *Request, location, caller string) *record.Attempt {
@@ -184,6 +191,7 @@ func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
 	a.RetryAfter, a.Key, a.Location = h.Get("Retry-After"), h.Get("Idempotency-Key"), h.Get("Location")
 	a.Replayed, a.Queued = h.Get("Idempotent-Replayed") == "true", h.Get("Driftwell-Queued") == "true"
 	a.ServedBy, a.Primary, a.RanAs = h.Get("Driftwell-Served-By"), h.Get("Driftwell-Primary"), h.Get(chain.HeaderRanAs)
+	a.Answers = h.Get(chain.HeaderAnswers)
 	if a.Token != "" {
 		c.token = a.Token
 	}

@@ -78,6 +78,9 @@ func (w *Crowd) Play(clients int, rest time.Duration, role Role, nodes ...string
 	return stop
 }
 
+// Forget takes a node's gateway out of use. No role may be playing.
+func (w *Crowd) Forget(node string) { delete(w.gateways, node) }
+
 // Stop ends all roles, and waits for their last turns.
 func (w *Crowd) Stop() {
 	w.Resting.Store(true)

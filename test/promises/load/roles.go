@@ -30,7 +30,7 @@ func Reader(levels ...string) Role {
 
 // Meddler makes a read that changes the files of the container in which it runs.
 func Meddler(_ context.Context, c *Client) {
-	c.read(record.Eventual, "?effect="+oneOf("now", "later"))
+	c.ReadPath(record.Eventual, "/read/eventual?effect="+oneOf("now", "later"))
 }
 
 // Writer makes a write like one of the orders, and then reads at the level.

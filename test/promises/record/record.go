@@ -17,6 +17,7 @@ type Kind string
 const (
 	Write   Kind = "write"   // a POST, on an ordinary or a queued route
 	Read    Kind = "read"    // a GET at some level
+	Other   Kind = "other"   // a request that neither shows the log nor adds to it
 	Lookup  Kind = "lookup"  // a GET of a queued write's Location
 	Theft   Kind = "theft"   // another caller's use of a key or a Location
 	Open    Kind = "open"    // the head of a stream
@@ -72,6 +73,7 @@ type Attempt struct {
 	ServedBy   string      `json:",omitempty"`
 	Primary    string      `json:",omitempty"`
 	RanAs      string      `json:",omitempty"`
+	Answers    string      `json:",omitempty"`
 	Body       string      `json:",omitempty"`
 	View       *chain.View `json:",omitempty"`
 }

@@ -373,6 +373,18 @@ var All = []Rule{{
 		return h.spoil(isTheft, func(a *attempt) { a.Status, a.Code, a.Failure = 200, "", "" })
 	},
 }, {
+	Name: "an answer is the one that the app made for that request", Promise: 74,
+	Check: func(h *History, v *Verdict) {
+		writeOf := map[string]string{}
+		for _, a := range h.Attempts {
+			writeOf[a.ID] = a.Write
+		}
+		for _, a := range h.where(func(a *attempt) bool { return a.Answers != "" }) {
+			v.Judge(a.Answers == a.ID || a.Write != "" && writeOf[a.Answers] == a.Write, "(%v) got the answer to %s", a, a.Answers)
+		}
+	},
+	Plant: func(h *History) bool { return h.spoil(isFirstAnswer, func(a *attempt) { a.Answers = "another" }) },
+}, {
 	Name: "answers and errors have their documented form", Promise: 34,
 	Check: func(h *History, v *Verdict) {
 		for _, a := range h.where(func(a *attempt) bool { return a.Status != 0 }) {

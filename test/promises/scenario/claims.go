@@ -119,7 +119,7 @@ func (s *Stage) explain(err error) error {
 		return nil
 	}
 	status, failed := s.Status(serviceName)
-	return fmt.Errorf("%w; status: %+v %v", err, status, failed)
+	return errors.Join(fmt.Errorf("%w; status: %+v", err, status), failed)
 }
 
 // Recover heals every fault, and claims that the service then answers everywhere and is redundant.

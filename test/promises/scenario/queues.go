@@ -63,6 +63,13 @@ func queueScenarios() []Scenario {
 				_ = s.Move(s.Shuffled(s.Names())[0])
 			}
 		}},
+		{Name: "queue-refused", About: "queued writes that the app turns away with 503", Nodes: 3, Service: service, Play: func(s *Stage) {
+			s.Murmur()
+			s.Play(2, 100*ms, load.Queuer(chain.Order{Shape: chain.Busy}, "always"))
+			s.Wait(4 * time.Second)
+			s.Strike("power-off", s.Primary())
+			s.Wait(3 * time.Second)
+		}},
 		{Name: "queue-expiry", About: "two sites are long cut off, take writes at the last moment, and one is lost", Nodes: 5, Service: brief, Play: func(s *Stage) {
 			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
 			s.Wait(3 * time.Second)

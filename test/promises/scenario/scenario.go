@@ -29,7 +29,8 @@ type Scenario struct {
 
 // All lists the scenarios.
 func All() []Scenario {
-	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), otherScenarios())
+	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), lossScenarios(),
+		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios())
 }
 
 // Setting is what a run needs.

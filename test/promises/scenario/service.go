@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftwell/driftwell/test/promises/chain"
 	"github.com/driftwell/driftwell/test/promises/cluster"
+	"github.com/driftwell/driftwell/test/promises/load"
 	"github.com/driftwell/driftwell/test/promises/record"
 )
 
@@ -63,7 +64,7 @@ func (s Service) spec(release int, bad bool) map[string]any {
 	for _, level := range []string{record.Linearizable, record.Session, record.Bounded, record.Eventual} {
 		reads = append(reads, map[string]string{"match": "GET /read/" + level, "consistency": level})
 	}
-	writes := []any{"GET /socket"}
+	writes := []any{"GET /socket", "GET /order"}
 	for _, when := range []string{"always", "fallback"} {
 		writes = append(writes, map[string]string{"match": "POST /queue/" + when, "consistency": record.Eventual, "queue": when})
 	}
@@ -113,6 +114,25 @@ func (s *Stage) deploy(bad bool, flags ...string) error {
 		return err
 	}
 	return s.operate(s.release, append([]string{"deploy", spec}, flags...)...)
+}
+
+// specFile writes the spec of the present release, with more keys, for a command that is not recorded as a deploy.
+func (s *Stage) specFile(more map[string]any) string {
+	spec, file := s.Service.spec(s.release, false), s.path("spec-"+rand.Text()+".yaml")
+	maps.Copy(spec, more)
+	s.Must(cluster.WriteJSON(file, spec))
+	return file
+}
+
+// askOf sends a request to another service, or one that must not be recorded, and returns the attempt with the answer's body.
+func (s *Stage) askOf(service, method, path, body string, nodes ...string) *record.Attempt {
+	c := s.NewClient(nodes...)
+	c.Patience = load.Patient
+	a := c.Begin(record.Other)
+	req := c.Request(a, method, path, []byte(body))
+	req.Host = service
+	a.Body = string(c.Fetch(a, req))
+	return a
 }
 
 func (s *Stage) deployFirst() {
