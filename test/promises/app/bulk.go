@@ -2,12 +2,14 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -42,6 +44,26 @@ func (s *store) serveNest(w http.ResponseWriter, _ *http.Request) {
 	if err := root.MkdirAll(strings.Repeat(strings.Repeat("d", 200)+"/", 25), 0o755); err != nil {
 		http.Error(w, err.Error(), http.StatusInsufficientStorage)
 	}
+}
+
+// serveAppend adds a byte to each of the files that the body names, and syncs it.
+func (s *store) serveAppend(w http.ResponseWriter, r *http.Request) {
+	names, err := io.ReadAll(r.Body)
+	if err != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	for name := range strings.FieldsSeq(string(names)) {
+		f := must(os.OpenFile(s.path(name), os.O_WRONLY|os.O_APPEND, 0))
+		must(f.WriteString("x"))
+		check(errors.Join(f.Sync(), f.Close()))
+	}
+}
+
+// serveHog takes ?kib=N of memory for good.
+func serveHog(_ http.ResponseWriter, r *http.Request) {
+	kib, _ := strconv.Atoi(r.FormValue("kib"))
+	must(syscall.Mmap(-1, 0, kib<<10, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANONYMOUS|syscall.MAP_POPULATE))
 }
 
 // hub is held while a client of the flood is written to, so one that is stuck holds up all.

@@ -11,10 +11,11 @@
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
 // that spoils the data and exits. VISITS=1 has reads store into a mapped file, CACHE=1 has them answer
-// from memory, PIDFILE=1 needs a write to start, and SECRET is printed.
+// from memory, PIDFILE=1 needs a write to start, FAREWELL=1 makes one at SIGTERM, and SECRET is printed.
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"log"
@@ -24,8 +25,10 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -83,6 +86,15 @@ func serve(port string) error {
 	if os.Getenv("PIDFILE") != "" {
 		_ = os.Remove(s.path("pid"))
 		check(os.WriteFile(s.path("pid"), []byte(time.Now().String()), 0o644))
+	}
+	if os.Getenv("FAREWELL") != "" {
+		go func() {
+			stop := make(chan os.Signal, 1)
+			signal.Notify(stop, syscall.SIGTERM)
+			<-stop
+			s.add(chain.Farewell+rand.Text(), chain.SideEffect, func() { time.Sleep(200 * time.Millisecond) })
+			os.Exit(0)
+		}()
 	}
 	if secret := os.Getenv("SECRET"); secret != "" {
 		log.Print("the secret is ", secret)

@@ -31,6 +31,8 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("GET /flood", serveFlood)
 	mux.HandleFunc("POST /fill", s.serveFill)
 	mux.HandleFunc("DELETE /fill", s.serveEmpty)
+	mux.HandleFunc("POST /append", s.serveAppend)
+	mux.HandleFunc("POST /hog", serveHog)
 	mux.HandleFunc("POST /nest", s.serveNest)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(chain.HeaderAnswers, r.Header.Get(chain.HeaderAttempt))

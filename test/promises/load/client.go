@@ -70,6 +70,22 @@ func (c *Client) NewRequest(order chain.Order) *Request {
 func (c *Client) Send(r *Request) *record.Attempt { return c.send(record.Write, r, r.caller) }
 
 func (c *Client) send(kind record.Kind, r *Request, caller string) *record.Attempt {
+	a, req := c.prepare(kind, r, caller)
+	c.Do(a, req)
+	if kind == record.Write {
+		c.crowd.note(r, a)
+	}
+	return a
+}
+
+// Resend makes an attempt that is not recorded, and so must not take effect.
+func (c *Client) Resend(r *Request) *record.Attempt {
+	a, req := c.prepare(record.Write, r, r.caller)
+	c.Fetch(a, req)
+	return a
+}
+
+func (c *Client) prepare(kind record.Kind, r *Request, caller string) (*record.Attempt, *http.Request) {
 	a := c.Begin(kind)
 	a.Write, a.Shape = r.Write, r.Shape
 	body, _ := json.Marshal(r.Order)
@@ -79,11 +95,7 @@ func (c *Client) send(kind record.Kind, r *Request, caller string) *record.Attem
 		req.Header.Set("Idempotency-Key", r.Write)
 	}
 	a.Cookies = c.appCookies(req)
-	c.Do(a, req)
-	if kind == record.Write {
-		c.crowd.note(r, a)
-	}
-	return a
+	return a, req
 }
 
 func (c *Client) appCookies(req *http.Request) (cookies string) {

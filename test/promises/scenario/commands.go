@@ -15,6 +15,8 @@ var (
 	staysHome      = Promise{"data and log stay within the spec's sites", 15}
 	checkIsTrue    = Promise{"check passes a fit app, and turns down a cache under live readers", 64}
 	deployKeeps    = Promise{"no deploy deletes data", 64}
+	drainShows     = Promise{"the health check of a node that is drained fails", 35}
+	drainEmpties   = Promise{"a node that has been drained is no member", 85}
 	rollsBack      = Promise{"rollback succeeds", 82}
 	outsideIsKnown = Promise{"data outside the state is noticed, and a move is refused", 83}
 )
@@ -24,6 +26,7 @@ func commandScenarios() []Scenario {
 	confined := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, More: map[string]any{"sites": []string{"a", "b", "c"}, "placement": "auto"}}
 	return []Scenario{
 		{Name: "sites", About: "demand, queued writes, commands and a lost member all pull the data out of its sites", Nodes: 5, Service: confined, Play: sites},
+		{Name: "drain", About: "the primary's node is drained, and then lost together with another", Nodes: 5, Service: plain, Play: drainNode},
 		{Name: "commands", About: "check, rollback, and deploys with a wrong state", Nodes: 3, Service: plain, Play: commands},
 	}
 }
@@ -54,6 +57,20 @@ func sites(s *Stage) {
 	if !s.hasMark(mark, s.Others(outside...)...) {
 		s.Must(fmt.Errorf("%s is on no disk at all, so its absence outside proves nothing", mark))
 	}
+}
+
+func drainNode(s *Stage) {
+	s.Bustle()
+	s.Wait(2 * time.Second)
+	node := s.Primary()
+	drained := make(chan error, 1)
+	go func() { drained <- s.Operate("node", "drain", node) }()
+	s.Await(drainShows, 3*time.Second, func() error { return s.expect([]string{node}, "GET", "/.driftwell/health", 503, "draining", nil) })
+	err := <-drained
+	status := s.Members()
+	s.Claim(drainEmpties, err == nil && !slices.Contains(status.Voters(), node), "%v, and then %+v", err, status)
+	s.Strike("wipe", node, status.Primary.Node)
+	s.GoesOn(node, status.Primary.Node)
 }
 
 func commands(s *Stage) {

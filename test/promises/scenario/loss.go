@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -26,6 +29,9 @@ var (
 	fullGoesOn     = Promise{"a full service refuses writes, restarts, and takes a DELETE", 78}
 	restores       = Promise{"whatever has committed can be backed up and restored", 79}
 	damageIsSeen   = Promise{"a damaged backup is never served", 62}
+	appendsLast    = Promise{"a saved append is in its file", 1}
+	graceIsSaved   = Promise{"what the app writes during its stop_grace is saved", 10}
+	ledgerRefuses  = Promise{"a full ledger refuses writes, and forgets no key", 86}
 	deleteErases   = Promise{"delete erases a service everywhere", 64}
 )
 
@@ -34,7 +40,16 @@ func lossScenarios() []Scenario {
 	plain := Service{F: 1, Level: record.Linearizable}
 	ballasted := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, BallastMiB: 4}
 	small := Service{F: 1, Level: record.Linearizable, Env: map[string]string{"PIDFILE": "1"}, More: map[string]any{"resources": map[string]string{"disk": "64MiB"}}}
+	graceful := Service{F: 1, Level: record.Session, Readers: "live", Env: map[string]string{"FAREWELL": "1"}, More: map[string]any{"stop_grace": "5s"}}
+	cramped := Service{F: 1, Level: record.Linearizable, More: map[string]any{"resources": map[string]string{"memory": "64MiB"}}}
+	for i := range mailDirs * mailFiles {
+		cramped.EmptyFiles = append(cramped.EmptyFiles, fmt.Sprint(i/mailFiles, "/", i%mailFiles))
+	}
+	forgetful := Service{F: 1, Level: record.Linearizable, More: map[string]any{"limits": map[string]string{"ledger": "128KiB"}}}
 	return []Scenario{
+		{Name: "memory-limit", About: "an app that is near its memory limit appends to thousands of files, with moves", Nodes: 3, Service: cramped, Play: memoryLimit},
+		{Name: "stop-grace", About: "the app writes as it stops: for a move, a deploy, a node's stop, and one with no successor", Nodes: 3, Service: graceful, Play: stopGrace},
+		{Name: "ledger-full", About: "keys fill the ledger, and after a failover each is sent again", Nodes: 3, Service: forgetful, Play: ledgerFull},
 		{Name: "rot", About: "bits flip in the copies and the logs, of nodes that run and of nodes at rest", Nodes: 3, Service: ballasted, Play: rot},
 		{Name: "recover-witness", About: "the primary never returns, and only a witness has its last writes", Nodes: 3, Service: plain, Play: recoverWithWitness},
 		{Name: "recover-alone", About: "an operator recovers while two of three sites stay down", Nodes: 3, Service: plain, Play: recoverAlone},
@@ -43,6 +58,114 @@ func lossScenarios() []Scenario {
 		{Name: "restore", About: "a service is backed up, deleted and restored, first from damaged backups", Nodes: 3, Service: plain, Play: restore},
 		{Name: "restore-awkward", About: "backups of a state with a very long path, and of one that is past its quota", Nodes: 3, Service: small, Play: restoreAwkward},
 	}
+}
+
+const mailDirs, mailFiles = 16, 512
+
+func memoryLimit(s *Stage) {
+	s.begin("the app may run out of memory", nil, func() {})
+	var mu sync.Mutex
+	saved := map[string]int64{}
+	for turn, until := 0, time.Now().Add(30*time.Second); time.Now().Before(until); turn++ {
+		s.askOf(serviceName, "POST", fmt.Sprint("/hog?kib=", 59_000+turn%8*250), "")
+		var wg sync.WaitGroup
+		for dirs := range slices.Chunk(s.Service.EmptyFiles, 4*mailFiles) {
+			var batches [][]string
+			for files := range slices.Chunk(dirs, mailFiles) {
+				for range 4 {
+					batches = append(batches, s.Shuffled(files)[:100])
+				}
+			}
+			wg.Go(func() {
+				for _, names := range batches {
+					if a := s.askOf(serviceName, "POST", "/append", strings.Join(names, " ")); a.FromApp() && a.Status == 200 {
+						mu.Lock()
+						for _, name := range names {
+							saved[name]++
+						}
+						mu.Unlock()
+					}
+				}
+			})
+		}
+		wg.Wait()
+		_ = s.Move(s.Members().Voters("backup")[0])
+	}
+	dir := s.path("mail")
+	defer os.RemoveAll(dir)
+	s.Must(s.Operate("export", serviceName, dir))
+	if len(saved) == 0 {
+		s.Must(errors.New("no append was saved"))
+	}
+	for name, size := range saved {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		s.Claim(appendsLast, int64(len(data)) >= size, "%s has %d of %d: %v", name, len(data), size, err)
+	}
+	s.resume()
+}
+
+func stopGrace(s *Stage) {
+	s.Murmur()
+	farewells := func() int {
+		s.Recover()
+		return strings.Count(s.askOf(serviceName, "GET", "/log", "").Body, chain.Farewell)
+	}
+	for _, stop := range []struct {
+		why string
+		do  func()
+	}{
+		{"a move", func() { s.MoveCalmly(s.Members().Voters("backup")[0]) }},
+		{"a deploy", func() { s.Must(s.Deploy()) }},
+		{"a node's stop", func() { s.Strike("stop", s.Primary()) }},
+		{"a stop with no successor", func() {
+			status := s.Members()
+			s.Strike("stop", status.Voters("backup")...)
+			s.Strike("stop", status.Primary.Node)
+		}},
+	} {
+		before := farewells()
+		s.Wait(time.Second)
+		stop.do()
+		s.Claim(graceIsSaved, farewells() > before, "nothing was saved at %s", stop.why)
+	}
+}
+
+// ledgerFull leaves its retries out of the record, since the spec's own limit has cost them their answers.
+// One that ran would still be in the log.
+func ledgerFull(s *Stage) {
+	var mu sync.Mutex
+	var saved []*load.Request
+	var refused atomic.Bool
+	stop := s.Play(16, ms, load.Patiently(func(_ context.Context, c *load.Client) {
+		r := c.NewRequest(chain.Order{})
+		if a := c.Send(r); a.Saved() {
+			mu.Lock()
+			defer mu.Unlock()
+			saved = append(saved, r)
+		} else if a.Code == "full" {
+			refused.Store(true)
+		}
+	}))
+	s.Await(ledgerRefuses, recoveryBound, func() error {
+		if !refused.Load() {
+			return errors.New("no write has been refused")
+		}
+		return nil
+	})
+	stop()
+	s.Strike("power-off", s.Primary())
+	s.Heal()
+	s.Service.More = nil
+	s.Await(ledgerRefuses, recoveryBound, s.Deploy)
+	s.Recover()
+	c := s.NewClient()
+	c.Patience = load.Patient
+	for _, r := range saved {
+		a := c.Resend(r)
+		s.Claim(ledgerRefuses, a.Replayed || a.Code == "answer-gone", "(%v)", a)
+	}
+	s.Play(4, 10*ms, load.Reader(record.Linearizable))
+	s.Wait(2 * time.Second)
 }
 
 func rot(s *Stage) {

@@ -70,6 +70,24 @@ func queueScenarios() []Scenario {
 			s.Strike("power-off", s.Primary())
 			s.Wait(3 * time.Second)
 		}},
+		{Name: "queue-restored", About: "two sites that are cut off take writes after the service has been deleted and restored", Nodes: 5, Service: service, Play: func(s *Stage) {
+			s.rest()
+			s.cutOffHolders()
+			s.mendLinks()
+			s.Await(everythingEnds, recoveryBound, s.readQueue)
+			s.Cut(holders, append(s.Others(holders...), cluster.Catalog))
+			s.Wait(3 * time.Second)
+			file := s.path("chain.backup")
+			s.Must(s.Operate("backup", serviceName, file))
+			s.Must(s.Operate("delete", serviceName, "--yes"))
+			s.Must(s.Operate("restore", file, "--primary", "a"))
+			s.Resting.Store(false)
+			stop := s.Play(2, 100*ms, load.Queuer(chain.Order{}, "always"), holders...)
+			s.Wait(2 * time.Second)
+			stop()
+			s.Recover()
+			s.resume()
+		}},
 		{Name: "queue-expiry", About: "two sites are long cut off, take writes at the last moment, and one is lost", Nodes: 5, Service: brief, Play: func(s *Stage) {
 			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
 			s.Wait(3 * time.Second)

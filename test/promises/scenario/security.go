@@ -28,11 +28,12 @@ var (
 
 func securityScenarios() []Scenario {
 	plain := Service{F: 1, Level: record.Linearizable}
+	large := Service{F: 1, Level: record.Linearizable, BallastMiB: 256}
 	hosted := Service{F: 1, Level: record.Linearizable, More: map[string]any{"hosts": []string{"chain.example"}}}
 	return []Scenario{
 		{Name: "hostile-client", About: "another service's clients send garbage, and thousands of requests that never end", Nodes: 3, Service: plain, Play: hostileClient},
 		{Name: "hostile-tenant", About: "a tenant tries each command on another's service, and its token is revoked before the catalog is restored", Nodes: 3, Service: hosted, Play: hostileTenant},
-		{Name: "greedy-tenant", About: "a tenant's app writes until the nodes' disks take no more", Nodes: 3, Service: plain, Play: greedyTenant},
+		{Name: "greedy-tenant", About: "a tenant's small services grow beside a larger one, until the nodes' disks take no more", Nodes: 3, Service: large, Play: greedyTenant},
 		{Name: "revoked-node", About: "the primary's machine is revoked, and goes on running", Nodes: 4, Service: plain, Play: revokedNode},
 		{Name: "secrets", About: "an app prints its secret, and fails", Nodes: 3, Service: plain, Play: secrets},
 	}
@@ -105,27 +106,43 @@ func hostileTenant(s *Stage) {
 	s.Do("start", cluster.Catalog)
 	var tokens []struct{ ID string }
 	s.Must(s.Poll(recoveryBound, func() error { return s.Run("token", "list", "evil", "--json").Decode(&tokens) }))
-	s.Must(s.Poll(recoveryBound, func() error { return s.Run("token", "revoke", "evil", tokens[0].ID).Err() }))
+	config, err = os.ReadFile(s.path("evil.config")) // From here on it asks only a-1.
+	s.Must(errors.Join(err, os.WriteFile(s.path("evil.config"), regexp.MustCompile(`(?m)^ *- node: [^a].*\n *address: .*\n`).ReplaceAll(config, nil), 0o600)))
 	works := func() error { return s.Run(as, "status", "evil").Err() }
+	s.Must(s.Poll(recoveryBound, works))
+	s.Must(s.Poll(recoveryBound, func() error { return s.Run("token", "revoke", "evil", tokens[0].ID).Err() }))
 	s.Claim(tokenIsVoid, works() != nil, "a revoked token works")
 	s.Strike("kill", cluster.Catalog)
 	s.Must(s.RestoreCatalog())
-	s.Heal()
-	s.Claim(tokenIsVoid, s.Poll(20*time.Second, works) != nil, "a revoked token works again after the catalog was restored")
+	s.Recover()
+	s.Wait(10 * time.Second)
+	s.Strike("wipe", "a-1") // It must now learn of the revocation from the others.
+	s.Recover()
+	s.Claim(tokenIsVoid, s.Poll(5*time.Second, works) != nil, "a revoked token works again after the catalog was restored")
+	claimed := s.Run("deploy", s.specFile(map[string]any{"name": "third"}))
+	s.Claim(namesStay, claimed.Exit != 0, "another service took the host after the catalog was restored")
 }
 
 func greedyTenant(s *Stage) {
-	s.tenant("greedy")
+	as, services := s.tenant("greedy"), []string{"greedy"}
+	for i := range 4 {
+		services = append(services, fmt.Sprint("greedy-", i))
+		s.Must(s.Run(as, "deploy", s.specFile(map[string]any{"name": services[i+1]}), "--primary", "a").Err())
+	}
 	s.Murmur()
 	for _, node := range s.Names() { // so that little need be written
-		s.Must(s.Dev("fill-disk", node, "--leave", "600MiB"))
+		s.Must(s.Dev("fill-disk", node, "--leave", "440MiB"))
 	}
 	s.begin("a tenant fills the disks", nil, func() { s.Do("free-disk", s.Names()...) })
-	for i, refused := 0, 0; i < 20 && refused < 3; i++ {
-		a := s.askOf("greedy", "POST", "/fill?mib=100", "")
-		if s.Logf("filling: %v", a); a.Status != 200 {
-			refused++
+	for turn, refused := 0, 0; turn < 15 && refused < len(services); turn++ {
+		refused = 0
+		for _, service := range services {
+			if s.askOf(service, "POST", "/fill?mib=6", "").Status != 200 {
+				refused++
+			}
 		}
+		s.Logf("%d of the tenant's services are refused", refused)
+		s.Wait(1200 * ms)
 	}
 	s.Wait(3 * time.Second)
 	s.Await(roomIsLeft, failoverBound, func() error { return s.explain(s.Probe()) })

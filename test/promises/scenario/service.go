@@ -38,6 +38,8 @@ type Service struct {
 	KeyLife time.Duration
 	// BallastMiB of random bytes are imported, so that faults can meet a copy in transit.
 	BallastMiB int
+	// EmptyFiles are imported, by these paths.
+	EmptyFiles []string
 	// KeepAlive says that connections to the app may be used again.
 	KeepAlive bool
 	// MayLoseReaders is set if the app does something after which Driftwell may rightly send all reads to the primary.
@@ -139,11 +141,15 @@ func (s *Stage) deployFirst() {
 	// A program that does not know the key always uses connections again.
 	s.Service.KeepAlive = s.Service.KeepAlive && strings.Contains(s.Run("schema").Stdout, `"keep_alive"`)
 	flags := []string{"--primary", "a"}
-	if s.Service.BallastMiB > 0 {
+	if s.Service.BallastMiB > 0 || s.Service.EmptyFiles != nil {
 		dir, ballast := s.path("import"), make([]byte, s.Service.BallastMiB<<20)
 		defer os.RemoveAll(dir)
 		_, _ = rand.Read(ballast)
 		s.Must(errors.Join(os.Mkdir(dir, 0o755), os.WriteFile(filepath.Join(dir, "ballast"), ballast, 0o644)))
+		for _, name := range s.Service.EmptyFiles {
+			path := filepath.Join(dir, name)
+			s.Must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, nil, 0o644)))
+		}
 		flags = append(flags, "--import", dir)
 	}
 	s.Must(s.deploy(false, flags...))
