@@ -60,3 +60,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A live reader showed half of a write, a start-up or a stop](a-live-reader-showed-half-of-a-write.md)
 - [A live reader showed half of a job that holds no lock](a-live-reader-showed-half-of-a-job.md)
 - [A reader answered without the outside](a-reader-answered-without-the-outside.md)
+- [One tenant took the last of a disk, and its neighbours' writes stopped](a-tenant-took-the-last-of-a-disk.md)

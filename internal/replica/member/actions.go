@@ -106,10 +106,19 @@ func (m *Member) load() (*run, *store.Store, error) {
 
 func (m *Member) volumeOptions() volume.Options {
 	return volume.Options{
-		QuotaBytes:   m.Spec().Resources.DiskBytes,
-		HasOldCopies: func() bool { return !m.node.Peers.Upgraded() },
-		MaySpill:     func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
+		QuotaBytes:      m.Spec().Resources.DiskBytes,
+		HasOldCopies:    func() bool { return !m.node.Peers.Upgraded() },
+		MaySpill:        func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
+		MaySpillPrivate: m.hasRoomForFiles,
 	}
+}
+
+// hasRoomForFiles is for an import, a reader and a rehearsal, which stop where a tenant's images and scratch files do.
+func (m *Member) hasRoomForFiles() bool {
+	if m.Sandbox.Tenant == "" {
+		return m.node.FreeBytes() >= diskspace.FloorBytes
+	}
+	return m.node.FileRoomOf(m.Sandbox.Tenant) > 0
 }
 
 // openStore takes ownership of v. index may be nil.

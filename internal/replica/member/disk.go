@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
@@ -33,6 +34,7 @@ func (n *Node) ShareDisk(members []*Member) {
 		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
 		next.largest = max(next.largest, next.byTenant[tenant])
 	}
+	n.stopGrowth(held, next)
 	for _, m := range members {
 		if m.Sandbox.Tenant == "" && len(held) > 0 { // only tenants have to leave room for it
 			m.measureDisk()
@@ -40,6 +42,22 @@ func (n *Node) ShareDisk(members []*Member) {
 		next.ofState = max(next.ofState, diskspace.HeadroomBytes(m.volumeBytes))
 	}
 	n.headrooms.Store(next)
+}
+
+// stopGrowth makes a short disk look full to each tenant that has added to it since it last had room, as package container does for scratch files.
+func (n *Node) stopGrowth(held map[id.Tenant]int64, next *headrooms) {
+	const graceBytes = 32 << 20
+	kept, freeBytes := n.heldWithRoom, n.FreeBytes()
+	n.heldWithRoom = maps.Clone(held)
+	if kept == nil || freeBytes >= retainedReserveBytes+next.largest {
+		return
+	}
+	for tenant, bytes := range held {
+		n.heldWithRoom[tenant] = min(bytes, kept[tenant])
+		if bytes-kept[tenant] > graceBytes {
+			next.byTenant[tenant] = max(next.byTenant[tenant], freeBytes-diskspace.WriteReserveBytes+graceBytes)
+		}
+	}
 }
 
 // FileHeadroomOf returns how much more than [diskspace.ImageReserveBytes] a tenant's images and scratch

@@ -47,7 +47,9 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	if err := m.files.MarkNeverServed(); err != nil {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
-	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), m.volumeOptions())
+	options := m.volumeOptions()
+	options.MaySpill = m.hasRoomForFiles
+	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), options)
 	if err == nil {
 		err = errors.Join(m.fill(ctx, v, founding), v.Close())
 	}

@@ -89,6 +89,7 @@ type Node struct {
 	activity      fair.Activity
 	standbyMemory standby.Memory
 	headrooms     atomic.Pointer[headrooms]
+	heldWithRoom  map[id.Tenant]int64 // only ShareDisk uses it
 	streams       *stream.Room
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore

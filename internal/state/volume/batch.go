@@ -3,6 +3,9 @@ package volume
 // batch is at most batchBlocks whole blocks on their way into the store. Filling
 // it is most of the work of a write, and needs no lock.
 type batch struct {
+	// private is set for a write that is never committed.
+	private bool
+
 	data   []byte
 	space  [batchBlocks]ref
 	copies [batchBlocks]*[BlockSize]byte // for the cache; nil once that has taken them

@@ -38,6 +38,8 @@ type store struct {
 	maySpill func() bool // nil means yes
 	cache    blockCache
 
+	maySpillPrivate func() bool
+
 	mu         sync.Mutex
 	cacheSlots int  // the most that the cache may hold
 	last       slot // the highest slot ever handed out
@@ -97,7 +99,8 @@ func (s *store) allocate(b *batch, fresh []slot) (cached bool, err error) {
 		return false, fmt.Errorf("the block file is as large as it can be: %w", syscall.ENOSPC)
 	}
 	cached = s.cache.len()+len(refs) <= s.cacheSlots
-	if !cached && s.spare.count < len(refs) && s.maySpill != nil && !s.maySpill() {
+	refuses := func(may func() bool) bool { return may != nil && !may() }
+	if !cached && s.spare.count < len(refs) && (refuses(s.maySpill) || b.private && refuses(s.maySpillPrivate)) {
 		return false, fmt.Errorf("spill blocks: %w", syscall.ENOSPC)
 	}
 	for i, r := range refs {

@@ -35,6 +35,8 @@ type Options struct {
 	// HasOldCopies, if set, reports whether a copy may be run by a program that takes
 	// every block whose hash is zero for a hole. Writing such a block then fails.
 	HasOldCopies func() bool
+	// MaySpillPrivate, if set, must agree too for any view but the head.
+	MaySpillPrivate func() bool
 }
 
 func (o Options) memoryBytes() int64 { return cmp.Or(o.MemoryBytes, defaultMemoryBytes) }
@@ -179,7 +181,7 @@ func newVolume(x *index, store *store, c checkpoint, o Options) *Volume {
 		committed: c.snapshot, mark: c.mark, newest: c.snapshot, periods: [2]*state{c.state, c.state},
 	}
 	v.quotaBytes.Store(o.QuotaBytes)
-	store.maySpill = o.MaySpill
+	store.maySpill, store.maySpillPrivate = o.MaySpill, o.MaySpillPrivate
 	return v
 }
 

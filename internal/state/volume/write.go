@@ -75,6 +75,7 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.room.overdraftBytes.Load())
 	}
 	if err == nil {
+		b.private = !w.isWriter
 		err = w.volume.store.put(b)
 	}
 	if err != nil {
