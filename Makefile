@@ -109,6 +109,15 @@ soak-deploys: can-run
 soak-disks: can-run
 	$(STORMS) -run TestStormsWithStalledDisks -rounds 16 -faults 15
 
+## soak-lasting: up to f nodes are lost, or their disks become full, slow or unreadable, and nothing is ever mended
+soak-lasting: can-run
+	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestAServiceOutlivesFaultsThatAreNeverMended -seeds 280
+	$(STORMS) -run TestFaultsThatAreNeverMended -lasting -rounds 15
+
+## soak-operations: each disk operation of a founding, a move, a restart and a recovery fails in turn, in four ways
+soak-operations: can-run
+	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestEveryOperationInTurn -sweep .
+
 ## soak-former: the same storms, and between them the service leaves its nodes, which return on old or empty disks
 soak-former: can-run
 	$(STORMS) -run TestStormsWithFormerMembers -rounds 16 -faults 12

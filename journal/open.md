@@ -34,10 +34,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Disks
 
-- **A hung disk costs 10 to 13 s, and a very slow one is not replaced.** A node whose writes each take less than `--disk-timeout` keeps its
-  members, and as a backup can fill the log, as a narrow link can. The probe also misses a hang of single files or of reads alone. A node that has
-  withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: let the leader replace a copy that
-  is up but keeps the log full, and measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
+- **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
+  withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
+- The unfit member of a sleeping service may be replaced only once the service wakes. A node whose whole process keeps crashing, and is back within 10 s each time, keeps its members.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 

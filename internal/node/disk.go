@@ -15,6 +15,13 @@ func (n *node) watchDisk(ctx context.Context) {
 	why := fmt.Errorf("its disk has not finished a write in %v", n.DiskTimeout)
 	watchdog.Run(ctx, watchdog.Config{
 		FS: disk.OS{}, Path: filepath.Join(n.Dir, "disk-probe"), Timeout: n.DiskTimeout, Logger: n.Logger,
+		OnSlow: func(slow bool) {
+			if n.host.DiskIsSlow.Store(slow); slow {
+				n.events.Record("", "disk-slow", "the disk takes seconds for each write, so the node's members are replaced where that is possible")
+			} else {
+				n.events.Record("", "disk-recovered", "the disk is no longer slow, so the node takes members again")
+			}
+		},
 		OnChange: func(hung bool) {
 			if n.gateway.SetDiskHung(hung); hung {
 				n.peers.Withdraw(why)

@@ -59,6 +59,8 @@ type backlog struct {
 	service id.Service
 	wal     *wal.WAL
 	log     *wal.Log
+	// unread is why the log could not be loaded, though it may be whole. The backlog must then not be used.
+	unread error
 
 	mu      sync.Mutex
 	closed  bool
@@ -98,6 +100,9 @@ func loadBacklog(q *Queue, service id.Service) *backlog {
 		stored, err := b.log.Entries(index, index+1, 0)
 		var r record
 		switch {
+		case errors.Is(err, wal.ErrUnreadable):
+			b.unread = err
+			return b
 		case err != nil:
 		case stored[0].Type == kindDrop:
 			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {

@@ -133,6 +133,7 @@ type Queue struct {
 	heard   map[string]heardAge // by service
 
 	mu       sync.Mutex
+	opener   wal.Opener
 	wal      *wal.WAL // nil until it is needed, and while it cannot be opened
 	backlogs map[id.Service]*backlog
 }
@@ -251,7 +252,7 @@ func (q *Queue) reopen() {
 // open needs q.mu.
 func (q *Queue) open() error {
 	q.backlogs = map[id.Service]*backlog{}
-	log, err := wal.Open(q.cfg.FS, q.cfg.Dir, wal.Options{SegmentBytes: 4 << 20})
+	log, err := q.opener.Open(q.cfg.Clock(), q.cfg.FS, q.cfg.Dir, wal.Options{SegmentBytes: 4 << 20})
 	if err != nil {
 		return fmt.Errorf("open the log of queued writes: %w", err)
 	}
@@ -260,6 +261,10 @@ func (q *Queue) open() error {
 	for _, name := range log.Names() {
 		if service, err := id.ParseService(name); err == nil {
 			q.backlogs[service] = loadBacklog(q, service)
+			if err := q.backlogs[service].unread; err != nil {
+				q.closeLogLocked()
+				return fmt.Errorf("read the log of queued writes: %w", err)
+			}
 		}
 	}
 	return nil
@@ -268,6 +273,10 @@ func (q *Queue) open() error {
 func (q *Queue) closeLog() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.closeLogLocked()
+}
+
+func (q *Queue) closeLogLocked() {
 	for _, b := range q.backlogs {
 		b.close()
 	}

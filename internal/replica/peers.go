@@ -3,6 +3,7 @@ package replica
 // These answer the calls of other nodes: an [operator.Client]'s commands, and what members ask of each other.
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -94,6 +95,9 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 		r = m.Report()
 	} else {
 		r.LastVoters, r.Declines = h.Inquiries.LastVoters(service), h.declines(service)
+	}
+	if r.Site = h.Site; h.DiskIsSlow.Load() {
+		r.Unfit, r.Declines = cmp.Or(r.Unfit, status.SlowDisk), !r.Running
 	}
 	record, _ := h.Catalog.Service(service.Name)
 	if record.ID == service {

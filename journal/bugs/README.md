@@ -61,3 +61,9 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A live reader showed half of a job that holds no lock](a-live-reader-showed-half-of-a-job.md)
 - [A reader answered without the outside](a-reader-answered-without-the-outside.md)
 - [One tenant took the last of a disk, and its neighbours' writes stopped](a-tenant-took-the-last-of-a-disk.md)
+- [A bad disk was never replaced](a-bad-disk-was-never-replaced.md)
+- [One bad sector kept a node's log shut](one-bad-sector-kept-a-nodes-log-shut.md)
+- [One bit of an image stranded a service](one-bit-of-an-image-stranded-a-service.md)
+- [A rebuilt copy was marked as damaged again](a-rebuilt-copy-was-marked-as-damaged-again.md)
+- [One refused step starved all repair](one-refused-step-starved-all-repair.md)
+- [`status` called a service redundant that was not](status-called-a-service-redundant-that-was-not.md)

@@ -34,7 +34,7 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 				former, present := c.machines[:3], c.machines[3:]
 				c.restoreWithTheCatalog(former, present)
 				busy := c.machines[test.longerLog]
-				c.consensusRedundantAt(busy)
+				c.awaitRedundantAt(busy)
 				for range 100 {
 					testkit.Must(busy.operator.Verify(t.Context(), serviceName))
 				}
@@ -46,12 +46,12 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 					c.powerOff(m)
 					c.boot(m)
 					time.Sleep(5 * time.Second)
-					c.consensusRedundantAt(m)
+					c.awaitRedundantAt(m)
 				}
-				c.consensusBook(former[0], "second")
-				c.consensusBook(present[0], "present")
+				c.book(former[0], "second")
+				c.book(present[0], "present")
 				time.Sleep(time.Second)
-				chosen, other, want := c.consensusRedundantAt(present[0]), c.consensusRedundantAt(former[0]), "present"
+				chosen, other, want := c.awaitRedundantAt(present[0]), c.awaitRedundantAt(former[0]), "present"
 				if test.choosesSecond {
 					chosen, other, want = other, chosen, "second"
 				}
@@ -65,7 +65,7 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 					m.restored = nil
 					c.boot(m)
 				}
-				c.consensusMend()
+				c.mendLinks()
 				time.Sleep(time.Minute)
 				c.expectAllStopped()
 
@@ -74,8 +74,8 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 					t.Fatalf("a recovery that names no node: %v", err)
 				}
 				testkit.Check(t, at.operator.Recover(t.Context(), serviceName, testkit.Must(at.operator.PlanRecoveryFrom(t.Context(), serviceName, chosen.Primary.Node))))
-				c.consensusRedundantAt(at)
-				if customers := c.consensusCustomers(at); !slices.Equal(customers, []string{want}) {
+				c.awaitRedundantAt(at)
+				if customers := c.customers(at); !slices.Equal(customers, []string{want}) {
 					t.Errorf("the bookings are %q, want %q", customers, want)
 				}
 				time.Sleep(time.Minute)
@@ -95,7 +95,7 @@ func (c *cluster) expectAllStopped() {
 		if s := testkit.Must(m.operator.Status(c.t.Context(), serviceName)); s.Primary.Node != "" || !strings.Contains(s.Problem, "two histories") {
 			c.t.Fatalf("%s sees the primary %q and the problem %q", m.Name, s.Primary.Node, s.Problem)
 		}
-		if code, _ := c.consensusCall(m, http.MethodGet, "/bookings", ""); code != http.StatusServiceUnavailable {
+		if code, _ := c.send(m, http.MethodGet, "/bookings", ""); code != http.StatusServiceUnavailable {
 			c.t.Fatalf("%s answers a read with %d", m.Name, code)
 		}
 	}
@@ -122,12 +122,12 @@ func TestACopyThatIsTooOldToPlaceIsSetAside(t *testing.T) {
 		c := newCluster(t, 1, 6)
 		c.leaveOldDisksBehind()
 		former, present := c.machines[0], c.machines[3:]
-		c.consensusBook(present[0], "saved")
+		c.book(present[0], "saved")
 		c.machines[1].oldRecord.Store(nil)
 		c.machines[1].disk = crashdisk.New(1)
 		c.boot(c.machines[1]) // so that most nodes are up
 		for range lineage.MaxRestarts + 1 {
-			voters := c.consensusRedundantAt(present[0]).Members
+			voters := c.awaitRedundantAt(present[0]).Members
 			for _, m := range c.machines {
 				if slices.ContainsFunc(voters, func(v status.MemberStatus) bool { return v.Node == m.Name && v.Up }) {
 					c.powerOff(m)
@@ -140,8 +140,8 @@ func TestACopyThatIsTooOldToPlaceIsSetAside(t *testing.T) {
 		c.boot(former)
 		time.Sleep(time.Minute)
 		c.expectSetAside(former, status.Service{})
-		c.consensusRedundantAt(former)
-		if customers := c.consensusCustomers(former); !slices.Equal(customers, []string{"saved"}) {
+		c.awaitRedundantAt(former)
+		if customers := c.customers(former); !slices.Equal(customers, []string{"saved"}) {
 			t.Errorf("the bookings are %q", customers)
 		}
 	})
@@ -157,19 +157,19 @@ func TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne(t *testing.
 		c.leaveOldDisksBehind()
 		former, present := c.machines[:3], c.machines[3:]
 		c.restoreWithTheCatalog(former, present)
-		c.consensusRedundantAt(former[0])
+		c.awaitRedundantAt(former[0])
 		for range 100 { // or the present group's position alone would give the fork away
 			testkit.Must(former[0].operator.Verify(t.Context(), serviceName))
 		}
 		for range lineage.MaxRestarts + 3 {
-			c.consensusRedundantAt(former[0])
+			c.awaitRedundantAt(former[0])
 			for _, m := range former {
 				c.powerOff(m)
 				c.boot(m)
 			}
 			time.Sleep(3 * time.Second)
 		}
-		c.consensusMend()
+		c.mendLinks()
 		time.Sleep(time.Minute)
 		for _, m := range c.machines {
 			if s := testkit.Must(m.operator.Status(t.Context(), serviceName)); slices.ContainsFunc(former, func(f *machine) bool { return f.Name == s.Primary.Node }) {
@@ -184,8 +184,8 @@ func TestAnOperatorCanEndTheWaitForMostNodes(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
 		a := c.machines[0]
-		c.create(consensusSpec("f: 0\n"))
-		c.consensusBook(a, "saved")
+		c.create(awakeSpec("f: 0\n"))
+		c.book(a, "saved")
 		c.powerOff(c.machines[1])
 		c.powerOff(a)
 		c.boot(a)
@@ -194,7 +194,7 @@ func TestAnOperatorCanEndTheWaitForMostNodes(t *testing.T) {
 			t.Fatalf("the primary is %q, and the problem %q", s.Primary.Node, s.Problem)
 		}
 		testkit.Check(t, a.operator.Recover(t.Context(), serviceName, testkit.Must(a.operator.PlanRecoveryFrom(t.Context(), serviceName, a.Name))))
-		if customers := c.consensusCustomers(a); !slices.Equal(customers, []string{"saved"}) {
+		if customers := c.customers(a); !slices.Equal(customers, []string{"saved"}) {
 			t.Errorf("the bookings are %q", customers)
 		}
 	})

@@ -176,7 +176,7 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 				})
 				lagging, voter, holder, spare := c.machines[0], c.machines[1], c.machines[2], c.machines[3]
 				c.isolate(spare, true)
-				c.create(consensusSpec(""))
+				c.create(awakeSpec(""))
 				old := c.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
 				c.awaitRedundant()
 				emptyDisk := spare.disk.Clone()
@@ -186,7 +186,7 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 				<-voter.stopped
 				synctest.Wait()
 				voterDisk, holderDisk := voter.disk.Clone(), holder.disk.Clone()
-				c.consensusMend()
+				c.mendLinks()
 				c.boot(voter)
 				time.Sleep(5 * time.Second)
 				c.awaitRedundant()
@@ -195,15 +195,15 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 				c.awaitRecord("the spare in place of the holder", func(voters []id.Node) bool {
 					return slices.Equal(voters, []id.Node{lagging.Name, voter.Name, spare.Name})
 				})
-				c.consensusAsk(voter, mover.AddCopyAt, spare.Site)
-				c.consensusAsk(voter, mover.DropCopyAt, holder.Site)
-				c.consensusAsk(voter, mover.MovePrimary, spare.Site)
-				c.consensusBook(spare, "before")
+				c.change(voter, mover.AddCopyAt, spare.Site)
+				c.change(voter, mover.DropCopyAt, holder.Site)
+				c.change(voter, mover.MovePrimary, spare.Site)
+				c.book(spare, "before")
 				time.Sleep(5 * time.Second)
 
 				c.separate(lagging, spare)
 				time.Sleep(2 * time.Second)
-				c.consensusBook(spare, "saved")
+				c.book(spare, "saved")
 				c.powerOff(voter)
 				c.powerOff(spare)
 				voter.disk, holder.disk = voterDisk, holderDisk
@@ -218,9 +218,9 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 				c.boot(voter)
 				time.Sleep(10 * time.Second)
 
-				c.consensusMend()
-				c.consensusRedundantAt(lagging)
-				if customers := c.consensusCustomers(lagging); !slices.Contains(customers, "saved") {
+				c.mendLinks()
+				c.awaitRedundantAt(lagging)
+				if customers := c.customers(lagging); !slices.Contains(customers, "saved") {
 					t.Errorf("an acknowledged write is lost: the bookings are %q", customers)
 				}
 			})
@@ -237,7 +237,7 @@ func TestASecondGroupDoesNotDisplaceThePresentOne(t *testing.T) {
 				c := newCluster(t, 1, 6)
 				c.leaveOldDisksBehind()
 				former, present := c.machines[:3], c.machines[3:]
-				c.consensusBook(present[0], "saved")
+				c.book(present[0], "saved")
 				for _, m := range former {
 					m.oldNodes = c.registry.nodes[:3]
 					c.separate(m, present...)
@@ -250,12 +250,12 @@ func TestASecondGroupDoesNotDisplaceThePresentOne(t *testing.T) {
 				}
 				time.Sleep(15 * time.Second)
 
-				c.consensusMend()
+				c.mendLinks()
 				for _, m := range former {
 					m.oldRecord.Store(nil)
 				}
 				time.Sleep(time.Minute)
-				if customers := c.consensusCustomers(present[0]); !slices.Contains(customers, "saved") {
+				if customers := c.customers(present[0]); !slices.Contains(customers, "saved") {
 					record, _ := c.registry.Service(serviceName)
 					t.Errorf("an acknowledged write is lost: the bookings are %q, and the catalog lists the voters %v", customers, record.Voting.Voters)
 				}

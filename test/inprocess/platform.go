@@ -46,6 +46,7 @@ func (*platform) Get(digest string) (*image.Image, error) {
 }
 func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrUnsupported }
 func (*platform) Open(string) (*os.File, error)             { return nil, errors.ErrUnsupported }
+func (*platform) Unpacked(string) *image.Image              { return nil }
 func (*platform) Doubt(string) bool                         { return false }
 
 func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {

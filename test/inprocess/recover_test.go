@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,8 +26,8 @@ func TestRecoverKeepsTheLogsTailDespiteOneFailedRead(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 3)
 				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
-				c.create(disksSpec("never", ""))
-				saved := c.disksBookMany(backup, "saved", 5)
+				c.create(specWith("never", ""))
+				saved := c.bookMany(backup, "saved", 5)
 				time.Sleep(200 * time.Millisecond)
 				for _, m := range c.machines {
 					c.powerOff(m)
@@ -38,13 +39,13 @@ func TestRecoverKeepsTheLogsTailDespiteOneFailedRead(t *testing.T) {
 				time.Sleep(20 * time.Second)
 
 				if fails {
-					backup.disk.SetFault(disksFailOneLogRead())
+					backup.disk.SetFault(failOneLogRead())
 				}
-				if err := c.disksRecover(primary); err != nil {
+				if err := c.recoverNow(primary); err != nil {
 					time.Sleep(20 * time.Second)
-					testkit.Check(t, c.disksRecover(primary))
+					testkit.Check(t, c.recoverNow(primary))
 				}
-				if lost := c.disksMissing(primary, saved); len(lost) > 0 {
+				if lost := c.missing(primary, saved); len(lost) > 0 {
 					t.Errorf("recover succeeded, and %d of %d writes that this node had are lost", len(lost), len(saved))
 				}
 			})
@@ -59,19 +60,19 @@ func TestRecoverKeepsTheWritesThatOnlyAWitnessHas(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 3)
 				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
-				c.create(consensusSpec(""))
-				if s := c.consensusRedundantAt(primary); s.Member(witness.Name).Role != status.RoleWitness {
+				c.create(awakeSpec(""))
+				if s := c.awaitRedundantAt(primary); s.Member(witness.Name).Role != status.RoleWitness {
 					t.Fatalf("want the witness at c: %+v", s)
 				}
 				c.sever(primary, backup, backupLags)
-				c.consensusBook(primary, "saved")
+				c.book(primary, "saved")
 				for _, m := range c.machines {
 					c.powerOff(m)
 				}
 				c.boot(backup)
 				c.boot(witness)
-				c.consensusRecover(backup)
-				if customers := c.consensusCustomers(backup); !slices.Contains(customers, "saved") {
+				c.recoverIfStuck(backup)
+				if customers := c.customers(backup); !slices.Contains(customers, "saved") {
 					t.Errorf("an acknowledged write is lost, though the witness had it: the bookings are %q", customers)
 				}
 			})
@@ -86,12 +87,12 @@ func TestRecoverPrefersTheNewerCopyToTheSounderLog(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
 				primary, stale := c.machines[0], c.machines[1]
-				c.create(consensusSpec("f: 0\n"))
-				c.consensusAsk(primary, mover.AddCopyAt, stale.Site)
+				c.create(awakeSpec("f: 0\n"))
+				c.change(primary, mover.AddCopyAt, stale.Site)
 				time.Sleep(10 * time.Second)
 				c.powerOff(stale)
 				for i := range 20 {
-					c.consensusBook(primary, fmt.Sprint("saved ", i))
+					c.book(primary, fmt.Sprint("saved ", i))
 				}
 				primary.stop()
 				<-primary.stopped
@@ -104,8 +105,8 @@ func TestRecoverPrefersTheNewerCopyToTheSounderLog(t *testing.T) {
 				if staleCopyIsUp {
 					c.boot(stale)
 				}
-				c.consensusRecover(primary)
-				if customers := c.consensusCustomers(primary); len(customers) != 20 {
+				c.recoverIfStuck(primary)
+				if customers := c.customers(primary); len(customers) != 20 {
 					t.Errorf("%d of 20 acknowledged writes are left, though a sound copy had them all", len(customers))
 				}
 			})
@@ -120,8 +121,8 @@ func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newClusterOn(t, 1, sites, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 40 * time.Millisecond })
 				time.Sleep(2 * time.Second)
-				c.create(consensusSpec(""))
-				c.consensusBook(c.machines[0], "saved")
+				c.create(awakeSpec(""))
+				c.book(c.machines[0], "saved")
 				time.Sleep(10 * time.Second)
 				for _, m := range c.machines {
 					c.powerOff(m)
@@ -129,7 +130,7 @@ func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
 						c.boot(m)
 					}
 				}
-				c.consensusRecover(c.machines[0])
+				c.recoverIfStuck(c.machines[0])
 				var record catalog.Service
 				testkit.Polling{Every: time.Millisecond, For: patience}.Await(t, "new members", func() bool {
 					record, _ = c.registry.Service(serviceName)
@@ -154,11 +155,11 @@ func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
 				a, b := c.machines[0], c.machines[1]
-				c.create(disksSpec("never", "f: 0\n"))
-				c.disksBookMany(b, "saved", 5)
+				c.create(specWith("never", "f: 0\n"))
+				c.bookMany(b, "saved", 5)
 				version := testkit.Must(b.operator.Status(t.Context(), serviceName)).Version
 				if fails {
-					a.disk.SetFault(disksFailOneLogRead())
+					a.disk.SetFault(failOneLogRead())
 				}
 				c.registry.update(func(r *catalog.Service) bool { r.ID.Incarnation, r.Members = 1<<50, []id.Node{b.Name}; return true })
 				time.Sleep(20 * time.Second)
@@ -170,5 +171,17 @@ func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
 				testkit.Check(t, kept.Close())
 			})
 		})
+	}
+}
+
+// failOneLogRead fails the first read of the log that follows a read of a volume's index, as when a copy is opened.
+func failOneLogRead() crashdisk.Fault {
+	opened, failed := false, false
+	return func(op crashdisk.Op, path string) error {
+		if opened = opened || op == crashdisk.Write && strings.HasSuffix(path, "/index"); opened && !failed && op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+			failed = true
+			return syscall.EIO
+		}
+		return nil
 	}
 }

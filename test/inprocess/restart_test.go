@@ -17,9 +17,9 @@ func TestACleanRestartSurvivesASlowNetworkWhileOneSiteIsDown(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 3)
 				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
-				c.create(consensusSpec(""))
+				c.create(awakeSpec(""))
 				c.powerOff(witness)
-				c.consensusBook(primary, "saved")
+				c.book(primary, "saved")
 
 				backup.stop()
 				<-backup.stopped
@@ -45,9 +45,9 @@ func TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
 				m := c.machines[0]
-				c.create(consensusSpec("f: 0\n"))
+				c.create(awakeSpec("f: 0\n"))
 				for i := range 20 {
-					c.consensusBook(m, fmt.Sprint("saved ", i))
+					c.book(m, fmt.Sprint("saved ", i))
 				}
 				m.stop()
 				<-m.stopped
@@ -62,8 +62,8 @@ func TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered(t *testing.T) {
 				}
 				c.boot(m)
 				time.Sleep(10 * time.Minute)
-				c.consensusRecover(m)
-				if customers := c.consensusCustomers(m); len(customers) != 20 {
+				c.recoverIfStuck(m)
+				if customers := c.customers(m); len(customers) != 20 {
 					t.Errorf("%d of 20 acknowledged writes are left", len(customers))
 				}
 			})

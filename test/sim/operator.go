@@ -65,14 +65,16 @@ func (w *world) handOver(leader *node, to id.Node, swap group.Swap) {
 	})
 }
 
-func (w *world) change(leader *node, c group.Change) {
+func (w *world) change(leader *node, c group.Change) (refused bool) {
 	leader.step(func(g *group.Group) {
 		before := g.Status().Last
 		_, err := g.Change(leader.now(), c)
+		refused = err != nil
 		if w.expectRefusal(err); g.Status().Last != before {
 			w.note("change", "%s proposes %+v", leader.name, c)
 		}
 	})
+	return refused
 }
 
 func (w *world) expectRefusal(err error) {

@@ -23,6 +23,7 @@ type reconciler struct {
 	term     id.Term
 	surveyor reconcile.Surveyor
 	last     mover.Step
+	lastAt   time.Time
 }
 
 func (s *reconciler) step(leader *node) {
@@ -51,6 +52,7 @@ func (s *reconciler) step(leader *node) {
 	}
 	if step.Action != s.last.Action || step.Node.Name != s.last.Node.Name {
 		w.note("step", "%s: action %d for %q: %s", leader.name, step.Action, step.Node.Name, step.Reason)
+		s.lastAt = leader.wallClock()
 	}
 	s.last = step
 	s.take(leader, step)
@@ -77,7 +79,12 @@ func (s *reconciler) take(leader *node, step mover.Step) {
 		}
 		c := changes[step.Action]
 		c.Node, c.Site = step.Node.Name, step.Node.Site
-		s.w.change(leader, c)
+		const stepTimeout = 10 * time.Second // as the real one's
+		if now := leader.wallClock(); s.w.change(leader, c) {
+			s.surveyor.Failed(now, step, 0)
+		} else if now.Sub(s.lastAt) >= stepTimeout {
+			s.surveyor.Failed(now, step, stepTimeout)
+		}
 	}
 }
 
@@ -91,6 +98,7 @@ func (s *reconciler) commitPlan(leader *node, plan mover.Plan) {
 func (s *reconciler) survey(leader *node) mover.Group {
 	if s.term != leader.leading {
 		s.term, s.surveyor = leader.leading, reconcile.Surveyor{DownSince: map[id.Node]time.Time{}}
+		s.last = mover.Step{}
 	}
 	facts := reconcile.Facts{
 		Self: leader.name, Spec: &spec.Spec{F: s.w.f, Copies: s.maxCopies}, Members: leader.group.Status().Members,

@@ -3,10 +3,10 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/driftwell/driftwell/internal/disk"
 )
@@ -17,7 +17,7 @@ func Open(fs disk.FS, dir string, options Options) (*WAL, error) {
 	if options.SegmentBytes <= 0 {
 		options.SegmentBytes = defaultSegmentBytes
 	}
-	w := &WAL{fs: fs, dir: dir, options: options, logs: map[string]*Log{}}
+	w := &WAL{fs: fs, dir: dir, options: options, logs: map[string]*Log{}, unreadable: map[position]int64{}}
 	w.flushed.L = &w.mu
 	if err := w.recover(); err != nil {
 		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.closeSegments()))
@@ -32,9 +32,16 @@ func (w *WAL) recover() error {
 	r := replay{logs: map[position]*history{}}
 	var content []byte
 	for i, s := range w.segments {
+		var holes []span
 		var err error
-		if content, err = readFile(s.file, content); err != nil {
+		if content, holes, err = readFile(s.file, content); err != nil {
 			return err
+		}
+		if holes != nil && w.options.patient {
+			return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
+		}
+		if i+1 == len(w.segments) && holes != nil && hidesEnd(holes, findFrames(s, content)) {
+			r.lastLoss = s.start + position(len(content)) // That must not pass for a tear.
 		}
 		if i+1 < len(w.segments) {
 			r.fullSegment(s, content, w.segments[i+1].start)
@@ -95,16 +102,42 @@ func syncPath(fs disk.FS, dir string) error {
 	}
 }
 
-func readFile(f disk.File, buffer []byte) ([]byte, error) {
+// readFile returns zeros for the pages that cannot be read, and lists those.
+func readFile(f disk.File, buffer []byte) (content []byte, holes []span, err error) {
+	const pageBytes = 4 << 10
 	size, err := f.Size()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	buffer = slices.Grow(buffer[:0], int(size))[:size]
-	if n, err := f.ReadAt(buffer, 0); err != nil && (n < len(buffer) || !errors.Is(err, io.EOF)) {
-		return nil, err
+	content = slices.Grow(buffer[:0], int(size))[:size]
+	read := func(part span) error {
+		if n, err := f.ReadAt(content[part.start:part.end], int64(part.start)); n < part.end-part.start {
+			return err
+		}
+		return nil
 	}
-	return buffer, nil
+	if err := read(span{0, len(content)}); !errors.Is(err, syscall.EIO) {
+		return content, nil, err
+	}
+	for at := 0; at < len(content); at += pageBytes {
+		page := span{at, min(at+pageBytes, len(content))}
+		if err := read(page); errors.Is(err, syscall.EIO) {
+			clear(content[page.start:page.end])
+			holes = append(holes, page)
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return content, holes, nil
+}
+
+// hidesEnd reports whether a hole lies in the last frame, or where another would begin.
+func hidesEnd(holes, frames []span) bool {
+	var last span
+	if len(frames) > 0 {
+		last = frames[len(frames)-1]
+	}
+	return slices.ContainsFunc(holes, func(h span) bool { return h.end > last.start && h.start < last.end+frameHeaderBytes })
 }
 
 // repairTail erases what follows the last frame, and writes that frame again. If

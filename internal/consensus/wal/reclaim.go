@@ -45,6 +45,7 @@ func (w *WAL) Reclaim() error {
 func (w *WAL) sealIfQuiet() (position, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.reclaims++
 	err := w.err
 	if w.quietAt == w.end() {
 		err = w.seal()
@@ -134,7 +135,7 @@ func (l *Log) move(p placed) error {
 	w.mu.Lock()
 	oldest := w.segments[0]
 	w.mu.Unlock()
-	entry, readErr := extent{p.at, make([]byte, p.size), oldest}.read()
+	entry, readErr := w.read(extent{p.at, make([]byte, p.size), oldest})
 	if readErr != nil && !errors.Is(readErr, ErrDamaged) {
 		return readErr
 	}

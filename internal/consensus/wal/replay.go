@@ -90,7 +90,7 @@ func (r *replay) frames(s *segment, content []byte, frames []span, end position)
 // header cannot have held a record.
 func (r *replay) skip(from, to position) {
 	if to > from+frameHeaderBytes {
-		r.lastLoss = to
+		r.lastLoss = max(r.lastLoss, to)
 	}
 }
 

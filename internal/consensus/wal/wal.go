@@ -13,6 +13,9 @@
 // told from an older disk, which callers must survive anyway (I8): rot in the
 // last frame before a crash, and rot in every record that names a log.
 //
+// A read that fails may succeed once the disk is back, so it is damage only when it
+// has been failing for a while. See [Opener] and [ErrUnreadable].
+//
 // A WAL and its logs are safe for concurrent use. They start no goroutines and
 // read no clock: the owner calls [WAL.Reclaim] about once a second.
 package wal
@@ -31,6 +34,7 @@ import (
 // Errors that callers are expected to tell apart.
 var (
 	ErrDamaged     = errors.New("log is damaged")
+	ErrUnreadable  = errors.New("log cannot be read for now")
 	ErrCompacted   = errors.New("entry has been compacted")
 	ErrUnavailable = errors.New("entry is beyond the end of the log")
 	ErrRemoved     = errors.New("log has been removed")
@@ -52,6 +56,8 @@ type Options struct {
 	// Salt keeps tenants from forging frames inside their entries, for recovery
 	// to find. Zero draws it at random; a fixed one makes the files repeatable.
 	Salt uint32
+	// patient makes Open fail with [ErrUnreadable], rather than take a sector that cannot be read for damage.
+	patient bool
 }
 
 // WAL is the set of logs in one directory.
@@ -62,6 +68,8 @@ type WAL struct {
 
 	hasBallast bool // guarded by reclaiming
 	hasSpare   atomic.Bool
+	// readFailed spares reads the lock until one has failed.
+	readFailed atomic.Bool
 
 	// The locks are taken in this order.
 	reclaiming sync.Mutex   // held throughout Reclaim and Close
@@ -81,6 +89,9 @@ type WAL struct {
 	endSegment bool // with the next frame, however short that leaves it
 	err        error
 	liveBytes  int64 // of records that are still needed
+	// reclaims counts the calls of Reclaim, and unreadable has that count at the first failed read of each record that has not been read since.
+	reclaims   int64
+	unreadable map[position]int64
 }
 
 // Log returns the log of that name, which is empty if it has never been written.

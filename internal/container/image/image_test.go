@@ -366,3 +366,22 @@ func TestAnImageLeavesTheDisksReserveAlone(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+func TestAnImageWhosePackIsDamagedRunsAndIsMendedInPlace(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "hello"))))
+	store := openStore(t, t.TempDir(), Limits{})
+	check(t, store.Put(digest, bytes.NewReader(pack)))
+	running, err := store.Get(digest)
+	check(t, err)
+	before, err := os.Stat(running.Root)
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(filepath.Dir(running.Root), packName), []byte("rot"), 0o644))
+	store.Doubt(digest)
+	if _, err := store.Open(digest); !errors.Is(err, ErrNotFound) || store.Unpacked(digest) == nil {
+		t.Fatalf("opening the pack gave %v, and what is unpacked is %v", err, store.Unpacked(digest))
+	}
+	check(t, store.Put(digest, bytes.NewReader(pack)))
+	if after, err := os.Stat(running.Root); err != nil || !os.SameFile(before, after) || !store.Has(digest) || store.Doubt(digest) {
+		t.Errorf("the image was not mended beneath its containers (%v)", err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -24,7 +25,9 @@ const (
 	configName   = "config.json"
 	rootName     = "root"
 	sidecarsName = "sidecars" // a directory for each, with a configuration and a root
-	sumName      = "checksum" // of all the others
+	sumName      = "checksum" // of all of the above
+	// unpackedSumName leaves out the pack too, since an app can run without that.
+	unpackedSumName = "checksum-unpacked"
 
 	stagingName = "staging" // beside the images: those being made or removed
 )
@@ -44,7 +47,9 @@ type slot struct {
 	sync.Mutex
 	digest, dir string
 	verified    *Image // nil until the files have been read back by this process
-	users       int    // guarded by the store's lock
+	// packless is set in its place if only the pack is damaged.
+	packless *Image
+	users    int // guarded by the store's lock
 }
 
 // OpenStore opens or creates the store in dir and drops unfinished work.
@@ -81,7 +86,7 @@ func (s *Store) slot(digest string) (*slot, error) {
 func (s *Store) release(slot *slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slot.users--; slot.users == 0 && slot.verified == nil {
+	if slot.users--; slot.users == 0 && slot.verified == nil && slot.packless == nil {
 		delete(s.slots, slot.digest)
 	}
 }
@@ -144,6 +149,9 @@ func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) err
 		if slot.verified != nil {
 			return nil
 		}
+		if slot.packless != nil { // Containers may be running on the rest.
+			return slot.replacePack(staged)
+		}
 		return s.install(slot, staged)
 	})
 	if err != nil {
@@ -153,8 +161,8 @@ func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) err
 }
 
 // Get returns an image, or [ErrNotFound]. The first call for each reads all of
-// its files. If they are damaged it unpacks them again, or failing that drops
-// the image, so that the caller fetches it anew.
+// its files. If they are damaged it unpacks them again, or failing that returns
+// [ErrNotFound], so that the caller fetches it anew. See also [Store.Unpacked].
 func (s *Store) Get(digest string) (*Image, error) {
 	slot, err := s.slot(digest)
 	if err != nil {
@@ -169,12 +177,33 @@ func (s *Store) Get(digest string) (*Image, error) {
 	if _, err := os.Lstat(slot.dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
 	}
+	if slot.packless != nil {
+		return nil, fmt.Errorf("%w: the pack of %s is damaged; deploy it again", ErrNotFound, digest)
+	}
 	if slot.intact() {
+		if !disk.Exists(filepath.Join(slot.dir, unpackedSumName)) {
+			_ = writeSums(slot.dir, unpackedSumName) // An earlier version made none, and the image is of use without.
+		}
 		err = slot.load()
 	} else if err = s.repair(slot); err != nil {
-		err = errors.Join(fmt.Errorf("%w: %s was damaged beyond repair: %w", ErrNotFound, digest, err), s.discard(slot))
+		// No other node may have the image, so the half that may be sound stays until it is replaced or pruned.
+		if slot.matches(unpackedSumName) {
+			slot.packless, _ = load(slot.dir)
+		} else {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(slot.dir, rootName)), os.RemoveAll(filepath.Join(slot.dir, sidecarsName)))
+		}
+		err = fmt.Errorf("%w: %s is damaged, and cannot be repaired: %w", ErrNotFound, digest, err)
 	}
 	return slot.verified, err
+}
+
+// Unpacked returns an image that [Store.Get] has not found because only its pack is damaged, or else nil. It can be run, but not sent.
+func (s *Store) Unpacked(digest string) (img *Image) {
+	_ = s.withSlot(digest, func(slot *slot) error { // a malformed digest names no files
+		img = slot.packless
+		return nil
+	})
+	return img
 }
 
 // Doubt reads an image's files again, and reports whether they are damaged. If
@@ -182,7 +211,7 @@ func (s *Store) Get(digest string) (*Image, error) {
 func (s *Store) Doubt(digest string) (damaged bool) {
 	_ = s.withSlot(digest, func(slot *slot) error { // a malformed digest names no files
 		if damaged = !slot.intact(); damaged {
-			slot.verified = nil
+			slot.verified, slot.packless = nil, nil
 		}
 		return nil
 	})
@@ -267,11 +296,7 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	if _, err := load(dir); err != nil {
 		return err
 	}
-	sum, err := checksum(dir, false)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(dir, sumName), sum, 0o600); err != nil {
+	if err := writeSums(dir, sumName, unpackedSumName); err != nil {
 		return err
 	}
 	// One flush of the filesystem, where an fsync of each file would be thousands.
@@ -308,12 +333,37 @@ func (s *Store) repair(slot *slot) error {
 // discard needs no free space. A crash may leave part of the image, which its
 // checksum then gives away.
 func (s *Store) discard(slot *slot) error {
-	slot.verified = nil
+	slot.verified, slot.packless = nil, nil
 	return os.RemoveAll(slot.dir)
 }
 
-func (s *slot) intact() bool {
-	want, err := os.ReadFile(filepath.Join(s.dir, sumName))
+// replacePack takes the pack of the same image in another directory.
+func (s *slot) replacePack(from string) error {
+	if err := os.Rename(filepath.Join(from, packName), filepath.Join(s.dir, packName)); err != nil {
+		return err
+	}
+	// Were the old checksum to come back in a crash, the image would be unpacked again.
+	if err := errors.Join(writeSums(s.dir, sumName), disk.OS{}.SyncDir(s.dir)); err != nil {
+		return err
+	}
+	s.verified, s.packless = s.packless, nil
+	return nil
+}
+
+func writeSums(dir string, names ...string) error {
+	sums, err := checksums(dir, false, slices.Contains(names, sumName))
+	for _, name := range names {
+		if err == nil {
+			err = os.WriteFile(filepath.Join(dir, name), sums[name], 0o600)
+		}
+	}
+	return err
+}
+
+func (s *slot) intact() bool { return s.matches(sumName) }
+
+func (s *slot) matches(name string) bool {
+	want, err := os.ReadFile(filepath.Join(s.dir, name))
 	if err != nil {
 		return false
 	}
@@ -323,8 +373,8 @@ func (s *slot) intact() bool {
 		direct, done = s.verified.Reading()
 		defer done()
 	}
-	got, err := checksum(s.dir, direct)
-	return err == nil && bytes.Equal(got, want)
+	got, err := checksums(s.dir, direct, name == sumName)
+	return err == nil && bytes.Equal(got[name], want)
 }
 
 func (s *slot) load() (err error) {
@@ -332,20 +382,26 @@ func (s *slot) load() (err error) {
 	return err
 }
 
-// checksum covers the names, owners, modes and content of an image directory. direct bypasses the page cache.
-func checksum(dir string, direct bool) ([]byte, error) {
-	hash := xxh3.New()
+// checksums cover the names, owners, modes and content of an image directory, and are given by the names of their files.
+// direct bypasses the page cache. Without withPack, only the one that leaves the pack out is of use.
+func checksums(dir string, direct, withPack bool) (map[string][]byte, error) {
+	whole, unpacked := xxh3.New(), xxh3.New()
 	var uncached disk.DirectReader
 	err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-		if err != nil || path == dir || path == filepath.Join(dir, sumName) {
+		isPack := path == filepath.Join(dir, packName)
+		if err != nil || path == dir || path == filepath.Join(dir, sumName) || path == filepath.Join(dir, unpackedSumName) || isPack && !withPack {
 			return err
+		}
+		hash := io.MultiWriter(whole, unpacked)
+		if isPack {
+			hash = whole
 		}
 		stat := info.Sys().(*syscall.Stat_t)
 		_, _ = fmt.Fprintf(hash, "%q %o %d %d\n", path[len(dir):], stat.Mode, stat.Uid, stat.Gid)
 		switch info.Mode().Type() {
 		case fs.ModeSymlink:
 			target, err := os.Readlink(path)
-			_, _ = hash.WriteString(target)
+			_, _ = io.WriteString(hash, target)
 			return err
 		case 0:
 			file, err := os.Open(path)
@@ -361,5 +417,5 @@ func checksum(dir string, direct bool) ([]byte, error) {
 		}
 		return nil
 	})
-	return fmt.Appendf(nil, "%016x\n", hash.Sum64()), err
+	return map[string][]byte{sumName: fmt.Appendf(nil, "%016x\n", whole.Sum64()), unpackedSumName: fmt.Appendf(nil, "%016x\n", unpacked.Sum64())}, err
 }

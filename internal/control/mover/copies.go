@@ -72,6 +72,7 @@ func (g Group) shed(wanted []Node) (Step, bool) {
 		reason := g.whyShed(n, wanted)
 		switch {
 		case reason == "" || n.Name == g.Primary || n.HasCopy && !g.sparable(n, reliable):
+		case g.failed(Remove, n) || g.failed(AddWitness, n):
 		case !n.Voter:
 			return Step{Action: Remove, Node: n, Reason: reason}, true
 		case n.Full && contains(wanted, n):
@@ -87,6 +88,8 @@ func (g Group) whyShed(n Node, wanted []Node) string {
 	case !n.Full && !contains(wanted, n):
 		return "it is not needed as a witness"
 	case !n.Full:
+	case n.Unfit != "":
+		return n.Unfit
 	case n.Draining:
 		return "it is being drained"
 	case n.Name == g.Plan.Drop:

@@ -68,6 +68,8 @@ type Node struct {
 	Down time.Duration
 	// Draining marks a node that is to hold nothing, and NoRoom one whose disk cannot take a copy.
 	Draining, NoRoom bool
+	// Unfit, if it is not empty, is why a member counts as Draining though no operator has asked for that.
+	Unfit string
 	// BarelyFits says that it could take one after all, with no room to grow. See [Group.UseTightDisks].
 	BarelyFits bool
 
@@ -101,6 +103,8 @@ type Group struct {
 	DataAtRisk string
 	// LogFilling says that writes will soon be refused, unless f+1 copies take checkpoints (I7).
 	LogFilling bool
+	// Failed lists the steps that have just failed. They are passed over, so that none can hold up a repair.
+	Failed []Step
 }
 
 // Action is a kind of step.
@@ -138,14 +142,18 @@ func Next(g Group) Step {
 	g.Nodes = g.nearestFirst(fromPrimary)
 	voters := g.wantedVoters()
 	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
-		if step, ok := rule(voters); ok {
+		if step, ok := rule(voters); ok && !g.failed(step.Action, step.Node) {
 			return step
 		}
 	}
-	if g.Plan != (Plan{}) || !g.Redundant() || g.count(Node.unsettled) > 0 || slices.ContainsFunc(voters, not(Node.isVoter)) {
+	if g.Plan != (Plan{}) || len(g.Failed) > 0 || !g.Redundant() || g.count(Node.unsettled) > 0 || slices.ContainsFunc(voters, not(Node.isVoter)) {
 		return Step{Action: Wait}
 	}
 	return Step{Action: Rest}
+}
+
+func (g Group) failed(action Action, n Node) bool {
+	return slices.ContainsFunc(g.Failed, func(s Step) bool { return s.Action == action && s.Node.Name == n.Name })
 }
 
 // CanRest reports whether nothing is left to do that cannot wait for hours: the
@@ -153,7 +161,7 @@ func Next(g Group) Step {
 func CanRest(g Group) bool {
 	awaited := func(n Node) bool { return n.unsettled() && (n.Voter || n.Down < ReplaceCopyAfter) }
 	action := Next(g).Action
-	return action == Rest || action == Wait && g.Plan == Plan{} && g.Redundant() && g.count(awaited) == 0
+	return action == Rest || action == Wait && g.Plan == Plan{} && len(g.Failed) == 0 && g.Redundant() && g.count(awaited) == 0
 }
 
 // Redundant reports whether the group could lose f members now. A witness
@@ -224,6 +232,8 @@ func (g Group) leaving(n Node) bool {
 	return lost || n.Draining || n.Name == g.Plan.Drop || n.NoRoom && !n.HasCopy
 }
 
+func (n Node) unfitness() string { return fmt.Sprintf("%s is unfit, because %s", n.Name, n.Unfit) }
+
 func (n Node) sharesSite(other Node) bool { return n.Site == other.Site }
 
 func (g Group) abandon([]Node) (Step, bool) {
@@ -237,6 +247,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Plan.Drop = name
 		}
 		switch {
+		case n.Unfit != "":
+			step.Reason = n.unfitness()
 		case !known || n.Draining:
 			step.Reason = fmt.Sprintf("%s is being drained or is gone", name)
 		case n.Down >= ReplaceCopyAfter:

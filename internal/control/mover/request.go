@@ -67,7 +67,7 @@ func (g Group) placeCopy(site id.Site) (Node, error) {
 	case g.count(there) == 0:
 		return Node{}, fmt.Errorf("there is no node at site %q; `driftwell nodes` lists the sites", site)
 	case g.count(up) == 0:
-		return Node{}, fmt.Errorf("every node at %s is unreachable or being drained", site)
+		return Node{}, fmt.Errorf("every node at %s is unreachable, unfit or being drained", site)
 	case g.count(fits) == 0:
 		return Node{}, fmt.Errorf("no node at %s has enough free disk for a copy", site)
 	case !g.roomForCopy():

@@ -67,6 +67,8 @@ func (g Group) handOver(wanted []Node) (Step, bool) {
 	step := Step{Action: HandOver, Node: transferee, Reason: fmt.Sprintf("%s is giving up its copy", g.Primary)}
 	if transferee.Name == g.Plan.Primary {
 		step.Reason = cmp.Or(g.Plan.Reason, "an operator asked for the move")
+	} else if self, _ := g.node(g.Primary); self.Unfit != "" {
+		step.Reason = self.unfitness()
 	}
 	switch out, spare := g.worstVoter(wanted); {
 	case !ready || g.TransfereeCold:
@@ -96,7 +98,7 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	early := arranging && voters > 2*g.F &&
 		(g.TransfereeCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
-		if !early && !n.Voter && n.promotable() {
+		if !early && !n.Voter && n.promotable() && !g.failed(Promote, n) {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
 		}
 	}
@@ -105,7 +107,7 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 		return Step{}, false
 	}
 	for _, n := range wanted {
-		if !n.Member {
+		if !n.Member && !g.failed(AddWitness, n) {
 			return Step{Action: AddWitness, Node: n, Reason: g.whyVoter(wanted)}, true
 		}
 	}
@@ -137,6 +139,8 @@ func (g Group) whyVoter(wanted []Node) string {
 		return fmt.Sprintf("the group needs %d voters", 2*g.F+1)
 	case old.Down > 0:
 		return fmt.Sprintf("%s has been unreachable for %v", old.Name, old.Down.Round(time.Second))
+	case old.Unfit != "":
+		return old.unfitness()
 	case old.Draining:
 		return fmt.Sprintf("%s is being drained", old.Name)
 	}

@@ -60,6 +60,9 @@ type MemberStats struct {
 	Redundant bool `json:"redundant,omitempty"`
 }
 
+// SlowDisk is the [Report.Unfit] of all the members on a node whose disk is very slow.
+const SlowDisk = "its disk is very slow"
+
 // Report is what one node knows of a service.
 type Report struct {
 	MemberStats
@@ -82,7 +85,12 @@ type Report struct {
 	Indexing bool
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
-	// Declines is set if the node is at its limit of open files or memory, and so takes no new members.
+	// Site is where the node is now, which need not be where it joined the group.
+	Site id.Site
+	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app.
+	Unfit      string
+	LacksImage bool
+	// Declines is set if the node is at its limit of open files or memory, or has a slow disk, and so takes no new members.
 	Declines bool
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
 	CopyNeedsBytes int64

@@ -145,24 +145,28 @@ func (c *Reports) Status() Service {
 		status.Warnings = append(status.Warnings, c.Reports[node].SetAside...)
 	}
 	status.Warnings = append(status.Warnings, c.readerWarnings()...)
-	voters, copies := 0, 0
+	voterSites, copySites := map[id.Site]bool{}, map[id.Site]bool{} // What is at one site may be lost together.
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)
 		status.Members = append(status.Members, member)
 		if member.Overload != "" {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("Overloaded: %s is refusing requests, because %s.", m.Node, member.Overload.Advice()))
 		}
+		if why := c.Reports[m.Node].Unfit; why != "" {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("Unfit: %s is replaced if another node can take its place, because %s.", m.Node, why))
+		}
 		if member.Role == RolePrimary {
-			status.Primary = Place{m.Node, m.Site}
+			status.Primary = Place{m.Node, member.Site}
 		}
 		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
 		if member.Up && m.Voter && (m.CaughtUp || member.Role == RoleCopying) && c.Reports[m.Node].Group.Admitted {
-			voters++
-			if member.Role == RolePrimary || member.Role == RoleBackup {
-				copies++
+			voterSites[member.Site] = true
+			if (member.Role == RolePrimary || member.Role == RoleBackup) && !c.Reports[m.Node].LacksImage {
+				copySites[member.Site] = true
 			}
 		}
 	}
+	voters, copies := len(voterSites), len(copySites)
 	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Node, b.Node) })
 	status.Redundant = voters > 2*f && copies > f
 	if best.Role != RolePrimary {
@@ -179,7 +183,7 @@ func (c *Reports) Status() Service {
 func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberStatus {
 	r, lag := c.Reports[m.Node], c.Reports[c.Best].Lag[m.Node]
 	status := MemberStatus{
-		Node: m.Node, Site: m.Site, Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
+		Node: m.Node, Site: cmp.Or(r.Site, m.Site), Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
 		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary,

@@ -20,6 +20,9 @@ import (
 // ticksUntilHung divides [Config.Timeout] into the time between probes.
 const ticksUntilHung = 5
 
+// A disk is slow once probesUntilSlow in a row have each outlasted a tick, and until probesUntilPrompt in a row have not.
+const probesUntilSlow, probesUntilPrompt = 4, 10
+
 // Config says what to watch.
 type Config struct {
 	// Path names a file of the watchdog's own.
@@ -30,7 +33,9 @@ type Config struct {
 	Timeout time.Duration
 	// OnChange is called when the disk hangs, and when it works again. It must not touch the disk.
 	OnChange func(hung bool)
-	Logger   *slog.Logger
+	// OnSlow, if it is set, is likewise called when the disk has become very slow, and when it no longer is.
+	OnSlow func(slow bool)
+	Logger *slog.Logger
 }
 
 // Run watches until ctx has ended and the last probe has returned.
@@ -41,6 +46,7 @@ type Config struct {
 func Run(ctx context.Context, config Config) {
 	ticker := time.NewTicker(config.Timeout / ticksUntilHung)
 	defer ticker.Stop()
+	var speed pace
 	for hung := false; notify.Await(ctx, ticker.C); {
 		began, ticks, done := time.Now(), 0, make(chan error, 1)
 		go func() { done <- probe(config.FS, config.Path) }()
@@ -52,6 +58,9 @@ func Run(ctx context.Context, config Config) {
 					config.OnChange(hung)
 				}
 			case err := <-done:
+				if speed.changesWith(ticks > 0) && config.OnSlow != nil {
+					config.OnSlow(speed.slow)
+				}
 				if waiting = false; ticks > 0 {
 					config.Logger.Warn("the disk is slow", "write_took", time.Since(began).Round(time.Millisecond), "error", err)
 				} else if hung {
@@ -61,6 +70,23 @@ func Run(ctx context.Context, config Config) {
 			}
 		}
 	}
+}
+
+// pace is whether a disk counts as slow, and how many probes in a row have said otherwise.
+type pace struct {
+	slow     bool
+	contrary int
+}
+
+func (p *pace) changesWith(slowProbe bool) bool {
+	if p.contrary++; slowProbe == p.slow {
+		p.contrary = 0
+	}
+	if p.slow && p.contrary < probesUntilPrompt || !p.slow && p.contrary < probesUntilSlow {
+		return false
+	}
+	p.slow, p.contrary = !p.slow, 0
+	return true
 }
 
 // block is a whole one, so that writing it needs no read.

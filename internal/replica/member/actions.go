@@ -43,7 +43,9 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 	case lifecycle.Leave:
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:
-		m.recordFailure(action.Err)
+		if m.recordFailure(action.Err); action.Err != nil && v.run != nil {
+			m.setbacks.add(m.node.Clock(), action.Err)
+		}
 		m.recordFailure(m.giveWayIfTooOld(v))
 		effect = func(v *view) { m.loaded, v.run, v.standing = nil, nil, &standing{nodes: v.standing.nodes} }
 	case lifecycle.Announce:
@@ -60,9 +62,11 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 		effect = func(v *view) { v.lead = nil }
 	case lifecycle.Close:
 		m.closeStore(v.store, action.Clean)
+		m.noImage.Store(nil)
 		m.releases.Store(nil)
 		effect = func(v *view) { v.store, v.suspended = nil, nil }
 	case lifecycle.Erase:
+		m.noImage.Store(nil)
 		err = m.node.retained.Keep(m.ID, m.files.VolumeDir())
 	case lifecycle.Suspend:
 		var suspended *suspension
@@ -134,6 +138,7 @@ func (m *Member) openStore(ctx context.Context, r *run, v *volume.Volume, index 
 				d.Checkpointed(mark)
 			}
 		},
+		OnPrepared: m.notePrepared,
 		OnReleases: func(releases *store.Releases) {
 			if before := m.releases.Swap(releases); before == nil && releases.Current.ReadersWithdrawn {
 				m.Record("readers-withdrawn", release.ReadersNotice)

@@ -45,7 +45,14 @@ func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err er
 	for i, source := range sources {
 		var v *volume.Volume
 		if v, err = r.fetchFrom(ctx, source, sources[i+1:], index); err == nil {
-			return r.openStore(ctx, r, v, index)
+			s, err := r.openStore(ctx, r, v, index)
+			if err != nil && ctx.Err() == nil {
+				r.setbacks.add(r.node.Clock(), err)
+			}
+			return s, err
+		}
+		if isFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) { // Another source would not help.
+			r.setbacks.add(r.node.Clock(), err)
 		}
 		if ctx.Err() != nil || isFull(err) {
 			break

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk"
@@ -12,10 +13,12 @@ import (
 // Logs is the log that all of a node's members share. After a failure it is reopened,
 // and each member rejoins its group as if the node had crashed.
 type Logs struct {
-	disk disk.FS
-	dir  string
+	disk  disk.FS
+	dir   string
+	clock func() time.Duration
 
 	mu      sync.Mutex
+	opener  wal.Opener
 	current *wal.WAL
 }
 
@@ -28,7 +31,7 @@ func (k *Logs) Get() (*wal.WAL, error) {
 		k.current = nil
 	}
 	if k.current == nil {
-		w, err := wal.Open(k.disk, k.dir, wal.Options{})
+		w, err := k.opener.Open(k.clock(), k.disk, k.dir, wal.Options{})
 		if err != nil {
 			return nil, fmt.Errorf("open the log: %w", err)
 		}

@@ -91,6 +91,10 @@ type Member struct {
 	// failure is why the last run ended or could not begin, until the next has begun.
 	failure      atomic.Pointer[error]
 	leaderMemory leader.Memory
+	// setbacks are the runs that have failed after joining, and the copies that this node could not store.
+	setbacks setbacks
+	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
+	noImage, noRoom atomic.Pointer[lack]
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
 	noHeap    atomic.Pointer[error]
 	heapBytes int64

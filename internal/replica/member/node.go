@@ -80,10 +80,12 @@ type Config struct {
 // Node is what all the members on one node share. It does not know them.
 type Node struct {
 	Config
-	Logs          Logs
-	Limits        telemetry.Limits
-	Inquiries     *inquiry.Service
-	SetAside      *setaside.Register
+	Logs      Logs
+	Limits    telemetry.Limits
+	Inquiries *inquiry.Service
+	SetAside  *setaside.Register
+	// DiskIsSlow is for the node's owner to set. Its members are then replaced, where that is possible.
+	DiskIsSlow    atomic.Bool
 	retained      diskspace.RetainedCopies
 	topology      *telemetry.TopologyCache
 	activity      fair.Activity
@@ -104,7 +106,7 @@ func NewNode(cfg Config) (*Node, error) {
 	}
 	cpus := threads.Most()
 	n := &Node{
-		Config: cfg, Logs: Logs{disk: cfg.Disk, dir: filepath.Join(cfg.Dir, "log")},
+		Config: cfg, Logs: Logs{disk: cfg.Disk, clock: cfg.Clock, dir: filepath.Join(cfg.Dir, "log")},
 		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")}, // so named in the disk's format
 		opens:    fair.NewPrioritySemaphore(max(4, cpus)), starts: fair.NewPrioritySemaphore(max(2, cpus)), fetches: fair.NewPrioritySemaphore(maxFetches),
 	}

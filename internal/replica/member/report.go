@@ -10,11 +10,13 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
 )
 
 // Report describes the member, without waking it or opening its copy.
 func (m *Member) Report() (r status.Report) {
 	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
+	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {
@@ -48,16 +50,18 @@ func (m *Member) Report() (r status.Report) {
 
 func (m *Member) describeLead(v *view, r *status.Report) {
 	r.Role, r.Lag, r.Warnings = status.RolePrimary, map[id.Node]uint64{}, m.Gateways.Warnings()
-	voters, copies, f := 0, 0, m.Spec().F
+	voters, copies, f := map[id.Site]bool{}, map[id.Site]bool{}, m.Spec().F
+	nodes := m.node.Catalog.Nodes()
 	for _, other := range r.Group.Members {
 		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))
 		if other.Up && other.Voter && other.CaughtUp {
-			if voters++; other.Kind == driver.Full && other.HasCopy {
-				copies++
+			site := reconcile.PresentSite(nodes, other)
+			if voters[site] = true; other.Kind == driver.Full && other.HasCopy && (v.lead == nil || !v.lead.Reconciler.Unfit(other.Node)) {
+				copies[site] = true
 			}
 		}
 	}
-	r.Redundant = voters > 2*f && copies > f
+	r.Redundant = len(voters) > 2*f && len(copies) > f
 	if releases := m.releases.Load(); releases != nil && releases.Current.ReadersWithdrawn {
 		r.Warnings = append(r.Warnings, release.ReadersNotice)
 	}

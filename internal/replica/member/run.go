@@ -265,6 +265,7 @@ func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error
 
 // Tick must be called about once a second, by one goroutine. It is all that the passing of time does to a member.
 func (m *Member) Tick(freeBytes int64) {
+	m.noteFreeDisk(freeBytes)
 	before, sleepAfter := m.view.Load(), m.Spec().Sleep
 	if p := before.primary(); p != nil && p.Streams() > 0 {
 		m.Use(1)

@@ -90,7 +90,7 @@ func scrubLog(ctx context.Context, log *wal.Log) error {
 	for next, end := log.First(), log.Last()+1; next < end; {
 		next = max(next, log.First())
 		entries, err := log.Entries(next, min(next+logScrubStepEntries, end), logScrubStepBytes)
-		if errors.Is(err, wal.ErrDamaged) {
+		if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable) {
 			return err
 		}
 		// Without entries, the log was truncated meanwhile.

@@ -3,9 +3,9 @@
 // requests into plans, holds the permits for copies, and keeps the catalog's hints right.
 //
 // One goroutine owns the survey and the planner, and takes one step at a time, so a
-// plan never lands in the middle of a step (I11). Three others do what may be slow
-// and must not hold up a repair: consulting the planner, renewing permits, and
-// publishing. [Reconciler.Run] owns all four. The [Surveyor] is pure.
+// plan never lands in the middle of a step (I11). Four others do what may be slow
+// and must not hold up a repair: consulting the planner, renewing permits, asking the
+// members whether they are fit, and publishing. [Reconciler.Run] owns all five. The [Surveyor] is pure.
 package reconcile
 
 import (
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ const (
 	stepTimeout = 10 * time.Second
 	// A step that fails is tried again after retryDelay, and so is the catalog.
 	retryDelay = time.Second
+	// fitnessPoll is how often the members are asked whether they are fit.
+	fitnessPoll = 5 * time.Second
 	// undrainableFor is the pause after running writes have defeated every attempt at a handover.
 	undrainableFor = 30 * time.Second
 )
@@ -92,6 +95,8 @@ type Reconciler struct {
 	permits permits
 	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
 	settled, published atomic.Bool
+	// unfit is [Facts.Unfit].
+	unfit atomic.Pointer[map[id.Node]string]
 
 	// The rest belongs to the goroutine that takes the steps.
 	surveyor Surveyor
@@ -108,6 +113,7 @@ func New(ctx context.Context, cfg Config) *Reconciler {
 	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince}}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
+	r.unfit.Store(new(map[id.Node]string))
 	r.planning.load(cfg.Store.Placement())
 	return r
 }
@@ -117,6 +123,7 @@ func (r *Reconciler) Run() {
 	var goroutines sync.WaitGroup
 	goroutines.Go(r.keepPlanning)
 	goroutines.Go(r.keepPublishing)
+	goroutines.Go(r.keepAskingMembers)
 	goroutines.Go(func() { r.permits.keep(r.ctx) })
 	r.keepStepping()
 	r.stop(leader.ErrNotPrimary)
@@ -125,6 +132,9 @@ func (r *Reconciler) Run() {
 
 // AtRest reports whether the group may be left alone until it changes.
 func (r *Reconciler) AtRest() bool { return r.settled.Load() && r.published.Load() }
+
+// Unfit reports whether a member has said that it should be replaced.
+func (r *Reconciler) Unfit(node id.Node) bool { return (*r.unfit.Load())[node] != "" }
 
 func (r *Reconciler) keepStepping() {
 	for r.ctx.Err() == nil && !r.cfg.Store.Retired() {
@@ -135,7 +145,7 @@ func (r *Reconciler) keepStepping() {
 			return
 		case err != nil:
 			r.cfg.Logger.Info("a change to the group did not succeed", "error", err)
-			groupChanged, nodesChanged, due = nil, nil, time.After(retryDelay)
+			due = time.After(0) // That step is passed over for now.
 		case action == mover.Wait && r.cfg.Awake():
 			due = time.After(awakePoll)
 		case action == mover.Wait:
@@ -150,6 +160,33 @@ func (r *Reconciler) keepStepping() {
 		case <-nodesChanged:
 		case <-due:
 		case <-r.ctx.Done():
+		}
+	}
+}
+
+// keepAskingMembers finds those that are up, and so pass for sound in the group, but know that they are not.
+func (r *Reconciler) keepAskingMembers() {
+	for notify.Sleep(r.ctx, fitnessPoll) {
+		before, unfit := *r.unfit.Load(), map[id.Node]string{}
+		ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
+		replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
+		cancel()
+		for _, reply := range replies {
+			node, why := reply.Node, reply.Value.Unfit
+			// A copy that is arriving may be what makes its disk slow.
+			if reply.Err != nil || why == status.SlowDisk && reply.Value.Role == status.RoleCopying {
+				why = before[node]
+			}
+			if why == "" {
+				continue
+			}
+			if unfit[node] = why; before[node] == "" {
+				r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
+			}
+		}
+		if !maps.Equal(before, unfit) {
+			r.unfit.Store(&unfit)
+			r.cfg.Changed.Broadcast()
 		}
 	}
 }
@@ -187,7 +224,12 @@ func (r *Reconciler) step() (mover.Action, error) {
 		node, ok := r.surveyor.ToAsk(time.Now(), g, step, r.cfg.Peers.Alive)
 		if !ok || ctx.Err() != nil {
 			r.extendLog(ctx, g)
-			return step.Action, r.take(ctx, step)
+			began := time.Now()
+			err := r.take(ctx, step)
+			if err != nil {
+				r.surveyor.Failed(time.Now(), step, time.Since(began))
+			}
+			return step.Action, err
 		}
 		r.ask(ctx, node)
 	}
@@ -202,7 +244,7 @@ func (r *Reconciler) survey() mover.Group {
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
 		Members: group.Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
-		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(),
+		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(), Unfit: *r.unfit.Load(),
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

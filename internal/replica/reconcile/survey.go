@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	indexingReportTTL = 500 * time.Millisecond
 	// avoidFor is how long a node that is up, but declines members or whose member would not run, is passed over.
 	avoidFor = time.Minute
+	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
+	avoidUnfitFor = 10 * time.Minute
 )
 
 // Facts is what a leader knows of its group without asking anybody.
@@ -32,6 +35,8 @@ type Facts struct {
 	StateBytes int64
 	LogFilling bool
 	Members    []driver.MemberStatus
+	// Unfit has what each member last gave as its [status.Report.Unfit].
+	Unfit map[id.Node]string
 	// Floor is the entry up to which logs may be truncated.
 	Floor id.Index
 	// CatalogConnected says that it is worth waiting for the catalog to record a voter.
@@ -53,10 +58,18 @@ type Surveyor struct {
 	// DownSince must be set, and should last for a whole term, even if the leader sleeps.
 	DownSince map[id.Node]time.Time
 
-	avoidedAt       map[id.Node]time.Time
+	avoidUntil      map[id.Node]time.Time
+	laggingSince    map[id.Node]time.Time
+	failures        []failure
 	reports         map[id.Node]datedReport
 	transferee      id.Node
 	transfereeSince time.Time
+}
+
+// failure is a step that is passed over for a while.
+type failure struct {
+	step  mover.Step
+	until time.Time
 }
 
 type datedReport struct {
@@ -82,6 +95,11 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
+	s.failures = slices.DeleteFunc(s.failures, func(f failure) bool { return !now.Before(f.until) })
+	for _, failure := range s.failures {
+		g.Failed = append(g.Failed, failure.step)
+	}
+	s.markUnfit(now, f, g.Nodes)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	g.UseTightDisks()
@@ -102,13 +120,65 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 		if i >= 0 {
 			nodes[i].Draining = n.Draining || !f.Spec.AllowsSite(n.Site)
 		} else if f.Spec.AllowsSite(n.Site) {
-			up := f.Peers.Alive(n.Name) && now.Sub(s.avoidedAt[n.Name]) >= avoidFor
+			up := f.Peers.Alive(n.Name) && !now.Before(s.avoidUntil[n.Name])
 			nodes = append(nodes, mover.Node{
 				Name: n.Name, Site: n.Site, Down: s.downFor(now, n.Name, up), Draining: n.Draining, Rank: mover.Rank(f.Spec.Name, n.Name, n.Weight()),
 			})
 		}
 	}
 	return nodes
+}
+
+// markUnfit has members that are up, but of no use, replaced as if they were being drained. So each goes on
+// doing what it can until another has taken its place, and none gives up a copy that the group needs.
+func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
+	lagging := s.holdingTheLogBack(now, f)
+	for i, m := range f.Members {
+		n := &nodes[i]
+		site := PresentSite(f.Nodes, m)
+		switch {
+		case site != m.Site && slices.ContainsFunc(f.Members, func(o driver.MemberStatus) bool { return o.Node != m.Node && PresentSite(f.Nodes, o) == site }):
+			n.Unfit = fmt.Sprintf("it has moved to %s, where there is another member", site)
+		case slices.Contains(lagging, m.Node):
+			n.Unfit = "it does not keep up with the log, which is filling"
+		default:
+			n.Unfit = f.Unfit[m.Node]
+		}
+		n.Draining = n.Draining || n.Unfit != ""
+	}
+}
+
+// PresentSite returns where a member's node is now. The group goes by where it was when it joined.
+func PresentSite(nodes []catalog.Node, m driver.MemberStatus) id.Site {
+	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == m.Node }); i >= 0 {
+		return nodes[i].Site
+	}
+	return m.Site
+}
+
+// holdingTheLogBack returns the copies that have long lagged while the log was filling, and have not caught up since.
+// They are at most f, or else writes that are too fast for any link would have the state copied everywhere.
+func (s *Surveyor) holdingTheLogBack(now time.Time, f Facts) (nodes []id.Node) {
+	before := s.laggingSince
+	s.laggingSince = nil
+	for _, m := range f.Members {
+		since, known := before[m.Node]
+		if !known {
+			since = now
+		}
+		long := now.Sub(since) >= mover.ReplaceCopyAfter
+		if m.Kind != driver.Full || m.Node == f.Self || m.CaughtUp && m.HasCopy || !long && (!f.LogFilling || !m.Up || !m.HasCopy) {
+			continue
+		}
+		if s.laggingSince == nil {
+			s.laggingSince = map[id.Node]time.Time{}
+		}
+		if s.laggingSince[m.Node] = since; long {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b id.Node) int { return before[a].Compare(before[b]) })
+	return nodes[:min(len(nodes), f.Spec.F)]
 }
 
 func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group, warm func(id.Node) bool) {
@@ -150,7 +220,7 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 	transferee, handingOver := g.Transferee()
 	for _, n := range g.Nodes {
 		r := s.reports[n.Name]
-		_, avoidedBefore := s.avoidedAt[n.Name]
+		_, avoidedBefore := s.avoidUntil[n.Name]
 		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
 			step.Action == mover.Wait && n.Full && !n.HasCopy ||
 			handingOver && n.Name == transferee.Name && (!r.answered || r.Indexing)
@@ -168,23 +238,33 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 	}
 	s.reports[node] = datedReport{report, now, answered}
 	if report.Declines {
-		s.avoid(now, node)
+		s.avoid(node, now.Add(avoidFor))
 	}
 }
 
 // Removing keeps a node that is alive, but whose member would not run, from being chosen again at once.
 func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
-	if alive && n.Down >= mover.ReplaceLearnerAfter {
-		s.avoid(now, n.Name)
+	if n.Unfit != "" {
+		s.avoid(n.Name, now.Add(avoidUnfitFor))
+	} else if alive && n.Down >= mover.ReplaceLearnerAfter {
+		s.avoid(n.Name, now.Add(avoidFor))
 	}
 }
 
-func (s *Surveyor) avoid(now time.Time, node id.Node) {
-	if s.avoidedAt == nil {
-		s.avoidedAt = map[id.Node]time.Time{}
+func (s *Surveyor) avoid(node id.Node, until time.Time) {
+	if s.avoidUntil == nil {
+		s.avoidUntil = map[id.Node]time.Time{}
 	}
-	s.avoidedAt[node] = now
+	s.avoidUntil[node] = until
+}
+
+// Failed has a step passed over for as long as it took to fail, so that other steps get at least half of the time.
+func (s *Surveyor) Failed(now time.Time, step mover.Step, took time.Duration) {
+	if step.Action == mover.HandOver { // Its tries are few, and a drain waits for them.
+		took = 0
+	}
+	s.failures = append(s.failures, failure{step, now.Add(max(took, retryDelay))})
 }
 
 // Forget drops all that nodes have said, and all that is held against them.
-func (s *Surveyor) Forget() { s.reports, s.avoidedAt = nil, nil }
+func (s *Surveyor) Forget() { s.reports, s.avoidUntil = nil, nil }

@@ -178,12 +178,22 @@ func newest(h release.History) id.Release { return h[len(h)-1].Number }
 func (r *Rollout) stage(next release.Release, from id.Node) error {
 	ctx, cancel := context.WithTimeout(r.ctx, stageTimeout)
 	defer cancel()
-	members, box := r.cfg.Group.Status().Nodes(), r.cfg.Sandbox
+	group, box := r.cfg.Group.Status(), r.cfg.Sandbox
+	members := group.Nodes()
 	var failures []error
-	for _, reply := range peer.CallAll[struct{}](ctx, box.Peers, members, MethodStage, StageRequest{box.Service, next.ImageDigest, from}) {
+	copies, unable := 0, 0
+	for i, reply := range peer.CallAll[struct{}](ctx, box.Peers, members, MethodStage, StageRequest{box.Service, next.ImageDigest, from}) {
 		if reply.Err != nil {
 			failures = append(failures, reply.Err)
 		}
+		if m := group.Members[i]; m.HasCopy && reply.Err == nil {
+			copies++
+		} else if m.HasCopy && m.Up && box.Peers.Alive(m.Node) {
+			unable++
+		}
+	}
+	if unable > 0 && copies <= next.Spec.F {
+		return fmt.Errorf("only %d full copies could fetch the image, so the service could not fail over: %w", copies, errors.Join(failures...))
 	}
 	if holders := len(members) - len(failures); holders <= next.Spec.F {
 		return fmt.Errorf("only %d members could fetch the image, and %d must: %w", holders, next.Spec.F+1, errors.Join(failures...))

@@ -86,6 +86,7 @@ type Images interface {
 	Get(digest string) (*image.Image, error)
 	PutLeaving(digest string, pack io.Reader, headroomBytes int64) error
 	Open(digest string) (*os.File, error)
+	Unpacked(digest string) *image.Image
 	Doubt(digest string) (damaged bool)
 }
 
@@ -152,6 +153,9 @@ func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (
 		if err = s.fetchImage(ctx, source, digest); err == nil {
 			return s.Images.Get(digest)
 		}
+	}
+	if img := s.Images.Unpacked(digest); img != nil {
+		return img, nil
 	}
 	return nil, fmt.Errorf("fetch the image from another node: %w", err)
 }

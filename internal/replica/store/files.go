@@ -37,7 +37,8 @@ func (f *Files) Make() error {
 	if err := f.Disk.MkdirAll(f.Dir); err != nil {
 		return err
 	}
-	return f.Disk.SyncDir(filepath.Dir(f.Dir))
+	// An earlier run may have removed the marker, and failed before that was durable.
+	return errors.Join(f.Disk.SyncDir(filepath.Dir(f.Dir)), f.Disk.SyncDir(f.Dir))
 }
 
 // Open opens the volume. It treats one that is distrusted as if it did not exist.

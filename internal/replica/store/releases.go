@@ -63,6 +63,9 @@ func (s *Store) loadReleases() error {
 // release is superseded while they are fetched. It returns which release that was.
 func (s *Store) prepareReader(ctx context.Context) (id.Release, error) {
 	launcher, err := s.cfg.Sandbox.Launcher(ctx, s.Releases().Current, sandbox.Reader)
+	if ctx.Err() == nil {
+		s.cfg.OnPrepared(err)
+	}
 	if err != nil {
 		return 0, err
 	}

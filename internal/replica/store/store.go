@@ -60,6 +60,8 @@ type Config struct {
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
 	StandbyMemory *standby.Memory
+	// OnPrepared is told why the current release's image or secrets cannot be had, or nil once they are here.
+	OnPrepared func(error)
 	// Fail is told why the copy cannot go on. It must not block.
 	Fail func(error)
 }

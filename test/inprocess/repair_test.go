@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,39 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+// docs/guarantees.md says that a primary without the catalog "still adds copies and voters, but takes no vote away".
+// The backup has restarted since the catalog's last record, so it may remove no voter when the primary is lost.
+func TestALostCopyIsReplacedWhileARemovalWaitsForTheCatalog(t *testing.T) {
+	for name, catalogDown := range map[string]bool{"without the catalog": true, "control, with it": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 5)
+				c.create(awakeSpec(""))
+				primary := c.awaitRedundant()
+				s := c.awaitRedundantAt(primary)
+				backup := c.machines[s.Members[slices.IndexFunc(s.Members, func(m status.MemberStatus) bool { return m.Role == status.RoleBackup })].Node[0]-'a']
+				for range 2 { // one restart is enough once the log's floor has risen
+					c.powerOff(backup)
+					c.boot(backup)
+					time.Sleep(5 * time.Second)
+					c.awaitRedundant()
+				}
+				record, _ := c.registry.Service(serviceName)
+				for _, m := range c.machines {
+					if catalogDown {
+						m.oldRecord.Store(&record)
+					}
+				}
+				c.powerOff(primary)
+				time.Sleep(10 * time.Minute)
+				if copies, _ := c.liveCopies(backup); copies < 2 {
+					t.Errorf("ten minutes after one failure there is %d copy, and three other nodes are up", copies)
+				}
+			})
+		})
+	}
+}
 
 // The witness restarts, and is lost for good before it has its vote back. That is one failure. Meanwhile the backup's
 // node is drained to its neighbour, whose promotion the group refuses. That must not keep the witness from being replaced.
@@ -23,9 +57,9 @@ func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
 				<-neighbour.stopped
 				neighbour.Site, c.registry.nodes[4].Site = "b", "b"
 				time.Sleep(5 * time.Second)
-				c.create(consensusSpec(""))
+				c.create(awakeSpec(""))
 				c.boot(neighbour)
-				if s := c.consensusRedundantAt(primary); s.Member("b").Role != status.RoleBackup || s.Member(witness.Name).Role != status.RoleWitness {
+				if s := c.awaitRedundantAt(primary); s.Member("b").Role != status.RoleBackup || s.Member(witness.Name).Role != status.RoleWitness {
 					t.Fatalf("want the backup at b and the witness at c: %+v", s)
 				}
 				time.Sleep(10 * time.Second)
@@ -39,7 +73,7 @@ func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
 				synctest.Wait()
 				c.registry.nodes[1].Draining = true
 				time.Sleep(5 * time.Minute)
-				if _, voters := c.consensusLiveCopies(primary); voters < 3 {
+				if _, voters := c.liveCopies(primary); voters < 3 {
 					t.Errorf("five minutes after one failure there are %d voters, though the site d is free", voters)
 				}
 			})

@@ -4,13 +4,24 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-func consensusLoseForGood(seed uint64) error {
+// [Run] heals everything before it demands progress. Here up to f members are lost in the middle
+// of moves and drains, and stay lost until the group takes writes again and has replaced them.
+func TestAGroupReplacesMembersThatNeverReturn(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 59, 1096, 1191, 1393, 1571} {
+		if err := loseForGood(seed); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func loseForGood(seed uint64) error {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	f := []int{1, 1, 2}[rng.IntN(3)]
 	w := newWorld(Config{Seed: seed, Migrates: rng.IntN(2) == 0}, rng, f) // which only gives it more sites
@@ -20,19 +31,19 @@ func consensusLoseForGood(seed uint64) error {
 	for episode := 0; episode < 3 && w.err == nil; episode++ {
 		w.storm = true
 		if w.runFor(time.Second + w.upTo(8*time.Second)); w.oneIn(2) {
-			w.consensusAwaitAChange()
+			w.awaitAChange()
 		}
-		if w.consensusLoseMembers(); w.oneIn(2) {
+		if w.loseMembers(); w.oneIn(2) {
 			w.runFor(w.upTo(5 * time.Second))
 		}
 		w.storm = false
 		committed := w.checker.commit()
-		w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.consensusHasPrimary() })
+		w.runUntil("take writes again", func() bool { return w.checker.commit() > committed+10 && w.hasPrimary() })
 		w.clients = false
-		for end := w.now + 150*time.Second; w.now < end && w.err == nil && !w.consensusRepaired(); {
+		for end := w.now + 150*time.Second; w.now < end && w.err == nil && !w.repaired(); {
 			w.runFor(time.Second)
 		}
-		w.runUntil("replace its lost members", w.consensusRepaired)
+		w.runUntil("replace its lost members", w.repaired)
 		if w.clients = true; w.err == nil {
 			w.heal()
 			w.runUntil("take them back", w.staffed)
@@ -44,7 +55,7 @@ func consensusLoseForGood(seed uint64) error {
 	return nil
 }
 
-func (w *world) consensusAwaitAChange() {
+func (w *world) awaitAChange() {
 	for end := w.now + 10*time.Second; w.now < end && w.err == nil && w.leader() != nil; w.runFor(10 * time.Millisecond) {
 		if voters, fullSites := countVoters(w.leader().group.Summary().Configuration); voters != 2*w.f+1 || fullSites <= w.f {
 			w.runFor(w.upTo(500 * time.Millisecond))
@@ -53,8 +64,8 @@ func (w *world) consensusAwaitAChange() {
 	}
 }
 
-// consensusLoseMembers lets each victim restart a few times first, as a failing machine does.
-func (w *world) consensusLoseMembers() {
+// loseMembers lets each victim restart a few times first, as a failing machine does.
+func (w *world) loseMembers() {
 	var lost []*node
 	for range w.f {
 		n := w.byName[pick(w, w.checker.configuration.Members...).Node]
@@ -75,10 +86,10 @@ func (w *world) consensusLoseMembers() {
 	}
 }
 
-func (w *world) consensusHasPrimary() bool { return w.leader() != nil && w.leader().leading != 0 }
+func (w *world) hasPrimary() bool { return w.leader() != nil && w.leader().leading != 0 }
 
-func (w *world) consensusRepaired() bool {
-	if !w.consensusHasPrimary() {
+func (w *world) repaired() bool {
+	if !w.hasPrimary() {
 		return false
 	}
 	voters, sites, copies := 0, map[id.Site]bool{}, map[id.Site]bool{}

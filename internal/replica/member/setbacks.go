@@ -1,0 +1,94 @@
+package member
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+)
+
+const (
+	// A member keeps failing once it has had maxSetbacks, unless they came within oneOutage and so may have had one passing cause.
+	maxSetbacks = 5
+	oneOutage   = 15 * time.Second
+	// It has stopped when the next is overdue by far.
+	overdueFactor, overdueSlack = 3, 10 * time.Second
+)
+
+// setbacks tells a member that keeps failing from one that has failed. The former comes back
+// each time before its group has lost patience, so it would never be replaced. It is safe for concurrent use.
+type setbacks struct {
+	mu     sync.Mutex
+	latest []time.Duration
+	cause  error
+}
+
+func (s *setbacks) add(now time.Duration, cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Those that come in quick succession count as one, or else they would all seem to be of one outage.
+	if n := len(s.latest); n == 0 || now-s.latest[n-1] >= oneOutage/(maxSetbacks-1) {
+		s.latest = append(s.latest[max(0, n+1-maxSetbacks):], now)
+	}
+	s.cause = cause
+}
+
+// persistent returns the last cause, if the member keeps failing.
+func (s *setbacks) persistent(now time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.latest) < maxSetbacks {
+		return nil
+	}
+	last := s.latest[maxSetbacks-1]
+	for i := range maxSetbacks - 1 {
+		if now-last > overdueFactor*(s.latest[i+1]-s.latest[i])+overdueSlack {
+			return nil
+		}
+	}
+	return s.cause
+}
+
+// lack is why something cannot be had, and since when.
+type lack struct {
+	err   error
+	since time.Duration
+}
+
+// notePrepared is [store.Config.OnPrepared].
+func (m *Member) notePrepared(err error) { m.noteLack(&m.noImage, err) }
+
+// noteFreeDisk is for a member with few writes, which can live on its overdraft for long, but could not take one as the primary.
+func (m *Member) noteFreeDisk(freeBytes int64) {
+	if freeBytes < diskspace.FloorBytes {
+		m.noteLack(&m.noRoom, diskspace.ErrDiskFull)
+	} else {
+		m.noteLack(&m.noRoom, nil)
+	}
+}
+
+func (m *Member) noteLack(of *atomic.Pointer[lack], err error) {
+	if err == nil {
+		of.Store(nil)
+	} else {
+		of.Store(&lack{err, cmp.Or(of.Load(), &lack{since: m.node.Clock()}).since})
+	}
+}
+
+// whyUnfit is [status.Report.Unfit].
+func (m *Member) whyUnfit() string {
+	now := m.node.Clock()
+	if l := m.noImage.Load(); l != nil && now-l.since >= oneOutage {
+		return "it cannot run the current release: " + l.err.Error()
+	}
+	if l := m.noRoom.Load(); l != nil && now-l.since >= mover.ReplaceCopyAfter {
+		return l.err.Error()
+	}
+	if err := m.setbacks.persistent(now); err != nil {
+		return "it keeps failing: " + err.Error()
+	}
+	return ""
+}

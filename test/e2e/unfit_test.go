@@ -1,0 +1,88 @@
+package e2e_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// The nearest site has room for the state, and none for the image. Oslo has room for both.
+func TestARepairPassesOverANodeThatCannotStoreTheImage(t *testing.T) {
+	t.Parallel()
+	for name, freeMiB := range map[string]int64{"control": 1000, "the witness has no room for the image": 400} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := opsUp(t, "oslo")
+			ballast := make([]byte, 30<<20)
+			_, _ = rand.Read(ballast) // never fails
+			s := c.Deploy(c.Extended(opsSpec(rig.Spec{"sleep": "never"}), map[string]string{"ballast": string(ballast)}), "--primary", "london")
+			_, backup, witness := opsRoles(s)
+			c.Must(c.FillDisk(t.Context(), witness, freeMiB<<20))
+			c.Must(c.Wipe(t.Context(), backup))
+			c.Run("node", "revoke", backup, "--yes") // which spares the minute that a repair waits
+			var reported status.Service
+			if !opsWithin(100*time.Second, func() bool { return c.TryJSON(&reported, "status", s.Name) == nil && reported.Redundant }) {
+				t.Errorf("the service still has one copy after 100 s:\n%s", c.Run("status", s.Name))
+			}
+		})
+	}
+}
+
+// The backup's disk has room for writes, and none for the new image. The primary and the witness are enough for the deploy.
+func TestAServiceThatIsCalledRedundantCanFailOver(t *testing.T) {
+	t.Parallel()
+	for name, freeMiB := range map[string]int64{"control": 1000, "the backup has no room for the image": 400} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := opsUp(t)
+			s := c.Deploy(opsSpec(nil), "--primary", "london")
+			primary, backup, witness := opsRoles(s)
+			c.Must(c.FillDisk(t.Context(), backup, freeMiB<<20))
+			ballast := make([]byte, 30<<20)
+			_, _ = rand.Read(ballast) // never fails
+			if _, err := c.Try(deployArgs(c, c.Extended(s.Spec, map[string]string{"ballast": string(ballast)}))...); err != nil {
+				return // a refusal is safe
+			}
+			opsNote(s, witness, "before")
+			reported := s.AwaitRedundant()
+			c.Must(c.PowerOff(t.Context(), primary))
+			began := time.Now()
+			back := opsWithin(100*time.Second, func() bool { return s.Send(witness, "GET /notes", "").Status == 200 })
+			if took := time.Since(began); took > 20*time.Second {
+				t.Errorf("with redundant = %v and the warnings %q, the loss of one node stopped the service for %v (back: %v)\n%s",
+					reported.Redundant, reported.Warnings, took.Round(time.Second), back, c.Run("status", s.Name))
+			}
+		})
+	}
+}
+
+// A machine is moved, or its --site is corrected, or its name is invited again at another site.
+func TestAGroupNoticesThatTwoOfItsVotersShareASite(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "oslo")
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	primary, backup, _ := opsRoles(s)
+	c.Must(c.Stop(t.Context(), backup))
+	c.Must(c.StartWith(t.Context(), backup, devcluster.Extra{Flags: []string{"--site", "london"}}))
+	var nodes []struct{ Name, Site string }
+	c.Eventually("the node to be at london", func() error {
+		if err := c.TryJSON(&nodes, "nodes"); err != nil || slices.Contains(nodes, struct{ Name, Site string }{backup, "london"}) {
+			return err
+		}
+		return fmt.Errorf("the nodes are %v", nodes)
+	})
+	s.AwaitRedundant()
+	var reported status.Service
+	if !opsWithin(75*time.Second, func() bool {
+		c.Must(c.TryJSON(&reported, "status", s.Name))
+		return !reported.Redundant || !reported.Member("paris-1").Voter || !reported.Member("london-1").Voter
+	}) {
+		t.Errorf("%s and %s are both at london, are a quorum and hold both copies, oslo is free, and the status is %+v", primary, backup, reported)
+	}
+}

@@ -1,0 +1,124 @@
+package inprocess
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// A segment of the node's log has a sector that cannot be read until it is written again. After a restart the
+// member must be rebuilt from the others. With f = 0 its copy is sound, so `recover` must be able to use that.
+func TestAMemberReturnsThoughItsLogHasABadSector(t *testing.T) {
+	for name, test := range map[string]struct {
+		spec string
+		bad  bool
+	}{"f=1": {"", true}, "f=0": {"f: 0\n", true}, "control": {"", false}} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				a, b := c.machines[0], c.machines[1]
+				c.create(specWith("never", test.spec))
+				saved := c.bookMany(b, "saved", 5)
+				a.stop()
+				<-a.stopped
+				bad := test.bad
+				a.disk.SetFault(func(op crashdisk.Op, path string) error {
+					if !strings.HasSuffix(path, ".wal") {
+						return nil
+					} else if bad = bad && op == crashdisk.Read; bad {
+						return syscall.EIO
+					}
+					return nil
+				})
+				c.boot(a)
+				time.Sleep(10 * time.Minute)
+				if s, _ := b.operator.Status(t.Context(), serviceName); s.Primary.Node == "" {
+					t.Log("recover:", c.recoverNow(b))
+				}
+				if s, ok := c.becomesRedundant(b); !ok {
+					t.Fatalf("over ten minutes later: %s", s.Problem)
+				}
+				if lost := c.missing(b, saved); len(lost) > 0 {
+					t.Errorf("%q are lost", lost)
+				}
+			})
+		})
+	}
+}
+
+// A copy that reuses a retained one is marked as damaged until it is whole. The sync that follows the mark's
+// removal fails, with the rest of the disk, for 3 s. The copy serves, and a later power cut must not bring the mark back.
+func TestARebuiltCopyStaysTrusted(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				s := &strike{cluster: newCluster(t, 99, 3)}
+				a, b, c := s.machines[0], s.machines[1], s.machines[2]
+				testkit.Check(t, s.create("f: 0\n"))
+				s.bookMany(c, "saved", 3)
+				s.ask(c, mover.MovePrimary, b.Site)
+				s.ask(c, mover.DropCopyAt, a.Site)
+				time.Sleep(7 * time.Second)
+				marks, until := 0, time.Time{}
+				a.disk.SetFault(func(op crashdisk.Op, path string) error {
+					if time.Now().Before(until) {
+						return syscall.EIO
+					} else if op == crashdisk.Name && strings.HasSuffix(path, "/damaged") {
+						if marks++; marks == 2 && fails {
+							until = time.Now().Add(3 * time.Second)
+						}
+					}
+					return nil
+				})
+				s.ask(c, mover.MovePrimary, a.Site)
+				s.ask(c, mover.DropCopyAt, b.Site)
+				s.bookMany(c, "later", 3)
+				time.Sleep(time.Minute)
+				s.powerOff(a)
+				if _, err := a.disk.Open("services/market@1/damaged"); err == nil {
+					t.Error("the only copy is marked as damaged again")
+				}
+				s.boot(a)
+			})
+		})
+	}
+}
+
+// A disk reports a bad sector as an error, and not as wrong bytes. The scrub must not pass over that in silence.
+func TestTheScrubReportsALogThatCannotBeRead(t *testing.T) {
+	for name, unreadable := range map[string]bool{"reads fail": true, "control, a bit flips": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				witness := c.machines[2]
+				c.create(awakeSpec(""))
+				for i := range 20 {
+					c.book(witness, fmt.Sprint("saved ", i))
+				}
+				if unreadable {
+					witness.disk.SetFault(func(op crashdisk.Op, path string) error {
+						if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+							return syscall.EIO
+						}
+						return nil
+					})
+				}
+				for _, path := range witness.disk.Files() {
+					for offset := int64(3000); !unreadable && strings.HasSuffix(path, ".wal") && offset < 4000; offset += 100 {
+						testkit.Check(t, witness.disk.FlipBit(path, offset, 0))
+					}
+				}
+				time.Sleep(10 * time.Minute)
+				if s := testkit.Must(witness.operator.Status(t.Context(), serviceName)); c.count("member-failed")+c.count("log-damaged") == 0 {
+					t.Errorf("after ten minutes there is no event, and the service is redundant: %t", s.Redundant)
+				}
+			})
+		})
+	}
+}
