@@ -30,7 +30,7 @@ var servers = map[string]string{
 }
 
 // visitKinds are what clients ask of those servers, by [visitors.visit].
-var visitKinds = []string{"get", "head", "204", "unread body", "large unread body", "events", "head of events", "hang-up", "order", "streamed order"}
+var visitKinds = []string{"get", "head", "204", "unread body", "unread form", "large unread body", "events", "head of events", "hang-up", "order", "streamed order"}
 
 // With the default spec, each client gets its own answer or an error that says so, whatever the others do.
 func TestOrdinaryServersGiveEachClientItsOwnAnswer(t *testing.T) {
@@ -96,6 +96,9 @@ type visitors struct {
 func (v *visitors) run(ctx context.Context, user string, random *rand.Rand) {
 	for i := 0; notify.Sleep(ctx, time.Duration(random.IntN(10))*time.Millisecond); i++ {
 		kind, name := visitKinds[random.IntN(len(visitKinds))], fmt.Sprint(user, "-", i)
+		if random.IntN(4) > 0 { // Only on a connection that has been in use for a while would the kernel delay a stray body.
+			kind = "get"
+		}
 		whole := v.visit(ctx, v.gateways[random.IntN(len(v.gateways))], kind, user, name)
 		v.mu.Lock()
 		if !whole {
@@ -128,6 +131,8 @@ func (v *visitors) visit(ctx context.Context, gateway, kind, user, name string) 
 		method, target, status, want = http.MethodDelete, "/item?", http.StatusNoContent, ""
 	case "unread body":
 		method, body = http.MethodPost, hidden
+	case "unread form":
+		method, body = http.MethodPost, "password="+name
 	case "large unread body":
 		method, body = http.MethodPost, strings.Repeat("password="+name+"&", 5000)
 	case "events":
