@@ -49,3 +49,13 @@ func TestAQueuedWriteIsRefusedOnceItsKeyMayBeForgotten(t *testing.T) {
 		r.expect(deliver("two", refused.LedgerAge-11*time.Hour), fmt.Sprint(writes+2))
 	})
 }
+
+func TestAQueuedWriteThatIsGivenUpIsInDoubtAndNeverRuns(t *testing.T) {
+	withRig(t, func(r *rig) {
+		givenUp := http.Header{}
+		exchange.GivenUp.Set(givenUp)
+		r.expect(r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Queued: true, Key: "a", Header: givenUp}), "in-doubt")
+		r.expect(r.post("a", "/"), "in-doubt")
+		r.expect(r.post("b", "/"), "1")
+	})
+}

@@ -89,7 +89,7 @@ func (p *Primary) wakeCutLoop() { notify.Wake(p.taskDue) }
 type attempt struct {
 	pipeline.Attempt
 	p *Primary
-	// run is the one that was given a write.
+	// run is the one that was given a write, if any was.
 	run *run
 	// steps has room for one, since the pipeline tells no other before that one is done.
 	steps                    chan pipeline.Step
@@ -166,7 +166,7 @@ func (a *attempt) turnBack() (refusable bool) {
 }
 
 func (a *attempt) finish(record ledger.Record) {
-	if record.State == ledger.Running && !notify.Closed(a.run.dead) {
+	if record.State == ledger.Running && a.run != nil && !notify.Closed(a.run.dead) {
 		a.p.leftUnanswered.Store(true)
 		a.run.unanswered.add(a.Key.Text)
 	}
