@@ -14,5 +14,6 @@ Failing the mount when a FORGET left an answer outstanding would have ended an o
 
 **Cost.** One more thread of the flusher for each primary's mount. The first lookup of a name of a file that has several, or that the kernel has only just forgotten, takes a trip to the flusher.
 
-**Tests.** `TestAnAppNearItsMemoryLimitLosesNoAppend`, `TestAPrefetchedListingBringsBackNoOldSize`, `TestALookupOfASecondNameBringsBackNoOldSize`, `TestAKeptFileIsLetGo`,
+**Tests.** `TestAnAppNearItsMemoryLimitLosesNoAppend`, `TestAPrefetchedListingBringsBackNoOldSize`, `TestALookupOfASecondNameBringsBackNoOldSize`, `TestFilesThatChangeTheirNamesGetBackNoOldSize`,
+`TestAKeptFileIsLetGo`,
 and `TestBackupMatchesPlainDirectoryUnderMemoryPressure`, which compares random calls with a plain directory across failovers.

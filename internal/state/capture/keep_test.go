@@ -1,11 +1,13 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,6 +88,40 @@ func runAppenderToLinked() error {
 	return nil
 }
 
+// runAppenderToMoving appends to files that gain and lose names, some of which stay open by a name
+// that they have lost. Other threads look at all their names, and cause listings of their directories.
+func runAppenderToMoving() error {
+	const files = 4
+	var appending sync.WaitGroup
+	for file := range files {
+		names := [2]string{fmt.Sprint("0/", file), fmt.Sprint("1/moved-", file)}
+		go func(names [2]string) {
+			for ; ; time.Sleep(rand.N(time.Millisecond)) {
+				_, _ = os.Stat(names[rand.IntN(2)])
+				_, _ = os.Stat(fmt.Sprint(rand.IntN(2), "/", rand.IntN(appendedFiles)))
+			}
+		}(names)
+		appending.Go(func() {
+			var lines int64
+			for range 500 {
+				f := testkit.Must(os.OpenFile(names[0], os.O_WRONLY|os.O_APPEND, 0))
+				err := errors.Join(os.Link(names[0], names[1]), os.Remove(names[0]))
+				names[0], names[1] = names[1], names[0]
+				time.Sleep(rand.N(2 * time.Millisecond))
+				testkit.Must(f.Write(make([]byte, appendedBytes)))
+				if err = errors.Join(err, f.Close()); err != nil {
+					panic(err)
+				}
+				lines++
+				time.Sleep(rand.N(2 * time.Millisecond))
+				appendLine(names[0], &lines)
+			}
+		})
+	}
+	appending.Wait()
+	return nil
+}
+
 // squeezer is a control group from which the kernel reclaims all that it can, over and over.
 type squeezer struct{ dir string }
 
@@ -131,12 +167,16 @@ func squeeze(t *testing.T, role string) {
 
 func TestAPrefetchedListingBringsBackNoOldSize(t *testing.T) { squeeze(t, "appenderToMany") }
 
+func TestFilesThatChangeTheirNamesGetBackNoOldSize(t *testing.T) { squeeze(t, "appenderToMoving") }
+
 func TestALookupOfASecondNameBringsBackNoOldSize(t *testing.T) { squeeze(t, "appenderToLinked") }
 
 // runLooker looks at every name that randomCall uses, from several threads, until it is killed.
 func runLooker() error {
 	for range 3 {
 		go func() {
+			runtime.LockOSThread()
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 15) // so that it is slow to use its answers
 			for r := rand.New(rand.NewPCG(rand.Uint64(), 0)); ; time.Sleep(rand.N(200 * time.Microsecond)) {
 				_, _ = os.Lstat(randomCall(r).Path)
 			}

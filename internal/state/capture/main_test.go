@@ -25,7 +25,8 @@ func TestMain(m *testing.M) {
 	Init()
 	roles := map[string]func() error{
 		"puppet": runPuppet, "relay": runRelay, "scanner": runScanner, "auditor": runAuditor, "node": runNode,
-		"appenderToMany": runAppenderToMany, "appenderToLinked": runAppenderToLinked, "looker": runLooker,
+		"appenderToMany": runAppenderToMany, "appenderToLinked": runAppenderToLinked, "appenderToMoving": runAppenderToMoving,
+		"looker": runLooker,
 	}
 	role := roles[os.Args[0]]
 	if role == nil {
