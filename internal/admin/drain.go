@@ -42,9 +42,15 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	}
 	services := s.Catalog.Select(func(b catalog.Brief) bool { return b.State != catalog.Deleted })
 	held, copying, err := s.heldBy(ctx, node, services)
-	for err == nil && slices.ContainsFunc(held, canLeave) {
+	for stall := operator.NewStall(0); err == nil && slices.ContainsFunc(held, canLeave); {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
-		progress(copying)
+		for _, service := range held {
+			stall.Patience = max(stall.Patience, operator.PatienceFor(service.Spec))
+		}
+		if progress(copying); !stall.Advances(copying) && stall.Over() {
+			return done, errorf(Conflict, "%s is draining, but %s has made no progress in leaving it for %v; see `driftwell status %s`, and drain again to go on waiting",
+				node, names(held), stall.Patience, held[0].ID.Name)
+		}
 		if !notify.Sleep(ctx, drainPoll) {
 			return done, ctx.Err()
 		}

@@ -197,9 +197,15 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	}
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
-	if before, ok := outcome.History.Before(now.Number); ok && before.Spec.MayUndercut(now.Spec) && len(unaware) > 0 {
+	matters := outcome.History.MayBeUndercut(now.Number)
+	if matters && len(unaware) > 0 {
 		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer reads "+
 			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
+	}
+	if matters {
+		if err := s.Host.MarkHeard(ctx, name, now.Number); err != nil {
+			s.Logger.Info("the next deploy will wait for all nodes too", "service", service.ID, "error", err)
+		}
 	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
 	deployed.Release, deployed.Image = now.Number, now.ImageDigest

@@ -36,6 +36,7 @@ type Host interface {
 	Create(ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress)) error
 	Deploy(ctx context.Context, name string, request release.Request, progress func(operator.Progress)) (operator.Deployed, error)
 	Releases(ctx context.Context, name string) (release.History, error)
+	MarkHeard(ctx context.Context, name string, number id.Release) error
 	ImagesInUse() []string
 	Status(ctx context.Context, name string) (status.Service, error)
 	Export(ctx context.Context, name string, tar io.Writer) error

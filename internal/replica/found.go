@@ -76,8 +76,7 @@ func (h *Host) reserve(name string) (release func(), err error) {
 }
 
 func (h *Host) awaitRedundant(ctx context.Context, m *member.Member, progress func(operator.Progress)) error {
-	last, deadline := map[operator.Progress]bool{}, time.Now().Add(stallTimeout)
-	for {
+	for stall := operator.NewStall(stallTimeout); ; {
 		reports, err := status.Collect(ctx, h.Peers, h.Catalog, h.Self, m.ID.Name)
 		if err != nil {
 			return err
@@ -86,20 +85,12 @@ func (h *Host) awaitRedundant(ctx context.Context, m *member.Member, progress fu
 		if service.Redundant && serving && len(reports.Record.Members) >= m.Spec().Voters() {
 			return nil
 		}
-		now := map[operator.Progress]bool{}
 		for _, other := range service.Members {
-			if other.Role == status.RoleCopying {
-				now[operator.Progress{Phase: "copying", Node: other.Node, Done: other.CopiedBytes, Total: other.TotalBytes}] = true
+			if now := operator.CopyProgress(other, reports); other.Role == status.RoleCopying && stall.Advances(now) {
+				progress(now)
 			}
 		}
-		for p := range now {
-			if !last[p] {
-				progress(p)
-				deadline = time.Now().Add(stallTimeout)
-			}
-		}
-		last = now
-		if time.Now().After(deadline) {
+		if stall.Over() {
 			if !serving {
 				return m.AppError(errors.New(service.Problem))
 			}

@@ -148,7 +148,7 @@ func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answ
 func (h *Host) StepDown() {
 	var leaving sync.WaitGroup
 	for _, m := range h.allMembers() {
-		leaving.Go(m.StepDown)
+		leaving.Go(func() { m.StepDown() })
 	}
 	leaving.Wait()
 }

@@ -53,6 +53,7 @@ func (h *Host) handlePeers() {
 	handle(h, operator.MethodPlan, h.requestPlan)
 	handle(h, operator.MethodPlacement, h.placement)
 	handle(h, operator.MethodRelease, h.acceptRelease)
+	handle(h, operator.MethodHeard, h.markHeard)
 	handleAsLeader(h, operator.MethodHistory, releaseHistory)
 	h.Peers.HandleStreamAbout(member.MethodCopy, h.sendCopy)
 	h.Peers.HandleStreamAbout(sandbox.MethodImage, h.sendImage)
@@ -191,6 +192,10 @@ func (h *Host) acceptRelease(_ context.Context, r operator.ReleaseRequest) (oper
 		}
 		return operator.ReleaseReply{Number: granted.Number, Unchanged: granted.State == release.Current && granted.Request != r.ID}, err
 	})
+}
+
+func (h *Host) markHeard(_ context.Context, r operator.HeardRequest) (nothing, error) {
+	return asLeader(h, r.Service, func(l *member.Lead) (nothing, error) { return nothing{}, l.Rollout.MarkHeard(r.Number) })
 }
 
 func releaseHistory(l *member.Lead, ctx context.Context) (operator.HistoryReply, error) {

@@ -67,3 +67,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A rebuilt copy was marked as damaged again](a-rebuilt-copy-was-marked-as-damaged-again.md)
 - [One refused step starved all repair](one-refused-step-starved-all-repair.md)
 - [`status` called a service redundant that was not](status-called-a-service-redundant-that-was-not.md)
+- [A wrong `state` lost data in silence](a-wrong-state-lost-data-in-silence.md)
+- [A shutdown with no successor skipped `stop_grace`](a-last-shutdown-skipped-the-grace.md)
+- [A level that a deploy had raised did not hold at a site that was cut off](a-raised-level-did-not-hold-at-a-cut-off-site.md)
+- [Commands gave up too soon, or never](commands-gave-up-too-soon-or-never.md)

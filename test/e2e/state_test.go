@@ -105,7 +105,7 @@ func TestFilesThatAnAppMayLoseRaiseNoAlarm(t *testing.T) {
 	s.Expect("200", "rome-1", "POST /echo", "")
 	c.Run("move", s.Name, "--primary", "paris")
 
-	// Any other file is harmless too, in an app whose writes reach its state.
+	// No other file holds up an operator's move, in an app whose writes reach its state.
 	s = c.Deploy(s.Spec.WithEnv(apps.EnvLitter, "/app/thumbnails/1"))
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
 	c.Run("move", s.Name, "--primary", "london")
@@ -123,7 +123,8 @@ func TestFilesThatAnAppMayLoseRaiseNoAlarm(t *testing.T) {
 	})
 	s.Await("the alarm to end", func(seen status.Service) bool {
 		s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
-		return seen.Redundant && len(seen.Warnings) == 0
+		// Nothing tells such a file from data, so there is still a word about it.
+		return seen.Redundant && len(seen.UnreplicatedFiles) == 0 && len(seen.Warnings) == 1 && strings.Contains(seen.Warnings[0], "the app has changed /app/thumbnails/1,")
 	})
 }
 
@@ -177,4 +178,58 @@ func TestADeploySaysWhatItCannotCheckAndRefusesWhatItCan(t *testing.T) {
 	}
 	expectRefusal(c, []string{"deploy", wrongPort}, "speaks HTTP on port 8080", "goes on serving")
 	expectRefusal(c, []string{"deploy", c.WriteSpec(silent), "--primary", "atlantis"}, `no site named "atlantis"`)
+}
+
+// The owner widens `state` to cover a second directory. The files then lie one level above where the
+// app expects them, so it finds none of them and begins afresh. Only names that do not exist are looked up.
+func TestKioskIsNotReleasedOnAnEmptyStoreWhenStateIsWidened(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := kioskSpec("kiosk").With(rig.Spec{"state": "/srv/db"}).WithEnv("KIOSK_DIR", "/srv/db")
+	s := c.Deploy(spec, "--primary", "london")
+	s.Expect("200", "london-1", "PUT /files/note", "saved")
+	if _, err := c.Try("deploy", c.WriteSpec(spec.With(rig.Spec{"state": "/elsewhere"}))); err == nil {
+		t.Fatal("the control: a release that never looks at its state was accepted")
+	}
+	_, err := c.Try("deploy", c.WriteSpec(spec.With(rig.Spec{"state": "/srv"})))
+	if answer := s.Send("london-1", "GET /files/note", ""); answer.Outcome() != "200" {
+		t.Errorf("a saved write now gets %s, after a deploy without --force whose error was %v", answer.Outcome(), err)
+	}
+}
+
+// Sleep, which comes by default after five idle minutes, erases acknowledged writes while `status` says that all is well.
+func TestDataOutsideTheStateIsNoticed(t *testing.T) {
+	t.Parallel()
+	for name, env := range map[string][]string{
+		"control":                         {"NOTES", "/srv/notes"},
+		"in a directory named tmp":        {"NOTES", "/tmp/notes"},
+		"beside one file under the state": {"NOTES", "/srv/notes", "AUDIT", "/data/last-write"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := opsUp(t)
+			s := c.Deploy(opsSpec(rig.Spec{"sleep": "3s"}).WithEnv(env...), "--primary", "london")
+			for i := range 3 {
+				time.Sleep(time.Second)
+				opsNote(s, "london-1", fmt.Sprint("note-", i))
+			}
+			reported := s.Await("sleep or a warning", func(r status.Service) bool { return r.Asleep || len(r.Warnings) > 0 })
+			if notes := opsNotes(s, "london-1"); len(notes) != 3 {
+				t.Errorf("%d of 3 acknowledged writes are left after sleep, with redundant = %v and the warnings %q", len(notes), reported.Redundant, reported.Warnings)
+			}
+		})
+	}
+}
+
+// The app looks for its files, finds none, and begins afresh.
+func TestKioskIsNotReleasedOnAnEmptyStoreWhenItLooksInTheWrongPlace(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk"), "--primary", "london")
+	s.Expect("200", "london-1", "PUT /files/note", "saved")
+	moved := s.Spec.With(rig.Spec{"state": "/srv"})
+	expectRefusal(c, deployArgs(c, moved.WithEnv("KIOSK_DIR", "/srv/data")), "without looking at the existing data")
+	s = c.Deploy(moved.WithEnv("KIOSK_DIR", "/srv"))
+	expectRefusal(c, deployArgs(c, moved.WithEnv("KIOSK_DIR", "/srv/new")), "without looking at the existing data")
+	s.Expect("200", "london-1", "GET /files/note", "")
 }

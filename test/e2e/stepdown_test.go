@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,4 +45,21 @@ func TestAPrimaryThatCannotMountItsStateGivesWay(t *testing.T) {
 
 	service.Await("the old primary again", func(s status.Service) bool { return s.Redundant && string(s.Primary.Node) == old })
 	service.Expect("201", old, "POST /stalls/1/bookings", aBooking)
+}
+
+func TestKioskGetsItsGraceWhenItsNodeShutsDown(t *testing.T) {
+	t.Parallel()
+	for _, f := range []int{1, 0} { // With f = 1 it passes.
+		t.Run(fmt.Sprint("f=", f), func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, threeSites())
+			s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"f": f, "stop_grace": "20s"}).WithEnv("LINGER", "1s"), "--primary", "london")
+			c.Must(c.Stop(t.Context(), "london-1"))
+			c.Must(c.Start(t.Context(), "london-1"))
+			s.AwaitRedundant()
+			if answer := s.Send("london-1", "GET /files/farewell", ""); answer.Outcome() != "200" {
+				t.Errorf("what the app writes after SIGTERM is missing: %s", answer.Outcome())
+			}
+		})
+	}
 }

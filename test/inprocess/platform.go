@@ -45,6 +45,7 @@ func (*platform) Get(digest string) (*image.Image, error) {
 	return &image.Image{Root: "/nonexistent"}, nil
 }
 func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrUnsupported }
+func (*platform) TakesSpace(string) bool                    { return true }
 func (*platform) Open(string) (*os.File, error)             { return nil, errors.ErrUnsupported }
 func (*platform) Unpacked(string) *image.Image              { return nil }
 func (*platform) Doubt(string) bool                         { return false }

@@ -87,6 +87,9 @@ func (h *Host) Releases(context.Context, string) (release.History, error) {
 	return h.State().History, nil
 }
 
+// MarkHeard forgets at once.
+func (h *Host) MarkHeard(context.Context, string, id.Release) error { return nil }
+
 // ImagesInUse leaves that to the catalog.
 func (h *Host) ImagesInUse() []string { return nil }
 

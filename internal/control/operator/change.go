@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,25 +37,46 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 	if reply.Refusal != "" {
 		return errors.New(reply.Refusal)
 	}
-	for {
+	record, _ := cl.Catalog.Service(name)
+	for stall := NewStall(PatienceFor(record.Spec)); ; {
 		c, err := cl.collect(ctx, name)
 		if err != nil {
 			return err
 		}
-		status := c.Status()
-		if best := c.Reports[c.Best]; best.Serving && (status.Plan != reply.Plan || reply.Plan == mover.Plan{}) {
+		status, best := c.Status(), c.Reports[c.Best]
+		ended := status.Plan != reply.Plan || reply.Plan == mover.Plan{}
+		if ended && best.Serving {
 			return carriedOut(reply.Plan, status)
 		}
-		progress(planProgress(reply.Plan, status))
+		if ended && best.FailedStarts >= maxFailedStarts {
+			return errors.Join(carriedOut(reply.Plan, status), fmt.Errorf("the primary is at %s, but the app does not start there: %s; "+
+				"`driftwell logs %s` shows what it printed. It is tried again and again, and a deploy can replace it", status.Primary.Node, status.Problem, name))
+		}
+		now := planProgress(reply.Plan, status, c)
+		if progress(now); !stall.Advances(now) && stall.Over() {
+			return fmt.Errorf("there has been no progress for %v (%s); the group goes on trying, and `driftwell status %s` and `driftwell events %[3]s` show how it stands",
+				stall.Patience, cmp.Or(status.Problem, now.Phase), name)
+		}
 		if !notify.Sleep(ctx, ProgressPoll) {
 			return context.Cause(ctx)
 		}
 	}
 }
 
-func planProgress(plan mover.Plan, service status.Service) Progress {
+// maxFailedStarts in a row show that an app will not start. A damaged image has been repaired before that.
+const maxFailedStarts = 5
+
+// CopyProgress says how far a member has come with its copy, or with the image, which it fetches first.
+func CopyProgress(m status.MemberStatus, reports *status.Reports) Progress {
+	if bytes := reports.Reports[m.Node].ImageBytes; bytes > 0 && m.CopiedBytes == 0 {
+		return Progress{Phase: "fetching the image", Node: m.Node, Done: bytes}
+	}
+	return Progress{Phase: "copying", Node: m.Node, Done: m.CopiedBytes, Total: m.TotalBytes}
+}
+
+func planProgress(plan mover.Plan, service status.Service, reports *status.Reports) Progress {
 	if m := service.Member(plan.Add); m.Role == status.RoleCopying {
-		return Progress{Phase: "copying", Node: m.Node, Done: m.CopiedBytes, Total: m.TotalBytes}
+		return CopyProgress(m, reports)
 	}
 	if role := service.Member(plan.Primary).Role; role == status.RoleBackup || role == status.RolePrimary {
 		return Progress{Phase: "handing over", Node: plan.Primary}

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
 )
 
 const phaseStaging = "sending the image to the members"
@@ -61,18 +62,23 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	} else if accepted.Refusal != "" {
 		return Deployed{}, accepted.Refusal
 	}
-	for {
+	for stall := NewStall(0); ; {
 		now, err := cl.askHistory(ctx, name)
 		if err != nil {
 			return Deployed{}, fmt.Errorf("%w: %w; release %d is recorded, and `driftwell releases %s` will show how it ends", ErrUnsettled, err, accepted.Number, name)
 		}
-		switch r, _ := now.History.Find(accepted.Number); {
+		r, _ := now.History.Find(accepted.Number)
+		stall.Patience = PatienceFor(now.History.Current().Spec) + r.Spec.Limits.StartTimeout
+		switch {
 		case r.State == release.Failed:
 			return Deployed{}, &AppError{
 				Err: fmt.Errorf("release %d failed, and release %d goes on serving: %s", r.Number, now.History.Current().Number, r.Failure), Output: r.Output,
 			}
 		case r.State != release.Pending:
 			return Deployed{Number: accepted.Number, History: now.History, Unchanged: accepted.Unchanged}, nil
+		case !stall.Advances(Progress{Phase: now.Phase, Done: int64(r.Attempts)}) && stall.Over():
+			return Deployed{}, fmt.Errorf("release %d has made no progress for %v; it is recorded and goes on, so see `driftwell status %s`, and `driftwell releases %[3]s` for how it ends",
+				r.Number, stall.Patience, name)
 		case now.Phase != "":
 			progress(Progress{Phase: now.Phase})
 		}
@@ -80,6 +86,27 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 			return Deployed{}, context.Cause(ctx)
 		}
 	}
+}
+
+// HeardRequest tells a primary that all nodes have heard of a release.
+type HeardRequest struct {
+	Service id.Service
+	Number  id.Release
+}
+
+// MarkHeard makes one attempt to record that in the history, which spares later deploys the wait for every node.
+func (cl *Client) MarkHeard(ctx context.Context, name string, number id.Release) error {
+	ctx, cancel := context.WithTimeout(ctx, primaryWait)
+	defer cancel()
+	c, err := cl.collect(ctx, name)
+	if err != nil {
+		return err
+	}
+	primary, err := c.Primary()
+	if err == nil {
+		_, err = peer.CallJSON[struct{}](ctx, cl.Peers, primary, MethodHeard, HeardRequest{c.Record.ID, number})
+	}
+	return err
 }
 
 // Releases returns a service's committed history.

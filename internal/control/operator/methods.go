@@ -9,6 +9,7 @@ const (
 	MethodPlacement = "replica.placement" // PlacementRequest, Placement
 	MethodRelease   = "replica.release"   // ReleaseRequest, ReleaseReply
 	MethodHistory   = "replica.book"      // id.Service, HistoryReply; named as earlier versions call it
+	MethodHeard     = "replica.heard"     // HeardRequest
 	MethodLogs      = "replica.logs"      // LogsRequest, []LogLine
 	MethodPin       = "replica.pin"       // PinRequest
 	MethodDigest    = "replica.digest"    // PinRequest, DigestReply

@@ -78,6 +78,10 @@ type Release struct {
 	EarlierCallers [][]string `json:"earlier_callers,omitempty"`
 	// ImageDropped marks a superseded release that no longer keeps its image.
 	ImageDropped bool `json:"image_dropped,omitempty"`
+	// Heard marks a release that all nodes had heard of. It is set only where that matters.
+	Heard bool `json:"heard,omitempty"`
+	// FollowsLaxer marks the oldest release, if a site that goes by a forgotten one could answer a read where one that goes by this could not.
+	FollowsLaxer bool `json:"follows_laxer,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
@@ -167,9 +171,33 @@ func (b History) Find(number id.Release) (Release, bool) {
 	return b.last(func(r Release) bool { return r.Number == number })
 }
 
-// Before returns the release that the one of that number took over from.
-func (b History) Before(number id.Release) (Release, bool) {
-	return b.last(func(r Release) bool { return r.State == Superseded && r.Number < number })
+// MayBeUndercut reports whether a site that has not heard of the release of that number could answer a read that it routes
+// differently. Such a site may go by any release since the last that all nodes had heard of.
+func (b History) MayBeUndercut(number id.Release) bool {
+	now, _ := b.Find(number)
+	for _, r := range slices.Backward(b) {
+		if r.Number > number || r.State != Current && r.State != Superseded {
+			continue
+		}
+		switch {
+		case r.Spec.MayUndercut(now.Spec):
+			return true
+		case r.Heard:
+			return false
+		case r.FollowsLaxer:
+			return true
+		}
+	}
+	return false
+}
+
+// Hear records that all nodes have heard of the release of that number.
+func (b History) Hear(number id.Release) History {
+	b = slices.Clone(b)
+	for i := range b {
+		b[i].Heard = b[i].Heard || b[i].Number == number
+	}
+	return b
 }
 
 // RollbackTarget returns the release of that number if it has ever served. For
@@ -313,13 +341,25 @@ func (b History) changePending(number id.Release, change func(changed History, r
 // forgetOld counts each state by itself, so that no run of failures pushes out
 // the release to roll back to. It changes b.
 func (b History) forgetOld(state State) History {
-	kept := 0
+	kept, next := 0, 0
 	for i := len(b) - 1; i >= 0; i-- {
-		if b[i].State == state {
-			if kept++; kept > keepEach {
-				b = slices.Delete(b, i, i+1)
-			}
+		if b[i].State != state {
+			continue
 		}
+		if kept++; kept <= keepEach {
+			next = i
+			continue
+		}
+		if state == Superseded {
+			b[next].FollowsLaxer = b[next].FollowsLaxer || b[i].isLaxerThan(b[next])
+		}
+		b, next = slices.Delete(b, i, i+1), next-1
 	}
 	return b
+}
+
+// isLaxerThan reports whether next cannot stand in for r, and those before it, in [History.MayBeUndercut].
+func (r Release) isLaxerThan(next Release) bool {
+	losesReaders := r.Spec.HasWeakReads() && r.Spec.Readers != spec.ReadersNone && next.Spec.Readers == spec.ReadersNone
+	return r.FollowsLaxer && !r.Heard || losesReaders || r.Spec.MayUndercut(next.Spec)
 }

@@ -196,3 +196,32 @@ func TestACallerOutlastsTheReleaseThatHadIt(t *testing.T) {
 		t.Errorf("the callers are %q", got)
 	}
 }
+
+func TestASiteMayGoByAnyReleaseSinceAllHaveHeard(t *testing.T) {
+	with := func(number int, lines string) release.Request {
+		request := deploy(fmt.Sprint(number), fmt.Sprint(number))
+		request.Code.Spec = testkit.Must(spec.Parse("", []byte("name: a\nimage: a\nport: 1\nstate: /data\nreads: [GET /]\n"+lines)))
+		return request
+	}
+	const lax, alone, strict = "consistency: eventual\nreaders: snapshot", "consistency: eventual", "consistency: linearizable"
+	for _, tc := range []struct {
+		first, between string
+		heard          id.Release
+		want           bool
+	}{{lax, strict, 0, true}, {lax, alone, 0, true}, {lax, strict, 1, true}, {lax, strict, 2, false}, {lax, alone, 2, false}, {alone, strict, 0, false}} {
+		for _, count := range []int{3, 30} { // by then the first is forgotten
+			b := release.Found(with(1, tc.first), now).Hear(tc.heard)
+			for i := 2; i <= count; i++ {
+				lines := tc.between
+				if i == count {
+					lines = strict
+				}
+				next, number := begin(t, b, with(i, lines))
+				b = next.Promote(number).Hear(tc.heard)
+			}
+			if got := b.MayBeUndercut(b.Current().Number); got != tc.want {
+				t.Errorf("%+v, after %d releases: got %t", tc, count, got)
+			}
+		}
+	}
+}

@@ -74,6 +74,12 @@ type Report struct {
 	Warnings, UnreplicatedFiles []string
 	Serving                     bool
 	CopiedBytes, TotalBytes     int64
+	// ImageBytes is how much has come of an image that is on its way.
+	ImageBytes int64 `json:",omitempty"`
+	// AwaitsImages is set while a member that has just joined fetches the images of earlier releases.
+	AwaitsImages bool `json:",omitempty"`
+	// FailedStarts counts the failures in a row of an app that is not serving.
+	FailedStarts int `json:",omitempty"`
 	// LastVoters are whom to ask instead, if the node has left the group.
 	LastVoters []id.Node
 	// SetAside describes the data of other histories of the name that the node keeps, and SetAsideAt lists other nodes that may keep some.

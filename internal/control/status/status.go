@@ -174,6 +174,11 @@ func (c *Reports) Status() Service {
 	} else if status.Problem == "" && !status.Redundant {
 		status.Problem = fmt.Sprintf("redundancy is reduced: %d of %d voters and %d of %d full copies are working", voters, 2*f+1, copies, f+1)
 	}
+	for _, m := range status.Members {
+		if c.Reports[m.Node].AwaitsImages {
+			status.Redundant, status.Problem = false, cmp.Or(status.Problem, string(m.Node)+" is fetching the images that a rollback would need")
+		}
+	}
 	if len(status.UnreplicatedFiles) > 0 {
 		status.Redundant, status.Problem = false, cmp.Or(status.Problem, "the app keeps data outside `state`, where it is not replicated")
 	}

@@ -165,12 +165,30 @@ func (l *Leader) handOver(ctx context.Context, to id.Node, swap driver.Swap, why
 	return l.cfg.Group.Handover(ctx, to, swap)
 }
 
+// WindDown lets the running writes finish and gives the app its stop_grace, when the node is about
+// to stop and no other has taken over. Once it has succeeded, no write runs here again.
+func (l *Leader) WindDown(ctx context.Context) error {
+	return l.inTurn(ctx, lifecycle.HandOver, func() error {
+		p := l.Primary()
+		if p == nil {
+			return nil
+		}
+		_, resume, err := l.drainStreamed(ctx, p, longestDrain)
+		if err != nil {
+			resume()
+		} else if p.HasStopGrace() {
+			_, err = l.finish(p, resume)
+		}
+		return err
+	})
+}
+
 // sleep has the primary stopped once its last cut is applied, unless the member wakes.
 // From that cut on the primary is drained, so a write that comes too late has not run
 // (I3) and a read gets no answer (I2). Both are refused, and then wake the next primary.
 func (l *Leader) sleep() error {
 	return l.drainAndStop(l.ctx, longestDrain, nil, func(*primary.Primary) error {
-		if l.OutsideState().Found() {
+		if l.OutsideState().Found() || l.Doubt(0).Found() {
 			l.cfg.KeepAwake() // stopping the app would erase that data
 		}
 		ctx, cancel := context.WithTimeout(l.ctx, longestDrain)

@@ -76,7 +76,7 @@ type Memory struct {
 	// steppedDownAt is the same for a primary that kept failing.
 	steppedDownAt time.Time
 	// opensStateAtStart says whether the last app to serve here opened its state before it was healthy.
-	opensStateAtStart atomic.Bool
+	opensStateAtStart, findsStateAtStart atomic.Bool
 }
 
 // Leader is the leading role of one member. It is safe for concurrent use.

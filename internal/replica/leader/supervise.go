@@ -87,6 +87,7 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 			err := succession.Judge(launcher.Spec, mount.Stats())
 			if err == nil {
 				l.cfg.Memory.opensStateAtStart.Store(mount.Stats().Files > 0)
+				l.cfg.Memory.findsStateAtStart.Store(mount.Stats().Found > 0)
 			}
 			return err
 		}), nil
@@ -103,10 +104,24 @@ func (l *Leader) OutsideState() statecheck.Finding {
 	return l.watcher.Load().Check()
 }
 
+// DoubtAge is how old a [Leader.Doubt] may be, unless the app is about to be stopped.
+const DoubtAge = 10 * time.Second
+
+// Doubt returns files that only the running app's container holds, and that may be data.
+func (l *Leader) Doubt(maxAge time.Duration) statecheck.Doubt {
+	if l.Primary() == nil {
+		return statecheck.Doubt{}
+	}
+	return l.watcher.Load().Doubt(maxAge)
+}
+
 // Succession returns what the start of a pending release is compared with.
 func (l *Leader) Succession(pending release.Release) statecheck.Succession {
 	if pending.Forced || !l.hasData() {
 		return statecheck.Succession{}
 	}
-	return statecheck.Succession{State: l.cfg.Store.Releases().Current.Spec.Replicated(), OpensAtStart: l.cfg.Memory.opensStateAtStart.Load()}
+	return statecheck.Succession{
+		State:        l.cfg.Store.Releases().Current.Spec.Replicated(),
+		OpensAtStart: l.cfg.Memory.opensStateAtStart.Load(), FindsAtStart: l.cfg.Memory.findsStateAtStart.Load(),
+	}
 }

@@ -68,7 +68,7 @@ const (
 	Load Kind = "load"
 	// Join starts the member's part in the group, or with Found begins the group.
 	Join Kind = "join"
-	// HandOverToStop asks a running leader to pass the lead on, because the node is stopping.
+	// HandOverToStop asks a running leader to pass the lead on, or else to stop its app in order, because the node is stopping.
 	HandOverToStop Kind = "hand over to stop"
 	// Leave stops the member's part in the group. With Clean, it may keep its ID.
 	Leave Kind = "leave"

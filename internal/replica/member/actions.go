@@ -39,7 +39,7 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 			effect = func(v *view) { v.run = m.loaded }
 		}
 	case lifecycle.HandOverToStop:
-		m.StepDown()
+		m.StepDownForGood()
 	case lifecycle.Leave:
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:

@@ -82,14 +82,30 @@ func (v *view) primary() *primary.Primary {
 }
 
 // StepDown hands over because the node is stopping, if the member leads and is in use. That spares clients a failover.
-func (m *Member) StepDown() {
+func (m *Member) StepDown() (handedOver bool) {
 	v := m.view.Load()
 	if v.lead == nil || !v.awake {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout)
 	defer cancel()
-	if err := v.lead.StepDown(ctx, ErrStopping, nil); err != nil {
+	err := v.lead.StepDown(ctx, ErrStopping, nil)
+	if err != nil {
 		m.logger.Warn("stopping without a handover", "error", err)
+	}
+	return err == nil
+}
+
+// StepDownForGood is [Member.StepDown] for the last moment before the member stops. An app that has no successor still gets its stop_grace.
+func (m *Member) StepDownForGood() {
+	if m.StepDown() {
+		return
+	}
+	if lead := m.view.Load().lead; lead != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout)
+		defer cancel()
+		if err := lead.WindDown(ctx); err != nil {
+			m.logger.Warn("stopping the app abruptly", "error", err)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 )
@@ -27,7 +28,8 @@ func (m *Member) Report() (r status.Report) {
 	r.Running, r.Group, r.Asleep = true, v.run.driver.Status(), !v.awake
 	r.Problem, r.LogBytes = r.Group.Problem, r.Group.LogBytes
 	r.Role = status.RoleOf(r.Group.Kind, r.Group.HasCopy)
-	r.Indexing = r.Role == status.RoleCopying
+	r.Indexing, r.ImageBytes = r.Role == status.RoleCopying, m.Sandbox.FetchedBytes()
+	r.AwaitsImages = v.run.awaitsKeptImages()
 	if s := v.suspended; s != nil {
 		r.Version, r.StateBytes, r.DiskBytes = s.stats.Version, s.stats.StateBytes, s.stats.DiskBytes
 	} else if s := v.store; s != nil {
@@ -69,6 +71,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		r.Plan = v.store.Plan()
 		if outside := v.lead.OutsideState(); outside.Found() {
 			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
+		} else if doubt := v.lead.Doubt(leader.DoubtAge); doubt.Found() {
+			r.Warnings = append(r.Warnings, doubt.Warning())
 		}
 	}
 	p := v.primary()
@@ -83,7 +87,9 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	if stats.NoLiveReaders != nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Snapshot readers stand in for the live ones, because %v.", stats.NoLiveReaders))
 	}
-	r.Streams = p.Streams()
+	if r.Streams = p.Streams(); !stats.Healthy {
+		r.FailedStarts = stats.AppFailures
+	}
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy
 	if err := v.run.space.ForWrite(0); err != nil {

@@ -50,8 +50,9 @@ type run struct {
 
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
-	offer   atomic.Pointer[offer]
-	copying atomic.Pointer[transfer.Progress]
+	offer      atomic.Pointer[offer]
+	copying    atomic.Pointer[transfer.Progress]
+	keptImages keptImages
 	// diskFullAt is when the reconciler was last woken because the disk is full.
 	diskFullAt atomic.Int64
 
@@ -114,6 +115,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 func (r *run) leave(clean bool) {
 	r.driver.Stop(clean)
 	r.observer.Stop()
+	r.keptImages.stop()
 }
 
 // group returns the driver, or nil if it could not be started.
@@ -289,6 +291,9 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	m.HeedNews() // it may have come between two runs
 	r.fitLogTo(freeBytes)
+	if v.state == lifecycle.Witness || v.state == lifecycle.Following || v.state == lifecycle.Leading {
+		r.fetchKeptImages()
+	}
 	if err := r.logs.Err(); err != nil {
 		r.fail(fmt.Errorf("the node's log failed: %w", err))
 	}

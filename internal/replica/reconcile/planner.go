@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -163,7 +164,7 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 	declared, stateBytes := r.cfg.Spec().Resources, r.stateBytes()
 	s := placement.Situation{
 		Now: time.Now(), Network: topology.Network, History: &r.cfg.Demand.history,
-		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: obstacle(g),
+		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: r.obstacle(g),
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
 	if p := r.cfg.Leader.Primary(); p != nil {
@@ -195,11 +196,14 @@ func holding(n mover.Node, stateBytes int64) placement.Holding {
 
 // obstacle says why the group can take no new plan. A planned copy that has
 // begun needs its plan no longer, so cheap steps never wait for one (I11).
-func obstacle(g mover.Group) string {
+func (r *Reconciler) obstacle(g mover.Group) string {
+	doubt := r.cfg.Leader.Doubt(leader.DoubtAge)
 	begun := slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Name == g.Plan.Add && n.Full })
 	switch {
 	case g.DataAtRisk != "":
 		return g.DataAtRisk
+	case doubt.Found():
+		return doubt.String()
 	case !g.Redundant():
 		return "the group's repair comes first"
 	case slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Member && n.Draining && n.Down == 0 }):
@@ -229,7 +233,7 @@ func (r *Reconciler) adopt(step placement.Step, orders placement.Orders) error {
 			p.Denied(p.deniedAt, verdict)
 			return denied
 		}
-		if obstacle(r.survey()) != "" || !p.Memory.Orders.Equal(orders) {
+		if r.obstacle(r.survey()) != "" || !p.Memory.Orders.Equal(orders) {
 			return nil
 		}
 		p.Took(time.Now(), step)

@@ -33,6 +33,8 @@ const MethodStage = "replica.stage"
 const (
 	// stageTimeout bounds the sending of an image to the members.
 	stageTimeout = 15 * time.Minute
+	// primaryTimeout bounds the wait for a primary, whether or not its app works. It may have to fetch its image.
+	primaryTimeout = 2 * time.Minute
 	// commitTimeout bounds a change to the catalog or the log.
 	commitTimeout = 10 * time.Second
 )
@@ -147,6 +149,12 @@ func (r *Rollout) checkQuota(next release.Release, view *volume.View) error {
 	return fmt.Errorf("the state takes %s, in %d files, which is more than resources.disk would allow", spec.FormatSize(used), files)
 }
 
+// MarkHeard commits [release.History.Hear].
+func (r *Rollout) MarkHeard(number id.Release) error {
+	defer r.cfg.Engage()()
+	return r.edit(func(h release.History) (release.History, error) { return h.Hear(number), nil })
+}
+
 // Publish tells the catalog, and so the gateways, what the release history says.
 func (r *Rollout) Publish(ctx context.Context) error {
 	defer r.publishing.take()()
@@ -203,6 +211,11 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 
 // edit commits a change to the release history.
 func (r *Rollout) edit(change func(release.History) (release.History, error)) error {
+	waiting, cancel := context.WithTimeout(r.ctx, primaryTimeout)
+	defer cancel()
+	if _, err := r.cfg.Leader.AwaitPrimary(waiting); err != nil {
+		return fmt.Errorf("no primary is running here, and `driftwell events` says why: %w", err)
+	}
 	defer r.editing.take()()
 	return r.cfg.Leader.Amend(r.ctx, func(head *volume.View) error { return release.Edit(head, change) })
 }

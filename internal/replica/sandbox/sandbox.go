@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
@@ -88,6 +89,7 @@ type Images interface {
 	Open(digest string) (*os.File, error)
 	Unpacked(digest string) *image.Image
 	Doubt(digest string) (damaged bool)
+	TakesSpace(digest string) bool
 }
 
 // Sandbox serves one service on one node. It is safe for concurrent use.
@@ -113,6 +115,8 @@ type Sandbox struct {
 
 	// Output holds what the service's containers have printed lately.
 	Output app.Output
+
+	fetchedBytes atomic.Int64
 }
 
 // Mount mounts a view for a kind of container.
@@ -166,7 +170,25 @@ func (s *Sandbox) fetchImage(ctx context.Context, source id.Node, digest string)
 		return err
 	}
 	defer func() { _ = stream.Close() }() // the store has checked all that was read
-	return s.Images.PutLeaving(digest, stream, s.ImageHeadroom())
+	counted := &countingReader{Reader: stream, total: &s.fetchedBytes}
+	defer func() { s.fetchedBytes.Add(-counted.bytes.Load()) }()
+	return s.Images.PutLeaving(digest, counted, s.ImageHeadroom())
+}
+
+// FetchedBytes returns how much has come of the images that are on their way.
+func (s *Sandbox) FetchedBytes() int64 { return s.fetchedBytes.Load() }
+
+type countingReader struct {
+	io.Reader
+	bytes atomic.Int64
+	total *atomic.Int64
+}
+
+func (c *countingReader) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	c.bytes.Add(int64(n))
+	c.total.Add(int64(n))
+	return n, err
 }
 
 // CheckImage reads an image again, and restores it if it has changed on the disk.

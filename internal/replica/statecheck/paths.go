@@ -4,6 +4,7 @@ import "regexp"
 
 var (
 	disposable   = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|/[._]*(te?mp|logs?|(py)?caches?)_*(/|$)|\.(pid|lock|pyc|te?mp)$`)
+	transient    = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|/__pycache__(/|$)|\.(pid|lock|pyc)$`)
 	namedLikeLog = regexp.MustCompile(`(?i)[._-]log(\.[0-9]+)?$`)
 )
 

@@ -5,6 +5,8 @@
 // release does so if it becomes healthy without looking at the existing state.
 // Both are signs and not proof, so whatever they hold back can be forced.
 //
+// Weaker signs make a [Doubt], which holds back only what nobody has asked for.
+//
 // Nothing here runs on a request's path. Each healthy app has one goroutine, which
 // ends with the app, or as soon as writes are seen to reach `state`.
 package statecheck
@@ -28,6 +30,7 @@ import (
 const (
 	EventOutside = "data-outside-state"
 	EventInside  = "data-inside-state"
+	EventDoubt   = "files-outside-state"
 )
 
 const (
@@ -86,6 +89,9 @@ type Watcher struct {
 	// trusted is set for good once writes have changed `state`.
 	trusted bool
 	finding Finding
+	// reached is set if the writes that were last judged may have changed `state`.
+	reached  bool
+	doubting doubting
 }
 
 // New returns a Watcher that has no app yet.
@@ -117,6 +123,7 @@ func (a Watched) WaitHealthy(ctx context.Context) error {
 	if err := a.verdict(); err != nil {
 		return err
 	}
+	a.watcher.beginDoubting(a.Written)
 	if a.watcher.begin(func() (map[string]container.Stamp, error) { return a.Written(Disposable) }) {
 		go a.watcher.run(a.Done())
 	}
@@ -182,7 +189,7 @@ func (w *Watcher) look() {
 		return
 	}
 	reachedState := changes != w.changes
-	w.writes, w.changes = writes, changes
+	w.writes, w.changes, w.reached = writes, changes, reachedState
 	switch {
 	case reachedState && w.settled:
 		if w.finding.Found() {
@@ -202,8 +209,13 @@ func (w *Watcher) look() {
 func (w *Watcher) changedOutside() (files []string) {
 	now, _ := w.written()
 	hasData := w.cfg.HasData()
+	return changed(w.baseline, now, func(path string) bool { return hasData && NamedLikeLog(path) })
+}
+
+// changed names the first few files that differ, and are not excused.
+func changed(before, now map[string]container.Stamp, excused func(path string) bool) (files []string) {
 	for _, path := range slices.Sorted(maps.Keys(now)) {
-		if now[path] != w.baseline[path] && (!hasData || !NamedLikeLog(path)) && len(files) < maxNamedFiles {
+		if now[path] != before[path] && !excused(path) && len(files) < maxNamedFiles {
 			files = append(files, strings.ToValidUTF8(path[:min(len(path), maxPathBytes)], "?"))
 		}
 	}

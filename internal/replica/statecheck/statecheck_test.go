@@ -16,13 +16,20 @@ type fake struct {
 	files           map[string]container.Stamp
 	writes, changes uint64
 	listings        int
+	watcher         *Watcher
 }
 
 func (f *fake) Stats() capture.Stats { return capture.Stats{Changes: f.changes} }
 
 func (f *fake) written() (map[string]container.Stamp, error) {
 	f.listings++
-	return maps.Clone(f.files), nil
+	return f.list(Disposable)
+}
+
+func (f *fake) list(skip func(string) bool) (map[string]container.Stamp, error) {
+	files := maps.Clone(f.files)
+	maps.DeleteFunc(files, func(path string, _ container.Stamp) bool { return skip(path) })
+	return files, nil
 }
 
 // play follows a script. A path changes that file outside `state`, "state" changes something
@@ -34,6 +41,8 @@ func play(script string, hasData bool) (f *fake, found Finding, events []string)
 		Report: func(kind, _ string) { events = append(events, kind) },
 	})
 	w.begin(f.written)
+	f.watcher = w
+	w.beginDoubting(f.list)
 	for step := range strings.FieldsSeq(script) {
 		switch step {
 		case "state":
@@ -81,6 +90,27 @@ func TestAnIdleOrTrustedAppIsListedOnlyAtItsStart(t *testing.T) {
 	}
 }
 
+func TestWhichFilesAreInDoubt(t *testing.T) {
+	for _, tc := range []struct {
+		script string
+		doubt  bool
+	}{
+		{"/tmp/db write", true},
+		{"/app/cache/db write tick /app/cache/db write", true},
+		{"tick state /db write", true},
+		{"tick state write tick /db write", true},
+		{"/db tick", false},
+		{"/run/lock /app.pid write", false},
+		{"tick state /tmp/upload /var/log/access /access.log write", false},
+		{"/tmp/upload write tick state write", false},
+	} {
+		f, _, _ := play(tc.script, true)
+		if doubt := f.watcher.Doubt(0); doubt.Found() != tc.doubt {
+			t.Errorf("%q gave %+v", tc.script, doubt)
+		}
+	}
+}
+
 func TestWhichPathsAreDisposable(t *testing.T) {
 	for want, paths := range map[bool]string{
 		true:  "/tmp /var/tmp/a /run/a /var/run/a /var/lock/a /var/log/a /app/logs/a /root/.cache/a /app/__pycache__/a /app/Cache/a /a.pid /a.lock",
@@ -107,7 +137,12 @@ func TestWhichStartsIgnoreTheState(t *testing.T) {
 		{eager, same, capture.Stats{Lookups: 1}, false},
 		{lazy, same, capture.Stats{}, false},
 		{lazy, moved, capture.Stats{Lookups: 3}, true},
-		{lazy, moved, capture.Stats{Lookups: 4}, false},
+		{lazy, moved, capture.Stats{Lookups: 4, Files: 1}, true},
+		{lazy, moved, capture.Stats{Lookups: 4, Found: 1}, false},
+		{Succession{State: "/data", OpensAtStart: true, FindsAtStart: true}, same, capture.Stats{Lookups: 4, Files: 1}, true},
+		{Succession{State: "/data/db"}, same, capture.Stats{Lookups: 4, Found: 1}, true},
+		{eager, spec.Spec{State: spec.Paths{"/data/db"}}, capture.Stats{Lookups: 4, Found: 1}, true},
+		{eager, spec.Spec{State: spec.Paths{"/database"}}, capture.Stats{Lookups: 4, Found: 1}, false},
 		{Succession{}, moved, capture.Stats{}, false},
 	} {
 		if err := tc.before.Judge(tc.next, tc.mount); (err != nil) != tc.refused {

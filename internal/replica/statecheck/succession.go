@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -13,26 +14,34 @@ import (
 type Succession struct {
 	// State is where the serving release has the data.
 	State string
-	// OpensAtStart is set if that release opens some of it before it is healthy.
-	OpensAtStart bool
+	// OpensAtStart is set if that release opens or makes files there before it is
+	// healthy, and FindsAtStart if some of those were there before.
+	OpensAtStart, FindsAtStart bool
 }
 
 // Judge returns an error if a release that has just become healthy, on a new mount
 // with these figures, ignores the existing state. Some apps open their files only
 // when a request comes, so they pass as long as `state` stays where it was.
 func (s Succession) Judge(next spec.Spec, mount capture.Stats) error {
-	if s.State == "" || mount.Lookups > mountLookups(next) {
+	state := next.Replicated()
+	moved := next.SingleDirectory() && state != s.State // one of several cannot move unless that is forced
+	contrast := "the release before it reads that data when it starts"
+	switch {
+	case s.State == "":
+		return nil
+	case moved && (strings.HasPrefix(s.State, state+"/") || strings.HasPrefix(state, s.State+"/")):
+		// The app may well find some file under its new name, and still miss its data.
+		return fmt.Errorf("what is now in %s would be directly in %s, so no file would keep its path. To keep the paths, export the service, "+
+			"rearrange the files, delete it, and deploy it with --import. Use --force if the app expects its files at the new paths", s.State, state)
+	case mount.Found > 0:
+		return nil
+	case moved:
+		contrast = fmt.Sprintf("the release before it has `state: %s`", s.State)
+	case !s.FindsAtStart && (!s.OpensAtStart || mount.Lookups > mountLookups(next)):
 		return nil
 	}
-	contrast := fmt.Sprintf("the release before it has `state: %s`", s.State)
-	if next.Replicated() == s.State || !next.SingleDirectory() { // one of several cannot move unless that is forced
-		if !s.OpensAtStart {
-			return nil
-		}
-		contrast = "the release before it reads that data when it starts"
-	}
 	return fmt.Errorf("the app started without looking at the existing data under `state: %s`, and %s. "+
-		"Correct `state` or the app's settings, or use --force if they are right", next.Replicated(), contrast)
+		"Correct `state` or the app's settings, or use --force if they are right", state, contrast)
 }
 
 // mountLookups counts the names that are looked up to mount the state and scratch directories, before the app runs.

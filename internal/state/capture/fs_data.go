@@ -17,6 +17,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
+	fs.noteFound(volume.Inode(in.NodeId))
 	fs.warm(volume.Inode(in.NodeId))
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()

@@ -48,9 +48,17 @@ func (fs *fileSystem) answerLookup(in *fuse.InHeader, attr volume.Attr, name str
 	if status.Ok() {
 		if fs.lookups.Add(1); attr.IsRegular() {
 			fs.files.Add(1)
+			fs.noteFound(attr.Inode)
 		}
 	}
 	return status
+}
+
+// noteFound counts a file that is older than the mount. A view numbers its new files upwards from above all others.
+func (fs *fileSystem) noteFound(inode volume.Inode) {
+	if first := fs.firstMade.Load(); first == 0 || uint64(inode) < first {
+		fs.found.Add(1)
+	}
 }
 
 // lookUpByHandle lets the flusher lock or pin a file that the app has yet to open.
@@ -77,6 +85,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
+		fs.firstMade.CompareAndSwap(0, uint64(attr.Inode))
 		defer fs.noteCreation(attr.Inode)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)

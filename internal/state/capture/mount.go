@@ -73,6 +73,8 @@ type Stats struct {
 	// Changes counts changes of any kind. Lookups counts the names that the app has
 	// sought for the first time, and Files the regular files that it has found or made.
 	Changes, Lookups, Files uint64
+	// Found counts the times that it has sought or opened a regular file which it did not make itself.
+	Found uint64
 }
 
 // Mount is a view mounted at a directory. It is safe for concurrent use.
@@ -221,6 +223,7 @@ func (m *Mount) Stats() Stats {
 		Changes:      m.fs.changes.Load(),
 		Lookups:      m.fs.lookups.Load(),
 		Files:        m.fs.files.Load(),
+		Found:        m.fs.found.Load(),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 // A deploy compares its spec only with the release just before it, and a site that is cut off may still be on an earlier one.
 func TestALevelThatADeployHasRaisedHoldsEverywhere(t *testing.T) {
+	t.Parallel()
 	lax := opsSpec(rig.Spec{"consistency": "eventual", "readers": "snapshot"})
 	strict := lax.With(rig.Spec{"consistency": "linearizable"})
 	for name, releases := range map[string][]rig.Spec{
@@ -18,6 +19,7 @@ func TestALevelThatADeployHasRaisedHoldsEverywhere(t *testing.T) {
 		"readers first, then level": {lax.With(rig.Spec{"readers": "none"}), strict.With(rig.Spec{"readers": "none"})},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := opsUp(t, "tokyo")
 			s := c.Deploy(lax, "--primary", "london")
 			c.Run("copy", "add", s.Name, "--site", "tokyo")
@@ -40,4 +42,14 @@ func TestALevelThatADeployHasRaisedHoldsEverywhere(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeployWaitsForNoNodeOnceAllHaveHeardOfTheRaisedLevel(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo")
+	lax := opsSpec(rig.Spec{"consistency": "eventual", "readers": "snapshot", "sites": opsEurope})
+	c.Deploy(lax, "--primary", "london")
+	s := c.Deploy(lax.With(rig.Spec{"consistency": "linearizable"}))
+	opsCutOff(s, "tokyo")
+	c.At("london-1").Run(deployArgs(c, s.Spec.WithEnv("BUILD", "2"))...)
 }

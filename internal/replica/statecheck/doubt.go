@@ -1,0 +1,77 @@
+package statecheck
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+)
+
+// Doubt names files outside `state` that have changed since the app started, and may or may not be data. Either
+// they are named like litter while writes change nothing under `state`, or they are not, and writes do. The zero Doubt is none.
+type Doubt struct{ Files []string }
+
+// Found reports whether there are any such files.
+func (d Doubt) Found() bool { return len(d.Files) > 0 }
+
+// String says what was seen, or nothing for the zero Doubt.
+func (d Doubt) String() string {
+	if !d.Found() {
+		return ""
+	}
+	return fmt.Sprintf("the app has changed %s, outside `state`", strings.Join(d.Files, ", "))
+}
+
+// Warning also says what follows from that, and what to do.
+func (d Doubt) Warning() string {
+	return d.String() + ". Those files are not replicated: a restart, a failover, a move or a deploy erases them. " +
+		"Sleep and automatic moves are held off. If they are data, add their directory to `state`; if not, put them in `scratch`"
+}
+
+type lister func(skip func(path string) bool) (map[string]container.Stamp, error)
+
+// doubting is what a Watcher keeps about the present container for the sake of [Watcher.Doubt].
+type doubting struct {
+	written lister
+	atStart map[string]container.Stamp
+	// writesAtStart and writes count the write requests before that listing, and before the last.
+	writesAtStart, writes uint64
+	listedAt              time.Time
+	last                  Doubt
+	reported              bool
+}
+
+func (w *Watcher) beginDoubting(written lister) {
+	writes := w.cfg.Writes()
+	atStart, _ := written(transient.MatchString) // it fails only once the container is gone
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, writes: writes}
+}
+
+// Doubt returns what was known at most maxAge ago. There is none beside a [Finding], or before the first write.
+func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.look()
+	d, writes := &w.doubting, w.cfg.Writes()
+	if w.finding.Found() || d.written == nil || writes == d.writesAtStart {
+		return Doubt{}
+	}
+	// A write can change a file after its answer, so the last look before a stop is always made.
+	if maxAge > 0 && (writes == d.writes && !d.last.Found() || time.Since(d.listedAt) < maxAge) {
+		return d.last
+	}
+	skip, excused := transient.MatchString, func(string) bool { return false }
+	if w.trusted || w.reached {
+		skip, excused = Disposable, NamedLikeLog
+	}
+	now, _ := d.written(skip)
+	d.last, d.writes, d.listedAt = Doubt{changed(d.atStart, now, excused)}, writes, time.Now()
+	if d.last.Found() && !d.reported {
+		d.reported = true
+		w.cfg.Report(EventDoubt, d.last.Warning())
+	}
+	return d.last
+}

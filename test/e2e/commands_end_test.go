@@ -1,0 +1,56 @@
+package e2e_test
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// The image needs about 80 s to reach the backup, and moves all the time.
+func TestAFirstDeployWaitsForAnImageThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	topology := threeSites()
+	topology.LinkMbit = 4
+	c := rig.Up(t, topology)
+	ballast := make([]byte, 36<<20)
+	_, _ = rand.Read(ballast) // never fails
+	if _, err := c.Try(deployArgs(c, c.Extended(opsSpec(nil), map[string]string{"ballast": string(ballast)}), "--primary", "london")...); err != nil {
+		t.Error(err)
+	}
+}
+
+// Disks are replaced one at a time, with full redundancy in between.
+func TestRollbackOutlivesTheDisksThatTheImageWasSentTo(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	c.Deploy(c.Rebuilt(s.Spec, "second"))
+	for _, site := range opsEurope {
+		c.Must(c.Wipe(t.Context(), site))
+		c.Must(c.Start(t.Context(), site))
+		opsNote(s, site+"-1", site)
+		s.Verify()
+	}
+	if _, err := c.Try("rollback", s.Name); err != nil {
+		t.Error(err)
+	}
+}
+
+// Whether the app starts at its new site or not, the command must say so.
+func TestKioskMoveEndsThoughTheAppCannotStart(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"limits": rig.Spec{"start_timeout": "5s"}}), "--primary", "london")
+	s.Expect("200", "london-1", "POST /sabotage", "")
+	ctx, cancel := context.WithTimeout(t.Context(), 60*time.Second)
+	defer cancel()
+	if out, _ := c.Command(ctx, "move", s.Name, "--primary", "paris").CombinedOutput(); ctx.Err() != nil {
+		t.Errorf("move has not ended after 60 s, and has said only:\n%.200s", out)
+	} else if !strings.Contains(string(out), "the app does not start there") {
+		t.Errorf("move has said:\n%s", out)
+	}
+}
