@@ -42,6 +42,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
+- **`move` can fail with no fault, and give a false reason** (P60): "every node at SITE is unreachable, unfit or being drained". It happens when the planner has just begun a copy at that site, since a member
+  counts as down until it has joined, which takes a round trip or two. Nothing is changed, and a second try succeeds. `storm-session-f1` of [the check](../test/promises/README.md) met it once, and
+  `TestAMoveIsGrantedWhileItsTargetIsStillJoining` shows it. To try: let a request count a member that has not yet joined as up, if its node is.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, and its writes also change

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type allAlive struct{}
@@ -34,5 +35,24 @@ func TestACopyThatHoldsTheLogBackIsReplaced(t *testing.T) {
 		if replaced := step.Action == mover.AddCopy && step.Node.Name == "c"; replaced != filling {
 			t.Errorf("with filling = %t, the step is %+v", filling, step)
 		}
+	}
+}
+
+// A member counts as down from when it is added until it first answers, though its node is alive.
+func TestAMoveIsGrantedWhileItsTargetIsStillJoining(t *testing.T) {
+	if testkit.KnownBug(t, "every node at d is unreachable") {
+		return
+	}
+	f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
+	for node, kind := range map[id.Node]driver.Kind{"a": driver.Full, "b": driver.Full, "c": driver.Witness, "d": driver.Full} {
+		joined := node != "d"
+		f.Nodes = append(f.Nodes, catalog.Node{Name: node, Site: id.Site(node)})
+		f.Members = append(f.Members, driver.MemberStatus{
+			Member: group.Member{Node: node, Site: id.Site(node), Kind: kind, Voter: joined}, Up: joined, HasCopy: joined && kind == driver.Full, CaughtUp: joined,
+		})
+	}
+	s := Surveyor{DownSince: map[id.Node]time.Time{}}
+	if plan, err := s.Survey(time.Now(), f).Resolve(mover.Request{Verb: mover.MovePrimary, Site: "d"}); err != nil || plan.Primary != "d" {
+		t.Errorf("the plan is %+v: %v", plan, err)
 	}
 }
