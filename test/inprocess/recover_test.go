@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -184,4 +185,109 @@ func failOneLogRead() crashdisk.Fault {
 		}
 		return nil
 	}
+}
+
+// All nodes lose power while copies lag by different amounts, and f of them never return.
+func TestRecoverKeepsEveryWriteThatFLossesLeave(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				random, f := rand.New(rand.NewPCG(seed, 0)), 1+int(seed%2)
+				c := newCluster(t, seed, 2*f+1)
+				c.create(specWith("never", fmt.Sprintf("f: %d\n", f)))
+				var saved []string
+				for round := range 3 {
+					c.mendLinks()
+					c.awaitRedundantAt(c.machines[0])
+					order := random.Perm(len(c.machines))
+					for i, cut := range order[:f] {
+						c.isolate(c.machines[cut], true)
+						time.Sleep(3 * time.Second)
+						saved = append(saved, c.bookMany(c.machines[order[f]], fmt.Sprintf("saved %d %d ", round, i), 1+random.IntN(5))...)
+					}
+				}
+				for _, m := range c.machines {
+					c.powerOff(m)
+				}
+				c.mendLinks()
+				left := random.Perm(len(c.machines))[f:]
+				for _, i := range left {
+					c.boot(c.machines[i])
+				}
+				at := c.machines[left[0]]
+				c.recoverIfStuck(at)
+				if lost := c.missing(at, saved); len(lost) > 0 {
+					t.Errorf("%d of %d acknowledged writes are lost: %q", len(lost), len(saved), lost)
+				}
+			})
+		})
+	}
+}
+
+func TestRecoverFromANodeSetsTheOtherCopyAside(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+		c.create(specWith("never", ""))
+		saved := c.bookMany(primary, "saved", 3)
+		for _, m := range c.machines {
+			c.powerOff(m)
+		}
+		c.boot(primary)
+		c.boot(backup)
+		time.Sleep(30 * time.Second)
+		if _, err := primary.operator.PlanRecoveryFrom(t.Context(), serviceName, witness.Name); err == nil {
+			t.Error("there is a plan to go on from a node that is off")
+		}
+		plan := testkit.Must(primary.operator.PlanRecoveryFrom(t.Context(), serviceName, backup.Name))
+		testkit.Check(t, primary.operator.Recover(t.Context(), serviceName, plan))
+		c.boot(witness)
+		if s := c.awaitRedundantAt(primary); s.Primary.Node != backup.Name || len(c.missing(primary, saved)) > 0 {
+			t.Errorf("want all writes, and the primary at %s: %+v", backup.Name, s)
+		}
+		time.Sleep(10 * time.Second)
+		if kept := primary.host.SetAside.Notices(serviceName); len(kept) != 1 {
+			t.Errorf("the other copy has not been set aside: %q", kept)
+		}
+	})
+}
+
+// Only the founder can know that its deploy never finished.
+func TestAnAbandonedDeployIsErasedOnlyIfItNeverServed(t *testing.T) {
+	for name, finished := range map[string]bool{"it finished": true, "it did not": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				founder := c.machines[0]
+				c.create(specWith("never", "f: 0\n"))
+				record, _ := c.registry.Service(serviceName)
+				if !finished {
+					testkit.Check(t, founder.host.Files(record.ID).MarkNeverServed())
+				}
+				c.registry.update(func(r *catalog.Service) bool { r.State, r.Abandoned = catalog.Deleted, true; return true })
+				time.Sleep(10 * time.Second)
+				left, kept := testkit.Must(founder.disk.List("services")), founder.host.SetAside.Notices(serviceName)
+				if len(left) > 0 || (len(kept) == 1) != finished {
+					t.Errorf("%q are left, and set aside are %q", left, kept)
+				}
+			})
+		})
+	}
+}
+
+// A founder that is restored to a moment in its deploy catches up, and then holds saved writes like any other member.
+func TestARestoredFounderNoLongerSaysThatItNeverServed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		founder := c.machines[0]
+		c.create(specWith("never", ""))
+		record, _ := c.registry.Service(serviceName)
+		testkit.Check(t, founder.host.Files(record.ID).MarkNeverServed())
+		c.powerOff(founder)
+		c.boot(founder)
+		c.awaitRedundantAt(founder)
+		if founder.host.Files(record.ID).NeverServed() {
+			t.Error("its copy could be erased without a deletion")
+		}
+	})
 }

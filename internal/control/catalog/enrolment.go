@@ -3,8 +3,10 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,8 +28,12 @@ const (
 
 // Redeem gives an invitation to a holder. It fails with [ErrConflict] if another has it.
 func (c *Catalog) Redeem(ctx context.Context, invitation, holder string) error {
-	key := invitationsPrefix + invitation
-	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+	// Every mirror keeps the holder too, in case etcd loses it.
+	key, path := invitationsPrefix+invitation, fmt.Sprintf("invitations/%x", sha256.Sum256([]byte(invitation)))
+	if known := c.File(path); len(known) > 0 && string(known) != holder {
+		return conflictf("the invitation has been used")
+	}
+	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		unused := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 		reply, err := kv.Txn(ctx).If(unused).Then(clientv3.OpPut(key, holder)).Else(clientv3.OpGet(key)).Commit()
 		if err == nil && !reply.Succeeded && string(reply.Responses[0].GetResponseRange().Kvs[0].Value) != holder {
@@ -35,6 +41,10 @@ func (c *Catalog) Redeem(ctx context.Context, invitation, holder string) error {
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return c.WriteFile(ctx, path, []byte(holder))
 }
 
 // LearnRevocations takes those that are genuine. Unless the disk refuses, they are

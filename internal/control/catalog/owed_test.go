@@ -65,3 +65,15 @@ func TestARevokedTokenStaysRevokedInALaterRevision(t *testing.T) {
 		return record.Services == 3 && !record.Admits(secret, time.Now())
 	})
 }
+
+func TestAnInvitationStaysUsedInARebuiltCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	c, _ := follow(t, cluster.Config(node("a")))
+	check(t, c.Redeem(t.Context(), "invitation", "first"))
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	wantConflict(t, "using it again", c.Redeem(t.Context(), "invitation", "second"))
+	check(t, c.Redeem(t.Context(), "invitation", "first"))
+}

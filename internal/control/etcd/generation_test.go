@@ -2,7 +2,11 @@ package etcd_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +14,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -90,4 +95,33 @@ func clientOf(t *testing.T, c *controltest.Cluster, member int) *clientv3.Client
 	check(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
+}
+
+// A member founds a catalog with another that is never seen again. It must not keep the rest from founding one with it.
+func TestAFounderThatNobodyFollowsBeginsAgain(t *testing.T) {
+	t.Parallel()
+	c := controltest.NewCluster(t, 3)
+	for i := range c.Members {
+		c.Stop(i)
+		c.Members[i].Dir = t.TempDir()
+	}
+	listener := testkit.Must(tls.Listen("tcp", c.Members[1].Peer, c.Members[1].Credentials.ServerTLS(pki.Node)))
+	vanishing := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Driftwell-Proposal", "0")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})}
+	go func() { _ = vanishing.Serve(listener) }()
+	c.Start(0)
+	testkit.Await(t, "it founds a catalog", func() bool {
+		_, err := os.Stat(filepath.Join(c.Members[0].Dir, "member", "wal"))
+		return err == nil
+	})
+	check(t, vanishing.Close())
+
+	c.Start(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if _, err := clientOf(t, c, 2).Put(ctx, "key", "value"); err != nil {
+		t.Errorf("two of three members are up, and there is no catalog: %v", err)
+	}
 }

@@ -48,7 +48,8 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 	if primary, err := c.Primary(); err == nil {
 		return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
 	}
-	if from == "" && c.Best != "" && !c.Reports[c.Best].Group.Stuck {
+	anyStuck := slices.ContainsFunc(c.Asked, func(node id.Node) bool { return c.Reports[node].Group.Stuck })
+	if c.Best != "" && !c.Reports[c.Best].Group.Stuck && (from == "" || !anyStuck) {
 		return Recovery{}, fmt.Errorf("%s may yet recover by itself (%s); try again in a few seconds", name, c.WhyNoPrimary())
 	}
 	all, err := Survey(ctx, cl.Peers, catalog.Names(cl.Catalog.Nodes()), RemainsRequest{Sources: c.Record.Sources()})
@@ -118,6 +119,9 @@ func warn(plan Recovery, best Remains, all []Remains) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s would go on from the copy at %s: version %d, and whatever follows it in the logs that can be reached. ", plan.Service.Name, plan.From, plan.Version)
 	text.WriteString("Any write that is in none of those is lost for good, even if it was acknowledged, and a retry of it would run again. ")
+	if plan.Source != plan.Service {
+		text.WriteString("That copy is from before the last recovery, so all that has been written since is lost. ")
+	}
 	for _, r := range all {
 		switch {
 		case r.Source != plan.Source || forked(r, best):
