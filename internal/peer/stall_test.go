@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
@@ -75,7 +74,7 @@ func startPair(t *testing.T, ofA *memoryNetwork) (a, b *Mesh) {
 }
 
 func TestAStalledHeartbeatIsMadeUpForByThePeersOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		network := &memoryNetwork{}
 		a, _ := startPair(t, network)
 		network.stalled.Store(true)
@@ -91,7 +90,7 @@ func TestAStalledHeartbeatIsMadeUpForByThePeersOwn(t *testing.T) {
 }
 
 func TestALateGreetingEndsNoSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		a, b := startPair(t, &memoryNetwork{lateBy: 2 * handshakeTimeout})
 		var received atomic.Bool
 		b.OnMessage(func(id.Node, string, []byte) { received.Store(true) })

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -44,5 +45,25 @@ func TestARouteGoesFromLogToLog(t *testing.T) {
 	want := []Leg{{Node: "deposed", After: at(1, 10), Through: at(2, 40)}, {Node: "late", After: at(2, 40), Through: at(4, 60)}}
 	if !slices.Equal(legs, want) || reach != at(4, 60) {
 		t.Errorf("the route is %v, to %v", legs, reach)
+	}
+}
+
+// Two histories can have entries at the same positions, so those say nothing of which a log belongs to.
+func TestARouteKeepsToOneSideOfAFork(t *testing.T) {
+	side := func(node id.Node, end id.Index, nonce uint64) Remains {
+		r := logOf(node, at(1, 1), at(2, end))
+		r.Configuration = &group.Configuration{At: at(1, 1)}
+		if nonce != 0 {
+			r.Configuration.At, r.Configuration.Restarts = at(2, 2), lineage.Restarts{}.With(lineage.Restart{Nonce: nonce, Term: 2, FromIndex: 1, FromTerm: 1})
+		}
+		r.Copy = at(2, 5)
+		return r
+	}
+	all := []Remains{side("chosen", 10, 1), side("its witness", 20, 1), side("undecided", 30, 0), side("other", 40, 2)}
+	if _, reach := all[0].Route(all); reach != at(2, 20) {
+		t.Errorf("the chosen copy reaches %v", reach)
+	}
+	if _, reach := all[2].Route(all); reach != at(2, 30) {
+		t.Errorf("a copy from before the fork reaches %v", reach)
 	}
 }

@@ -68,14 +68,7 @@ func CompareEnds(a, b group.Position) int {
 // Route returns how far the logs of its own history can take a copy, and by which legs. Two logs of
 // one history that share an entry agree on all before it, so one may take over wherever another leaves off.
 func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
-	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source })
-	// Two histories use the same terms and indexes. A configuration from before they parted
-	// precedes both, but the entries that follow it belong to the one with the same restarts.
-	if anyForked(all) || slices.ContainsFunc(all, func(other Remains) bool { return other.Forked }) {
-		all = slices.DeleteFunc(all, func(other Remains) bool {
-			return forked(r, other) || other.Configuration.Lineage().Restarts.Latest() != r.Configuration.Lineage().Restarts.Latest()
-		})
-	}
+	all = r.ownHistory(all)
 	var stops []group.Position
 	for _, other := range all {
 		for _, s := range other.Log {
@@ -104,6 +97,20 @@ func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
 		}
 	}
 	return routes[reach], reach
+}
+
+// ownHistory returns r, and the logs that are sure to be of its history. Where there
+// are two, a log that is older than the fork may end in entries of either.
+func (r Remains) ownHistory(all []Remains) []Remains {
+	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source })
+	if !anyForked(all) {
+		return all
+	}
+	opposed := slices.DeleteFunc(slices.Clone(all), func(other Remains) bool { return !forked(r, other) })
+	return slices.DeleteFunc(all, func(other Remains) bool {
+		sameSide := len(opposed) > 0 && !slices.ContainsFunc(opposed, func(o Remains) bool { return !forked(other, o) })
+		return other.Node != r.Node && !sameSide
+	})
 }
 
 // forked reports whether two nodes' logs of one incarnation are known to be of two histories.
