@@ -21,4 +21,4 @@ A leader commits one more entry before it serves, and writes to the catalog, if 
 which after a rolling restart may be a later failover. A configuration that lists restarts has a new form, which is written only once all nodes are upgraded.
 
 **Tests.** `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`, `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup`,
-`TestAWholeGroupRestartsWithTheCatalogAndMostNodes`, `TestTwoGroupsBothStopAndKeepTheirWrites`, `TestTwoGroupsBothStopUntilAnOperatorChooses`, `TestACopyThatIsTooOldToPlaceIsSetAside`.
+`TestAWholeGroupRestartsWithTheCatalogAndMostNodes`, `TestTwoGroupsBothStopAndKeepTheirWrites`, `TestTwoGroupsBothStopUntilAnOperatorChooses`, `TestACopyThatIsTooOldToPlaceIsSetAside`, `TestMachinesAreRestoredAsTheGuideSays`.

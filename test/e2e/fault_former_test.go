@@ -280,6 +280,56 @@ func TestTwoGroupsBothStopUntilAnOperatorChooses(t *testing.T) {
 	testkit.Await(t, "the deletion erases that copy too", func() bool { return len(testkit.Must(filepath.Glob(copies))) == 0 })
 }
 
+// These are the steps of "Restoring machines from snapshots" in docs/operating.md.
+func TestMachinesAreRestoredAsTheGuideSays(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d"))
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"placement": "manual", "sites": []string{"a", "b", "c"}}), "--primary", "a")
+	members := []string{"a-1", "b-1", "c-1"}
+	expectBookings := func(want int) {
+		t.Helper()
+		s.AwaitRedundant()
+		if got := countBookings(s, "d-1", 1); got != want {
+			t.Fatalf("there are %d bookings, want %d", got, want)
+		}
+	}
+	snapshot := func() {
+		faults.Together(c, c.PowerOff, members...)
+		faults.Together(c, c.SaveDisk, members...)
+		faults.Together(c, c.Start, members...)
+		s.AwaitRedundant()
+	}
+	restore := func(nodes ...string) {
+		faults.Together(c, c.RestoreDisk, nodes...)
+		faults.Together(c, c.Start, nodes...)
+	}
+
+	t.Log("one node")
+	book(s, "a-1", 1, "first")
+	saveCatalog(c)
+	snapshot()
+	book(s, "a-1", 1, "second")
+	restore("a-1")
+	expectBookings(2)
+
+	t.Log("the whole cluster")
+	faults.Together(c, c.Wipe, "d-1")
+	faults.Together(c, c.PowerOff, append(slices.Clone(members), devcluster.Catalog)...)
+	restoreCatalog(c)
+	faults.Together(c, c.RestoreDisk, members...)
+	faults.Together(c, c.Start, append(slices.Clone(members), "d-1", devcluster.Catalog)...)
+	expectBookings(1)
+
+	t.Log("all of a service's members, and not the catalog")
+	snapshot()
+	book(s, "a-1", 1, "third")
+	c.Run("move", s.Name, "--primary", "b") // which the catalog records
+	restore(members...)
+	s.Await("the members to wait", func(reported status.Service) bool { return strings.Contains(reported.Problem, "changed its members") })
+	c.Eventually("a recovery", func() error { _, err := c.Try("recover", s.Name, "--yes"); return err })
+	expectBookings(1)
+}
+
 // Making sure that it has not moved must not keep a group from coming back by itself. Without the catalog,
 // or without most nodes, it cannot tell itself from former members. It then says what it is waiting for.
 func TestAWholeGroupRestartsWithTheCatalogAndMostNodes(t *testing.T) {
@@ -340,7 +390,7 @@ func TestACleanRestartOutlastsAShortOutageWhileOneSiteIsDown(t *testing.T) {
 			c.Must(c.Start(ctx, "b-1"))
 			time.Sleep(outage)
 			c.Must(c.Heal(ctx))
-			if reported, ok := consensusSoon(s, "a-1", 30*time.Second, func(reported status.Service) bool { return reported.Primary.Node != "" }); !ok {
+			if reported, ok := showsSoon(s, "a-1", 30*time.Second, func(reported status.Service) bool { return reported.Primary.Node != "" }); !ok {
 				t.Errorf("one member has failed, and there is no primary: %s", reported.Problem)
 			}
 		})
@@ -370,7 +420,7 @@ func TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup(t *testing.T) {
 	faults.Together(c, c.RestoreDisk, former...)
 	for _, node := range c.Nodes() {
 		if slices.Contains(former, node.Name) {
-			consensusForgetNodes(c, node, present)
+			forgetNodes(c, node, present)
 			for _, other := range present {
 				c.Must(c.Cut(ctx, node.Name, other, false))
 			}
@@ -380,7 +430,7 @@ func TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup(t *testing.T) {
 	faults.Together(c, c.Start, former...)
 	redundant := func(reported status.Service) bool { return reported.Redundant && reported.Problem == "" }
 	for i := range 10 {
-		if _, formed := consensusSoon(s, former[i%3], 20*time.Second, redundant); !formed {
+		if _, formed := showsSoon(s, former[i%3], 20*time.Second, redundant); !formed {
 			break
 		}
 		c.Must(c.Kill(ctx, former[i%3]))
@@ -391,8 +441,29 @@ func TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup(t *testing.T) {
 	c.Must(c.Heal(ctx))
 	c.Must(c.Start(ctx, devcluster.Catalog))
 	time.Sleep(15 * time.Second)
-	reported, _ := consensusSoon(s, "d-1", 20*time.Second, redundant)
+	reported, _ := showsSoon(s, "d-1", 20*time.Second, redundant)
 	if bookings := countBookings(s, "d-1", 1); bookings != 1 {
 		t.Errorf("an acknowledged write is lost: there are %d bookings, and the primary is %s", bookings, reported.Primary.Node)
 	}
+}
+
+// forgetNodes makes a node's cache of the catalog what it would be if it had been saved before some nodes joined.
+func forgetNodes(c *rig.Cluster, at devcluster.Machine, later []string) {
+	path := filepath.Join(at.Dir, "catalog-cache", "records")
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(testkit.Must(os.ReadFile(path))))), func(line string) bool {
+		return slices.ContainsFunc(later, func(node string) bool { return strings.Contains(line, " node."+node+" ") })
+	})
+	c.Must(os.WriteFile(path, []byte(strings.Join(lines, "")), 0o600))
+}
+
+// showsSoon reports whether a node shows the service as wanted within a time.
+func showsSoon(s *rig.Service, node string, patience time.Duration, wanted func(status.Service) bool) (reported status.Service, ok bool) {
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		reported = status.Service{}
+		_ = s.Cluster.At(node).TryJSON(&reported, "status", s.Name) // it fails while the service has a problem
+		if wanted(reported) {
+			return reported, true
+		}
+	}
+	return reported, false
 }
