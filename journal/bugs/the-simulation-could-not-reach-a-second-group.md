@@ -12,6 +12,6 @@
 - `LosesForGood` demands writes while f members stay lost, also after a clean restart with a late network.
 - `FailsReads` fails single reads.
 
-**Cost.** About a minute of one core in CI.
+**Cost.** CI runs 15 new seeds of each kind, and `make soak` 10,000.
 
 **Tests.** `TestASecondGroupNeedsTheCatalogAndMostNodesRestored`, `TestTwoGroupsBothStopAndKeepTheirCopies`, `TestGroupGoesOnWhileMembersAreLostForGood`, `TestServiceKeepsItsPromisesWhileReadsFail`, `TestPlantedBugsAreFound`.

@@ -44,10 +44,23 @@ func chooseSeed(t *testing.T) uint64 {
 // explore runs a range of seeds, and demands that between them they got as far as each goal.
 // Some goals are rare, so it goes on to further seeds until it has seen them all.
 func explore(t *testing.T, config Config, goals ...string) {
+	exploreRanges(t, config, *seeds, goals)
+}
+
+// sample is explore for a kind of run that gets a quarter of the usual seeds, unless the flag asks for another number.
+func sample(t *testing.T, config Config, goals ...string) {
+	if *seeds == defaultSeeds {
+		exploreRanges(t, config, defaultSeeds/4, goals)
+	} else {
+		explore(t, config, goals...)
+	}
+}
+
+func exploreRanges(t *testing.T, config Config, size uint64, goals []string) {
 	const maxRanges = 10
 	first, counts := chooseSeed(t), map[string]int{}
-	for i := uint64(0); i == 0 || len(goals) > 0 && i < maxRanges && !t.Failed(); i++ {
-		runSeeds(t, config, first+i**seeds, counts)
+	for i := uint64(0); i == 0 || len(goals) > 0 && i*size < maxRanges**seeds && !t.Failed(); i++ {
+		runSeeds(t, config, first+i*size, size, counts)
 		goals = slices.DeleteFunc(goals, func(goal string) bool { return counts[goal] > 0 || *seeds < defaultSeeds })
 	}
 	t.Log(counts)
@@ -57,11 +70,11 @@ func explore(t *testing.T, config Config, goals ...string) {
 }
 
 // runSeeds adds what happened in a range of seeds to counts.
-func runSeeds(t *testing.T, config Config, first uint64, counts map[string]int) {
+func runSeeds(t *testing.T, config Config, first, size uint64, counts map[string]int) {
 	var runs errgroup.Group
 	var mu sync.Mutex
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := first; seed < first+*seeds; seed++ {
+	for seed := first; seed < first+size; seed++ {
 		runs.Go(func() error {
 			config := config
 			if config.Seed = seed; *trace {
@@ -111,22 +124,22 @@ func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 
 func TestASecondGroupNeedsTheCatalogAndMostNodesRestored(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{GroupOnly: true, Migrates: true, Restores: true}, "former group", "old catalog", "empty catalog", "second group", "recovered", "resumed")
+	sample(t, Config{GroupOnly: true, Migrates: true, Restores: true}, "former group", "old catalog", "empty catalog", "second group", "recovered", "resumed")
 }
 
 func TestTwoGroupsBothStopAndKeepTheirCopies(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{Forks: true}, "fork", "operator's recovery")
+	sample(t, Config{Forks: true}, "fork", "operator's recovery")
 }
 
 func TestGroupGoesOnWhileMembersAreLostForGood(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true}, "lost for good", "late network", "outlasted")
+	sample(t, Config{GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true}, "lost for good", "late network", "outlasted")
 }
 
 func TestServiceKeepsItsPromisesWhileReadsFail(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{FailsReads: true}, "read failed")
+	sample(t, Config{FailsReads: true}, "read failed")
 }
 
 func TestASeedReplays(t *testing.T) {
