@@ -42,6 +42,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
+- **A running app that is past its quota cannot take a `DELETE` for which it must first write a journal** (P78). It gets `ENOSPC` until a move, a failover or a deploy gives it a new mount, which has 4 MiB to spare.
+  `restore-awkward` of [the check](../test/promises/README.md) shows it. To try: lend that room while a `DELETE` runs.
 - **`move` can fail with no fault, and give a false reason** (P60): "every node at SITE is unreachable, unfit or being drained". It happens when the planner has just begun a copy at that site, since a member
   counts as down until it has joined, which takes a round trip or two. Nothing is changed, and a second try succeeds. `storm-session-f1` of [the check](../test/promises/README.md) met it once, and
   `TestAMoveIsGrantedWhileItsTargetIsStillJoining` shows it. To try: let a request count a member that has not yet joined as up, if its node is.

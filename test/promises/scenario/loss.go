@@ -403,14 +403,13 @@ func restoreAwkward(s *Stage) {
 		}
 		return nil
 	}
+	s.Logf("nesting: %v", s.askOf(serviceName, "POST", "/nest", "")) // To refuse such a path is safe too.
+	err := copyOver("nested")
+	s.Claim(restores, err == nil, "with a long path: %v", err)
 	s.overfill()
-	err := copyOver("full")
+	err = copyOver("full")
 	s.Claim(restores, err == nil, "past its quota: %v", err)
 	if !s.answers(fullGoesOn, "DELETE", "/fill") {
 		panic(ended{})
 	}
-	s.Recover()
-	s.Logf("nesting: %v", s.askOf(serviceName, "POST", "/nest", "")) // To refuse such a path is safe too.
-	err = copyOver("nested")
-	s.Claim(restores, err == nil, "with a long path: %v", err)
 }
