@@ -13,7 +13,9 @@ behind Nagle's algorithm until the next request, so no look at the socket finds 
 - Whichever end closes first, its socket would keep a port for a minute. A container's network now remembers 4,096 such sockets.
 - A node that is not upgraded ignores the key in a stored spec. If it rewrites the release history, the key is dropped, which is safe.
 
-**Cost.** Quaystall's reads fell from 12-15,000 a second to 7,000 without `keep_alive`. A server that leaves out chunks after `Connection: close` does so for requests with bodies.
+**Cost.** With 48 clients reading at the primary's gateway, and all on four cores of a busy machine, Quaystall answered 13,700 and 16,400 a second with `keep_alive`,
+and 9,300 without, in single runs of 10 s. Without it, five minutes averaged 7,200 a second (6,000 to 8,700 in each half minute), with no error and at most 128 descriptors in the node.
+A server that leaves out chunks after `Connection: close` does so for requests with bodies.
 
 **Tests.** `TestABodyAfterHeadOr204IsNotTheNextClientsAnswer`, `TestABodyThatTheAppLeftUnreadIsNotShownToTheNextClient`, `TestAPooledConnectionStarvesNoOther`,
 `TestAHeadRequestForAStreamCostsNobodyElseAnything`, `TestWhichExchangesEndTheirConnection`, `TestAConnectionForEachRequestUsesUpNoPorts`.
