@@ -57,6 +57,9 @@ func (c *Container) limitsReached() (r limitsReached) {
 	return r
 }
 
+// OutOfMemoryKills returns how many of the app's processes the kernel has killed for want of memory. It counts each before it dies.
+func (c *Container) OutOfMemoryKills() uint64 { return c.limitsReached().killed }
+
 // tellOfLimits is for an app that lives on, and may have no idea what struck it.
 func (c *Container) tellOfLimits(sink io.Writer, told limitsReached) limitsReached {
 	now := c.limitsReached()

@@ -1,18 +1,19 @@
 # What was cut short looked whole
 
-Five ways in which part of an answer passed for all of it.
+Six ways in which part of an answer passed for all of it.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | A restart of a server with several workers, such as `php -S`, gave a truncated 200, which was saved and replayed. | An answer without a length counted as whole if the port was still open. A worker dies before the port that it shares is closed. | The container is asked whether it is being stopped, or whether the first process of the app or a sidecar is exiting. Both are so before any worker is killed. |
 | By reading: nginx sends the last chunk when a server behind it is killed, and may outlive that by a moment. | Processes are killed one by one. | No answer that ends once the kill has begun is whole, however it is framed. |
+| A worker that passed `resources.memory` left a truncated 200 in the same way. | The kernel kills only that process. | An answer without a length is not whole if the count of such kills has risen since it was last read before the request. |
 | Over HTTP/1.0, as behind a default nginx, a move ended a stream cleanly. | Such an answer has no last chunk to withhold. | While one is served, closing its connection resets it, even if the node dies. TLS gets no chance to announce a clean end. |
 | A stream got its last chunk when the primary lost its flusher. | That error wrapped `io.EOF`. | Only the source's own `io.EOF` ends a stream. No error of the gate's is one. |
 | With `stop_grace`, `exec` exited 0 with part of a dump. | The stopping server hung up on the command, which took that for the end. | A command that ends while any container is ending exits with 125. |
 
-**What remains.** If one worker dies by itself in an answer that has neither a length nor chunks, and its server goes on, nothing tells that from the answer's end. A client that spoke to the app directly would be misled too.
+**What remains.** If one worker crashes by itself in an answer that has neither a length nor chunks, and its server goes on, nothing tells that from the answer's end. A client that spoke to the app directly would be misled too.
 
-**Cost.** An answer without a length, or a command, that really finished just as the app was being stopped counts as cut short. A client of HTTP/1.0 may lose the last bytes before a reset.
+**Cost.** An answer without a length, or a command, that really finished just as the app was being stopped counts as cut short. So does the first such answer after any process was killed for its memory. A client of HTTP/1.0 may lose the last bytes before a reset.
 
-**Tests.** `TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole`, `TestAnAnswerThatEndsDuringAKillIsNotWhole`, `TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10`, `TestAnAnswerThatIsGivenUpOverHTTP10DoesNotLookWhole`,
+**Tests.** `TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole`, `TestAnAnswerThatEndsDuringAKillIsNotWhole`, `TestAnAnswerWhoseWorkerRunsOutOfMemoryIsNotWhole`, `TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10`, `TestAnAnswerThatIsGivenUpOverHTTP10DoesNotLookWhole`,
 `TestAStreamDoesNotLookWholeWhenItsPrimaryLosesTheFlusher`, `TestAStreamIsInterruptedWhateverEndsItsPrimary`, `TestADumpThatAMoveCutsShortDoesNotSucceed`.

@@ -116,3 +116,18 @@ func TestTheStateSettlesAWriteThatIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The kernel kills only the worker, so the port stays open.
+func TestAnAnswerWhoseWorkerRunsOutOfMemoryIsNotWhole(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"command": []string{"/till", "prefork"}, "resources": rig.Spec{"memory": "448MiB"}}), "--primary", "london")
+	answer := tillOpen(s, "paris-1", "POST /hoard HTTP/1.1", "Idempotency-Key: a")
+	if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode == http.StatusOK {
+		t.Errorf("%q passed for the whole answer", body)
+	}
+	if retry := s.Send("rome-1", "POST /hoard", "", "Idempotency-Key", "a"); retry.Status != http.StatusConflict {
+		t.Errorf("its retry got %s %q", retry.Outcome(), retry.Body)
+	}
+	s.Expect("200", "paris-1", "POST /?name=b", "")
+}

@@ -135,6 +135,9 @@ func work() {
 				time.Sleep(time.Hour)
 			}
 			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nworking\n")
+			for hoard := [][]byte(nil); r.URL.Path == "/hoard"; { // until the kernel kills it
+				hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<20+len(hoard)))
+			}
 			if pause(r); r.Method == http.MethodPost {
 				order(r.FormValue("name"))
 				_, _ = io.WriteString(conn, "saved\n")
