@@ -139,13 +139,13 @@ func TestWritesThatTheAppNeverAnswersCostOtherClientsNothing(t *testing.T) {
 	s := c.Deploy(rig.Hostile("journal").With(rig.Spec{"writes": []any{"GET /events"}, "limits": rig.Spec{"request_timeout": "3s"}}))
 	clients := s.Load(load.Config{Rate: 300})
 	for i := range 45 {
-		request, outcome, key := "POST /faults/panic", "409 no-answer", fmt.Sprint("unanswered-", i)
+		request, key := "POST /faults/panic", fmt.Sprint("unanswered-", i)
 		if i%20 == 0 {
-			request, outcome = "GET /events", "409 answer-gone" // a stream without end, which its client never reads
+			request = "GET /events" // a stream without end, which its client never reads
 			subscribe(t, s, "rome-1", request, "Idempotency-Key", key)
 		}
 		for _, node := range []string{"rome-1", "paris-1"} {
-			s.Expect(outcome, node, request, "", "Idempotency-Key", key)
+			s.Expect("409 no-answer", node, request, "", "Idempotency-Key", key)
 		}
 		clients.Writes(5)
 	}
