@@ -50,7 +50,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, and its writes also change
-  something under `state`. Every app that spools uploads in `/tmp` looks like that. `driftwell check` finds it. The alarm is the running primary's, so after a failover it returns with the next write.
+  something under `state`. Every app that keeps a log or a cache looks like that (`TestDataThatIsNamedLikeLitterIsNoticedBesideTheState`). `driftwell check` finds it. The alarm is the running primary's, so after a failover it returns with the next write.
 
 ## Security
 

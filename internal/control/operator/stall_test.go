@@ -2,12 +2,13 @@ package operator
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestACopyThatKeepsStartingOverIsNoProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		stall := NewStall(time.Minute)
 		for i, done := range []int64{0, 10, 20, 30, 0, 10, 30} {
 			time.Sleep(25 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fake is a primary's app and mount.
@@ -108,6 +109,15 @@ func TestWhichFilesAreInDoubt(t *testing.T) {
 		if doubt := f.watcher.Doubt(0); doubt.Found() != tc.doubt {
 			t.Errorf("%q gave %+v", tc.script, doubt)
 		}
+	}
+}
+
+func TestDataThatIsNamedLikeLitterIsNoticedBesideTheState(t *testing.T) {
+	if testkit.KnownBug(t, "nothing was noticed") {
+		return
+	}
+	if f, found, _ := play("tick state /tmp/notes/notes write", true); !found.Found() && !f.watcher.Doubt(0).Found() {
+		t.Error("nothing was noticed")
 	}
 }
 

@@ -89,7 +89,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 		return err
 	}
 	h := &tar.Header{
-		Format: tar.FormatPAX, Name: e.place.String(), Mode: int64(e.mode & 0o7777),
+		Format: tar.FormatPAX, Name: e.String(), Mode: int64(e.mode & 0o7777),
 		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime),
 	}
 	first, seen := p.firstName[e.identity]

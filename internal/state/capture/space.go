@@ -73,7 +73,8 @@ func (fs *fileSystem) checkRoom() (full bool) {
 	used, quota, _ := fs.view.Usage()
 	// A level is kept for a little way below the quota, since an app may free some room before it takes more.
 	if full = quota > 0 && (used >= quota || fs.room.levelBytes > 0 && used >= quota-min(startBytes, quota/8)); full {
-		fs.room.levelBytes = max(fs.room.levelBytes, used, quota)
+		// The charge for scattered blocks can take a state much further, and must not turn into room for others.
+		fs.room.levelBytes = min(max(fs.room.levelBytes, used, quota), quota+fs.opts.OverdraftBytes)
 	} else {
 		fs.room.levelBytes = 0
 	}

@@ -81,6 +81,20 @@ func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
 	p.commit()
 }
 
+// The quota stands in for whatever has made the state seem so large.
+func TestWhatIsFreedPastTheOverdraftIsNotRoom(t *testing.T) {
+	v := newVolume(t, volume.Options{})
+	p := startPrimary(t, v, Options{OverdraftBytes: 2 << 20})
+	p.must(create(0, "f"), call{Op: "write", Len: 8 << 20, Seed: 1})
+	p.commit()
+	v.SetQuota(1 << 20)
+	p.commit()
+	p.must(call{Op: "ftruncate", Len: 2 << 20})
+	p.mustFail(syscall.ENOSPC, call{Op: "write", Offset: 2 << 20, Len: 2 << 20, Seed: 1})
+	p.must(call{Op: "write", Offset: 2 << 20, Len: 1 << 19, Seed: 1})
+	p.commit()
+}
+
 func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 	nodes := newNodeTable(false)
 	var last uint64
