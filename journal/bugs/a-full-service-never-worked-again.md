@@ -7,7 +7,7 @@ to stop added to the state at each start, until no mount lasted. And once saved 
 whenever the state was over its quota. The ledger forgot only in a cut that recorded a write. Found by reading: only a rehearsal was checked against the members' disks, and it raised the quota of the serving primary too.
 
 **Fix.** A full mount has a level, which is like the size of a full disk (`capture/space.go`). Each write is counted against it before the kernel caches it, a write into holes too. A new mount knows at once that it is full, and gives the app 4 MiB,
-out of the same 64 MiB of overdraft. Only a release that lowers the quota is compared with the state: when it is accepted, and again before its first cut. That cut is also checked against the members' disks.
+out of the same 64 MiB of overdraft. So does a `DELETE`, since a database must write before it frees anything. Only a release that lowers the quota is compared with the state: when it is accepted, and again before its first cut. That cut is also checked against the members' disks.
 A rehearsal has a quota of its own. A write that is refused for want of disk lets the ledger age.
 
 **Cost.** Each write to a full state asks the node first. `--skip-rehearsal` no longer gets a migration past the check of the disks, however well it compresses. An app whose job takes all the room at each start

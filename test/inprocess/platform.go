@@ -114,6 +114,7 @@ func (m *mount) Stats() capture.Stats {
 }
 
 func (m *mount) Activity() <-chan struct{} { return m.activity }
+func (*mount) MakeRoom()                   {}
 func (*mount) WriteBackEarly()             {}
 func (*mount) Hold() func()                { return func() {} }
 func (*mount) HeldFor() time.Duration      { return 0 }

@@ -48,6 +48,7 @@ type Group interface {
 type Mount interface {
 	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
 	WriteBackEarly()
+	MakeRoom()
 	Hold() (release func())
 	Activity() <-chan struct{}
 	Locks() []byte

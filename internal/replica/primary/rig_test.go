@@ -124,6 +124,7 @@ func (r *rig) failOver() {
 	}
 }
 
+func (r *rig) MakeRoom()              {}
 func (r *rig) WriteBackEarly()        {}
 func (r *rig) Hold() (release func()) { return func() {} }
 

@@ -134,8 +134,11 @@ func (p *Primary) room(req *exchange.Request) error {
 		return errLedgerFull
 	}
 	used, quota, _ := p.cfg.Head.Usage()
-	if nearQuota(used+req.Body.Len(), quota) && req.Method != http.MethodDelete {
-		return errOverQuota
+	if nearQuota(used+req.Body.Len(), quota) {
+		if req.Method != http.MethodDelete {
+			return errOverQuota
+		}
+		p.cfg.Mount.MakeRoom()
 	}
 	err := p.cfg.RoomForWrite(req, used)
 	if err != nil { // What fills the disk may be answers that have expired.

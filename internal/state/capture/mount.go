@@ -147,9 +147,7 @@ func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount
 
 // start begins the work that a mount does in the background for its app.
 func (m *Mount) start() {
-	if !m.fs.opts.Follow {
-		m.fs.startWithRoom()
-	}
+	m.MakeRoom()
 	m.background.Go(m.probe)
 	m.background.Go(m.keepPrefetching)
 	if !m.fs.opts.Follow {

@@ -36,8 +36,8 @@ const (
 	UsualOverdraftBytes = 2 * maxDirtyBytes
 	// roomCheckBytes is how much is written between two looks at the room that is left.
 	roomCheckBytes = 256 << 10
-	// startBytes raises the level of a new mount, for an app that makes files as it starts. It comes out of the overdraft.
-	startBytes = 4 << 20
+	// spareBytes is what [Mount.MakeRoom] gives, for a pid file or a journal. It comes out of the overdraft.
+	spareBytes = 4 << 20
 	// marginBytes of the overdraft are never promised, since a write can take a block more than it was counted for.
 	marginBytes = 1 << 20
 )
@@ -45,21 +45,26 @@ const (
 // room is what a mount knows of a state that is past its quota.
 type room struct {
 	mu sync.Mutex
-	// levelBytes is zero within the quota.
+	// levelBytes is zero while the state is not full.
 	levelBytes int64
 	// grantedBytes counts the writes that have been let in, and flushedBytes those of them that the view is sure to have had.
 	grantedBytes, flushedBytes atomic.Int64
 }
 
-// startWithRoom must come before the app does, or each new mount of a full state would let in a new overdraft.
-func (fs *fileSystem) startWithRoom() {
-	if used, quota, _ := fs.view.Usage(); quota > 0 && used >= quota {
+// MakeRoom gives the app a little room if its state is full, for the sake of a start, or of a request that may free some.
+// A new mount does so before its app runs. If it did not know that it is full, it would let in a new overdraft.
+func (m *Mount) MakeRoom() {
+	fs := m.fs
+	if used, quota, _ := fs.view.Usage(); quota > 0 && used >= nearly(quota) && !fs.opts.Follow {
 		fs.room.mu.Lock()
-		fs.room.levelBytes = min(used+startBytes, fs.ceiling(quota))
+		fs.room.levelBytes = max(fs.room.levelBytes, quota, min(used+spareBytes, fs.ceiling(quota)))
 		fs.room.mu.Unlock()
 		fs.checkRoom()
 	}
 }
+
+// nearly is down to where a level is kept, since an app may free some room before it takes more.
+func nearly(quota int64) int64 { return quota - min(spareBytes, quota/8) }
 
 func (fs *fileSystem) ceiling(quota int64) int64 { return quota + fs.opts.OverdraftBytes - marginBytes }
 
@@ -71,8 +76,7 @@ func (fs *fileSystem) checkRoom() (full bool) {
 	fs.room.mu.Lock()
 	defer fs.room.mu.Unlock()
 	used, quota, _ := fs.view.Usage()
-	// A level is kept for a little way below the quota, since an app may free some room before it takes more.
-	if full = quota > 0 && (used >= quota || fs.room.levelBytes > 0 && used >= quota-min(startBytes, quota/8)); full {
+	if full = quota > 0 && (used >= quota || fs.room.levelBytes > 0 && used >= nearly(quota)); full {
 		// The charge for scattered blocks can take a state much further, and must not turn into room for others.
 		fs.room.levelBytes = min(max(fs.room.levelBytes, used, quota), quota+fs.opts.OverdraftBytes)
 	} else {

@@ -36,6 +36,9 @@ func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
 				t.Fatalf("%d bytes were accepted, and %d saved: %v", grow.Offset, len(saved), err)
 			}
 
+			if p.MakeRoom(); quotaBytes > 0 { // as for a DELETE, which many apps note in a journal first
+				p.must(create(2, "journal"), call{Op: "write", Slot: 2, Len: pieceBytes, Seed: 1})
+			}
 			p.must(call{Op: "ftruncate"}, call{Op: "write", Len: pieceBytes}, create(1, "new"))
 			p.commit()
 		})
@@ -61,13 +64,13 @@ func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
 		} else {
 			p.must(call{Op: "open", Slot: 1, Path: "job", Flags: os.O_WRONLY | os.O_APPEND})
 			for written := 0; p.try(call{Op: "writev", Slot: 1, Len: 50_000, Seed: 1}).Errno == 0; written += 100_000 {
-				if written > startBytes {
+				if written > spareBytes {
 					t.Fatalf("start %d was given more than its share", start)
 				}
 			}
 		}
 		p.commit()
-		if used, _, _ := p.head.Usage(); used > quotaBytes+overdraftBytes || start == 1 && used < 2*quotaBytes+startBytes/2 {
+		if used, _, _ := p.head.Usage(); used > quotaBytes+overdraftBytes || start == 1 && used < 2*quotaBytes+spareBytes/2 {
 			t.Fatalf("after start %d the state has %d bytes", start, used)
 		}
 		p.stop()
