@@ -27,6 +27,12 @@ func (w *world) provoke() {
 				w.suspect(leader)
 			}
 		})
+	case w.Bug == CountsNoNodes:
+		w.every(time.Second, func() {
+			if w.storm {
+				w.restoreCatalog(nil)
+			}
+		})
 	case w.Bug == SkipsCheckpoints:
 		w.every(200*time.Millisecond, w.checker.drill)
 	}

@@ -124,7 +124,7 @@ func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 
 func TestASecondGroupNeedsTheCatalogAndMostNodesRestored(t *testing.T) {
 	t.Parallel()
-	sample(t, Config{GroupOnly: true, Migrates: true, Restores: true}, "former group", "old catalog", "empty catalog", "second group", "recovered", "resumed")
+	sample(t, Config{GroupOnly: true, Migrates: true, Restores: true}, "former quorum", "old catalog", "empty catalog", "recovered", "resumed")
 }
 
 func TestTwoGroupsBothStopAndKeepTheirCopies(t *testing.T) {
