@@ -42,6 +42,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
+- **While an app answers queued writes with 503, its queue moves at about two writes a second** (P48), since the rest wait after each. In `queue-refused` of [the check](../test/promises/README.md),
+  9 of 128 still waited after a minute. All were listed in the end.
+- **A write that a cut-off site queues after `delete` and `restore` is said to have expired within seconds** (P45), and never runs. It is listed. `queue-restored` shows it.
 - **A running app that is past its quota cannot take a `DELETE` for which it must first write a journal** (P78). It gets `ENOSPC` until a move, a failover or a deploy gives it a new mount, which has 4 MiB to spare.
   `restore-awkward` of [the check](../test/promises/README.md) shows it. To try: lend that room while a `DELETE` runs.
 - **`move` can fail with no fault, and give a false reason** (P60): "every node at SITE is unreachable, unfit or being drained". It happens when the planner has just begun a copy at that site, since a member
