@@ -31,7 +31,7 @@ type bursts struct {
 	recent, older map[uint64]burst
 }
 
-// burst is the answers to the requests that came from one address with the same session cookies.
+// burst is the answers to the requests that came from one address with the same session, in cookies or the header.
 type burst struct {
 	names                int
 	first, last, ceiling id.Version
@@ -39,11 +39,12 @@ type burst struct {
 }
 
 // ceiling returns zero if a version is to have a cookie of its own, and else the highest that shares its cookie.
-func (all *bursts) ceiling(now time.Duration, client string, s *session) id.Version {
+func (all *bursts) ceiling(now time.Duration, client, sentHeader string, s *session) id.Version {
 	var hash maphash.Hash
 	hash.SetSeed(burstSeed)
 	maphash.WriteComparable(&hash, s.service)
 	maphash.WriteComparable(&hash, client)
+	maphash.WriteComparable(&hash, sentHeader)
 	for _, name := range s.cookies {
 		maphash.WriteComparable(&hash, name)
 	}

@@ -123,7 +123,7 @@ func (v *clientRequest) writeSession() {
 	s, h := &v.session, v.w.Header()
 	text, name := s.token.Sign(s.key), cookieName(s.token)
 	if !slices.Contains(s.cookies, name) && s.token.Service == s.service {
-		if ceiling := v.bursts.ceiling(v.cfg.Clock(), v.cfg.Proxies.clientOf(v.r), s); ceiling != 0 {
+		if ceiling := v.bursts.ceiling(v.cfg.Clock(), v.cfg.Proxies.clientOf(v.r), v.r.Header.Get(headerSession), s); ceiling != 0 {
 			name = s.sharedName(ceiling)
 		}
 	}

@@ -331,7 +331,13 @@ func TestTokensThatAreNotThisServices(t *testing.T) {
 	}
 	for _, forged := range bad {
 		s.Expect("400 forged-token", node, readStall, "", tokenHeader, forged)
-		s.Expect("400 forged-token", node, bookStall, aBooking, "Cookie", tokenHeader+"="+forged)
+		s.Expect("400 forged-token", node, bookStall, aBooking, tokenHeader, forged)
+		// Any page in the domain may have set such a cookie. It is replaced by a token that covers all that is saved.
+		replaced := s.Expect("200", node, readStall, "", "Cookie", tokenHeader+"="+forged).Header
+		if !slices.ContainsFunc(replaced["Set-Cookie"], func(set string) bool { return strings.HasPrefix(set, tokenHeader+"=;") }) {
+			t.Errorf("the cookie %q is not expired by %q", forged, replaced["Set-Cookie"])
+		}
+		awaitLocalRead(s, node, replaced.Get(tokenHeader), 20)
 	}
 
 	// The old token is far ahead of the name's next life, which need not wait to reach it.
