@@ -24,6 +24,12 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
   To try: save it beside the log, or ask the other members for theirs.
 
+### Recoveries and the catalog
+
+- **A node with an empty disk believes a restored catalog** until a node that knows better has reached that, which takes a few seconds if one is up. A revoked token works there meanwhile. To try: ask the peers before admitting a token.
+- A copy that is set aside gets the tail of its own node's log only, and the logs are then removed. So the last writes of a history that was not chosen can be lost, if only a witness had them.
+- A recovery goes on with what it has at an entry that does not fit its copy, and says so only in an event.
+
 ### Queued writes
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run.
