@@ -189,10 +189,10 @@ func (s Spec) ReaderKind() Readers {
 
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
-	switch kind := s.ReaderKind(); {
-	case kind == s.Readers:
+	switch s.ReaderKind() {
+	case s.Readers:
 		return ""
-	case kind == ReadersNone:
+	case ReadersNone:
 		return "With `outbound: true` the primary answers every read, since a reader cannot reach the outside. Remove `readers` from the spec."
 	}
 	return "With `scratch`, snapshot readers stand in for live ones, which would keep a stale cache there. Set `readers: snapshot`."

@@ -11,4 +11,4 @@ no write running, and no write lock held or taken, bars live readers from that v
 
 **Cost.** An app that changes files without a lock after its answers, at a WebSocket's message or in a read gets snapshots until its next release, even if that was harmless.
 
-**Tests.** `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`, `TestLiveReadersGiveWayToAJobThatHoldsNoLock`, `TestWhatOnlyAStartUndoesRulesOutLiveReaders`, `TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease`.
+**Tests.** `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`, `TestLiveReadersGiveWayToAJobThatHoldsNoLock`, `TestWhatOnlyAStartUndoesRulesOutLiveReaders`, `TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease`, `TestAppsWithNoJobKeepTheirLiveReaders`.

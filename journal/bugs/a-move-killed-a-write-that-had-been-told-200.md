@@ -7,7 +7,7 @@
 **Fix.** Every write but a WebSocket's lasts until its answer ends. A drain waits until that end has committed and left, or until `limits.request_timeout`. It first waits with the gate
 open for those that are running, and holds other writes only for those that begin meanwhile. Cut short, a write ends visibly broken and is in doubt.
 
-**Cost.** A move, a deploy or a shutdown can take up to twice `request_timeout` longer, and the group's repairs wait behind a move. If streamed writes keep beginning, as subscriptions
-on a write route do, other writes are held or refused for up to one `request_timeout`.
+**Cost.** A move, a deploy or a shutdown can take up to twice `request_timeout` longer, and the group's repairs wait behind a move. Meanwhile writes that ask for events are turned
+away. If streamed writes that do not ask keep beginning, all other writes are held or refused for up to one `request_timeout`.
 
-**Tests.** `TestAMoveLosesNoWriteWhoseClientHasBeenTold200`, `TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt`, `TestADrainWaitsForAStreamedWriteAndReleasesItsEnd`.
+**Tests.** `TestAMoveLosesNoWriteWhoseClientHasBeenTold200`, `TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt`, `TestEveryPlannedStopWaitsForStreamedWrites`, `TestADrainWaitsForAStreamedWriteAndReleasesItsEnd`.

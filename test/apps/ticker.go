@@ -33,10 +33,6 @@ const EnvTickAtStart = "TICK_AT_START"
 // ticks are alternating does the same with the first of its files, and alternates only once it is set up.
 const EnvTickWhenSetUp = "TICK_WHEN_SET_UP"
 
-// EnvExitsOnceIf names a file. If that exists, the app exits after it has opened its ticks for the first
-// time in a container, as it would if a sidecar turned it away.
-const EnvExitsOnceIf = "EXITS_ONCE_IF"
-
 // TickerMeans are the ways in which ticks can be saved.
 var TickerMeans = []string{
 	"mapped",      // by stores to a mapping, whose file is closed
@@ -75,9 +71,6 @@ func startTicker(dir string) (*ticker, error) {
 	t, errOpen := open(dir, means)
 	if err := cmp.Or(errPeriod, errOpen); err != nil {
 		return nil, err
-	}
-	if exists(os.Getenv(EnvExitsOnceIf)) && os.Mkdir("/tmp/exited", 0o755) == nil {
-		return nil, errors.New("exiting once, as asked")
 	}
 	if os.Getenv(EnvTickAtStart) != "" {
 		if err := t.tick(); err != nil {

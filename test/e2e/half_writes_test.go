@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -100,4 +102,23 @@ func TestLiveReadersGiveWayToAJobThatHoldsNoLock(t *testing.T) {
 	s.Await("a warning", func(seen status.Service) bool {
 		return strings.Contains(strings.Join(seen.Warnings, " "), "no write running")
 	})
+}
+
+// What a write leaves in the cache, and what a read does to a lock or to SQLite's index, must not be taken for a job.
+func TestAppsWithNoJobKeepTheirLiveReaders(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	for _, spec := range []rig.Spec{rig.Quaystall(), rig.Hostile("journal"), rig.Hostile("mmap"), rig.Hostile("renames")} {
+		s := deployEverywhere(c, spec.With(rig.Spec{"readers": "live"}))
+		clients := s.Load(load.Config{Rate: 200, Mix: load.Mix{Writes: 0.3, ReadAfterWrite: 0.3, Hops: 0.2}})
+		clients.Writes(60)
+		c.Run("move", s.Name, "--primary", "newyork")
+		clients.Writes(60)
+		clients.Check(check.Options{})
+		for _, e := range c.Events(s.Name) {
+			if strings.Contains(e.Message, "no write running") {
+				t.Errorf("%s: %s", s.Name, e.Message)
+			}
+		}
+	}
 }

@@ -160,14 +160,16 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 			backup = m
 		}
 	}
-	c.Eventually("a reader's answer", func() error {
+	for range 20 { // No second container may reach the outside, or answer without it.
 		answer := s.Expect("200", string(backup.Node), "GET /reach?url=http://"+publicIP, "")
-		if by := answer.Header.Get("Driftwell-Served-By"); by != string(backup.Site) {
-			return fmt.Errorf("%s answered", by)
+		if says(t, answer, "welcome"); !servedAt(answer, "london-1") {
+			t.Errorf("%s answered", answer.Header.Get("Driftwell-Served-By"))
 		}
-		says(t, answer, "network is unreachable")
-		return nil
-	})
+	}
+	if starts := readerCount(s, string(backup.Node), "starts"); starts > 0 {
+		t.Errorf("%d readers were started", starts)
+	}
+	s.Await("a warning", func(seen status.Service) bool { return strings.Contains(strings.Join(seen.Warnings, " "), "`outbound: true`") })
 	c.Must(c.Kill(t.Context(), "london-1"))
 	says(t, s.Expect("200", string(backup.Node), "POST /reach?url=https://example.com", ""), "welcome")
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -55,5 +56,35 @@ func TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt(t *testing.T) {
 				t.Errorf("the move was rolled back to %q, and its retry got %s: %s", coins, retry.Outcome(), retry.Body)
 			}
 		})
+	}
+}
+
+// The second write begins while the first is being waited for, and outlasts an ordinary drain.
+func TestEveryPlannedStopWaitsForStreamedWrites(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	next := c.WriteSpec(tillSpec().WithEnv("RELEASE", "2"))
+	for _, planned := range []struct {
+		name string
+		stop func() error
+	}{
+		{"deploy", func() error { _, err := c.Try("deploy", next); return err }},
+		{"shutdown", func() error { return c.Stop(t.Context(), "london-1") }},
+	} {
+		s.AwaitRedundant()
+		first := tillOpen(s, "paris-1", "POST /progress?type=text/event-stream&wait=4s&name="+planned.name+" HTTP/1.1")
+		stopped := make(chan error, 1)
+		go func() { stopped <- planned.stop() }()
+		time.Sleep(3 * time.Second)
+		second := tillOpen(s, "paris-1", "POST /progress?type=text/event-stream&wait=7s&name="+planned.name+" HTTP/1.1")
+		for _, answer := range []*http.Response{first, second} {
+			if _, err := io.ReadAll(answer.Body); err != nil || answer.StatusCode != http.StatusOK {
+				t.Errorf("through a %s, a write got %s and then %v", planned.name, answer.Status, err)
+			}
+		}
+		if c.Must(<-stopped); tillCount(s, "paris-1", planned.name) != 2 {
+			t.Errorf("a %s has lost an order", planned.name)
+		}
 	}
 }

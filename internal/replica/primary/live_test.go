@@ -99,8 +99,11 @@ func TestAWriteThatMayNotHaveEndedBarsLiveReadersUntilTheNextStart(t *testing.T)
 func TestARunningCommandHidesItsCutsFromReaders(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		near, far := net.Pipe()
-		ended := make(chan error)
-		go func() { ended <- r.primary.Exec(r.t.Context(), "tenant", near, func() error { return nil }) }()
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			_ = r.primary.Exec(r.t.Context(), "tenant", near, func() error { return nil }) // its client leaves
+		}()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
 		<-time.After(aMoment)
 		r.changeUnasked("half")

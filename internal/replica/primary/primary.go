@@ -130,6 +130,8 @@ type Primary struct {
 	streams stream.Set
 	// commands counts those that are running, or waiting to. See [Primary.Exec].
 	commands atomic.Int32
+	// awaitingStreams counts the calls of [Primary.AwaitStreamedWrites].
+	awaitingStreams atomic.Int32
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
 	work    work

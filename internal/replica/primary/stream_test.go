@@ -188,6 +188,21 @@ func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
 	}
 }
 
+func TestOnlyWritesThatAskForEventsWaitWhileStreamedOnesRunOut(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.post("a", "/stream"))
+		waited := make(chan bool)
+		go func() { waited <- r.primary.AwaitStreamedWrites(r.t.Context()) }()
+		<-time.After(time.Second)
+		r.expect(r.post("b", "/"), "2")
+		asking := &exchange.Request{Method: http.MethodGet, URI: "/stream", Write: true, Key: "c", Header: http.Header{"Accept": {"text/event-stream"}}}
+		r.expect(r.send(r.t.Context(), asking), "refused starting")
+		if testkit.Check(r.t, s.app.Close()); !<-waited {
+			r.t.Error("it says that there was nothing to wait for")
+		}
+	})
+}
+
 func TestAWriteAnsweredWithEventsThatAFailoverCutsShortIsInDoubt(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s := r.subscribe(r.post("a", "/stream"))

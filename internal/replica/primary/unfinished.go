@@ -19,6 +19,8 @@ import (
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
+var errStoppingSoon = errors.New("the app is about to be stopped, so a write that asks for events must wait for the next")
+
 // isUnfinished reports whether the app may still be working on the write that it has begun to
 // answer. A WebSocket is not meant to end, so its write is over with its head.
 func isUnfinished(answer *exchange.Answer) bool {
@@ -93,9 +95,11 @@ func (p *Primary) endStream(a *attempt) {
 	})
 }
 
-// AwaitStreamedWrites waits for the writes whose answers are streaming now, and reports whether there were any. It holds up no
-// other write. Each lasts for limits.request_timeout at most.
+// AwaitStreamedWrites waits for the writes whose answers are streaming now, and reports whether there were any. Each lasts for
+// limits.request_timeout at most. Other writes go on meanwhile, but for those that ask for events: the drain would have to wait for them too.
 func (p *Primary) AwaitStreamedWrites(ctx context.Context) (waited bool) {
+	p.awaitingStreams.Add(1)
+	defer p.awaitingStreams.Add(-1)
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
 	p.mu.Lock()

@@ -99,6 +99,9 @@ func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
 	if err := p.room(req); err != nil {
 		return p.refuse(exchange.Full, err)
 	}
+	if p.awaitingStreams.Load() > 0 && req.Subscribes() && !req.Upgrades() {
+		return p.refuse(exchange.Starting, errStoppingSoon)
+	}
 	return p.waitForApp(ctx, req)
 }
 
