@@ -128,7 +128,7 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 		state, complete := v.cfg.Queue.Find(v.r.Context(), id.Service{Name: v.svc.ID.Name, Incarnation: t.incarnation}, t.request)
 		switch {
 		case state == queue.Orphaned:
-			p = newProblem(http.StatusConflict, codeExpired,
+			p = newProblem(http.StatusConflict, exchange.InDoubt,
 				"The write was accepted for a service that has been deleted, and is kept for its owner. It ran at most once, and will never run again.")
 			p.Key = t.key
 			return nil, p

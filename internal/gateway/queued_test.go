@@ -123,7 +123,7 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 		"all are cut off":         {down, fakeQueue{}, 503, codeUnavailable},
 		"expired":                 {none, fakeQueue{state: queue.Expired}, 409, codeExpired},
 		"unanswered, cut off":     {down, fakeQueue{state: queue.NoAnswer}, 409, exchange.NoAnswer},
-		"orphaned":                {none, fakeQueue{state: queue.Orphaned}, 409, codeExpired},
+		"orphaned":                {none, fakeQueue{state: queue.Orphaned}, 409, exchange.InDoubt},
 		"failed, and forgotten":   {none, fakeQueue{state: queue.Failed}, 409, exchange.AnswerGone},
 		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{}, 409, exchange.KeyReused},
 		"forgotten":               {none, fakeQueue{complete: true}, 409, exchange.InDoubt},
