@@ -42,7 +42,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
-- The unfit member of a sleeping service may be replaced only once the service wakes. A node whose whole process keeps crashing, and is back within 10 s each time, keeps its members.
+- The unfit member of a sleeping service may be replaced only once the service wakes.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 
@@ -53,9 +53,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - **A write that a cut-off site queues after `delete` and `restore` is said to have expired within seconds** (P45), and never runs. It is listed. `queue-restored` shows it.
 - **A running app that is past its quota cannot take a `DELETE` for which it must first write a journal** (P78). It gets `ENOSPC` until a move, a failover or a deploy gives it a new mount, which has 4 MiB to spare.
   `restore-awkward` of [the check](../test/promises/README.md) shows it. To try: lend that room while a `DELETE` runs.
-- **`move` can fail with no fault, and give a false reason** (P60): "every node at SITE is unreachable, unfit or being drained". It happens when the planner has just begun a copy at that site, since a member
-  counts as down until it has joined, which takes a round trip or two. Nothing is changed, and a second try succeeds. `storm-session-f1` of [the check](../test/promises/README.md) met it once, and
-  `TestAMoveIsGrantedWhileItsTargetIsStillJoining` shows it. To try: let a request count a member that has not yet joined as up, if its node is.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, and its writes also change

@@ -71,3 +71,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A shutdown with no successor skipped `stop_grace`](a-last-shutdown-skipped-the-grace.md)
 - [A level that a deploy had raised did not hold at a site that was cut off](a-raised-level-did-not-hold-at-a-cut-off-site.md)
 - [Commands gave up too soon, or never](commands-gave-up-too-soon-or-never.md)
+- [A move was refused while its target joined](a-move-was-refused-while-its-target-joined.md)

@@ -9,4 +9,4 @@ Taking a failed read for damage was rejected: a disk that is away for a moment w
 
 **Cost.** The leader of a service that is awake asks each member for a report every 5 s.
 
-**Tests.** `TestACopyWithAnUnreadableSectorIsRebuiltOrReplaced`, `TestAVerySlowDiskIsReplaced`, `TestTheScrubReportsALogThatCannotBeRead`, `TestACopyThatHoldsTheLogBackIsReplaced`, `TestAServiceOutlivesFaultsThatAreNeverMended`.
+**Tests.** `TestACopyWithAnUnreadableSectorIsRebuiltOrReplaced`, `TestAVerySlowDiskIsReplaced`, `TestTheScrubReportsALogThatCannotBeRead`, `TestACopyThatHoldsTheLogBackIsReplaced`, `TestAMemberWhoseNodeKeepsCrashingIsReplaced`, `TestAServiceOutlivesFaultsThatAreNeverMended`.

@@ -76,6 +76,8 @@ type Node struct {
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
 	Member, Voter, Full, HasCopy, CaughtUp bool
+	// Joining marks a member that is Down only because it has yet to answer for the first time. Its node is up.
+	Joining bool
 	// Returning marks a voter that crashed, and has yet to be given its vote back.
 	Returning bool
 	// Unrecorded marks a node that the catalog may not list as a voter. The group

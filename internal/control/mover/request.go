@@ -31,7 +31,7 @@ type Request struct {
 func (g Group) Resolve(r Request) (Plan, error) {
 	holder, held := g.first(func(n Node) bool { return n.Site == r.Site && n.Name == g.Primary })
 	if !held {
-		holder, held = g.first(func(n Node) bool { return n.Site == r.Site && n.Full && n.Down == 0 && !n.Draining })
+		holder, held = g.first(func(n Node) bool { return n.Site == r.Site && n.Full && n.mayBeAskedFor() })
 	}
 	var plan Plan
 	switch {
@@ -58,10 +58,14 @@ func (g Group) Resolve(r Request) (Plan, error) {
 	return plan, nil
 }
 
+func (n Node) mayBeAskedFor() bool {
+	return !n.Draining && (n.Down == 0 || n.Joining && n.Down < ReplaceLearnerAfter)
+}
+
 // placeCopy picks the node for a new copy, and prefers a witness, which has the log already.
 func (g Group) placeCopy(site id.Site) (Node, error) {
 	there := func(n Node) bool { return n.Site == site }
-	up := func(n Node) bool { return there(n) && n.Down == 0 && !n.Draining }
+	up := func(n Node) bool { return there(n) && n.mayBeAskedFor() }
 	fits := func(n Node) bool { return up(n) && !n.NoRoom }
 	switch {
 	case g.count(there) == 0:

@@ -25,6 +25,8 @@ const (
 	avoidFor = time.Minute
 	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
 	avoidUnfitFor = 10 * time.Minute
+	// A member is unfit after maxCrashes, each within steadyAfter of the last. Its own count does not outlast its process.
+	maxCrashes, steadyAfter = 5, 30 * time.Second
 )
 
 // Facts is what a leader knows of its group without asking anybody.
@@ -60,6 +62,7 @@ type Surveyor struct {
 
 	avoidUntil      map[id.Node]time.Time
 	laggingSince    map[id.Node]time.Time
+	crashes         map[id.Node]crashes
 	failures        []failure
 	reports         map[id.Node]datedReport
 	transferee      id.Node
@@ -70,6 +73,29 @@ type Surveyor struct {
 type failure struct {
 	step  mover.Step
 	until time.Time
+}
+
+// crashes counts the times in a row that a member has soon come back under a new ID.
+type crashes struct {
+	member id.Member
+	count  int
+	last   time.Time
+}
+
+func (s *Surveyor) keepsCrashing(now time.Time, m driver.MemberStatus) bool {
+	c, known := s.crashes[m.Node]
+	if now.Sub(c.last) >= steadyAfter {
+		c.count = 0
+	}
+	if known && c.member != m.ID {
+		c.count, c.last = c.count+1, now
+	}
+	if s.crashes == nil {
+		s.crashes = map[id.Node]crashes{}
+	}
+	c.member = m.ID
+	s.crashes[m.Node] = c
+	return c.count >= maxCrashes
 }
 
 type datedReport struct {
@@ -112,7 +138,7 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 		nodes = append(nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(now, m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
 			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
-			Returning: m.Returning, BehindFloor: m.Match < f.Floor, Draining: f.Revoked(m.Node), // it will not be back
+			Joining: m.Boot == 0 && f.Peers.Alive(m.Node), Returning: m.Returning, BehindFloor: m.Match < f.Floor, Draining: f.Revoked(m.Node), // it will not be back
 		})
 	}
 	for _, n := range f.Nodes {
@@ -137,6 +163,8 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 		n := &nodes[i]
 		site := PresentSite(f.Nodes, m)
 		switch {
+		case s.keepsCrashing(now, m):
+			n.Unfit = "it keeps crashing"
 		case site != m.Site && slices.ContainsFunc(f.Members, func(o driver.MemberStatus) bool { return o.Node != m.Node && PresentSite(f.Nodes, o) == site }):
 			n.Unfit = fmt.Sprintf("it has moved to %s, where there is another member", site)
 		case slices.Contains(lagging, m.Node):

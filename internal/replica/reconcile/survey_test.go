@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type allAlive struct{}
@@ -40,9 +39,6 @@ func TestACopyThatHoldsTheLogBackIsReplaced(t *testing.T) {
 
 // A member counts as down from when it is added until it first answers, though its node is alive.
 func TestAMoveIsGrantedWhileItsTargetIsStillJoining(t *testing.T) {
-	if testkit.KnownBug(t, "every node at d is unreachable") {
-		return
-	}
 	f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
 	for node, kind := range map[id.Node]driver.Kind{"a": driver.Full, "b": driver.Full, "c": driver.Witness, "d": driver.Full} {
 		joined := node != "d"
@@ -54,5 +50,26 @@ func TestAMoveIsGrantedWhileItsTargetIsStillJoining(t *testing.T) {
 	s := Surveyor{DownSince: map[id.Node]time.Time{}}
 	if plan, err := s.Survey(time.Now(), f).Resolve(mover.Request{Verb: mover.MovePrimary, Site: "d"}); err != nil || plan.Primary != "d" {
 		t.Errorf("the plan is %+v: %v", plan, err)
+	}
+}
+
+func TestAMemberWhoseNodeKeepsCrashingIsReplaced(t *testing.T) {
+	for every, wanted := range map[time.Duration]mover.Action{5 * time.Second: mover.AddCopy, time.Minute: mover.Rest} {
+		f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
+		for i, kind := range []driver.Kind{driver.Full, driver.Full, driver.Witness} {
+			node := id.Node(rune('a' + i))
+			f.Nodes = append(f.Nodes, catalog.Node{Name: node, Site: id.Site(node)})
+			f.Members = append(f.Members, driver.MemberStatus{
+				Member: group.Member{Node: node, Site: id.Site(node), Kind: kind, Voter: true}, Up: true, HasCopy: kind == driver.Full, CaughtUp: true,
+			})
+		}
+		s, now := Surveyor{DownSince: map[id.Node]time.Time{}}, time.Now()
+		for range 2 * maxCrashes {
+			f.Members[1].ID, now = f.Members[1].ID+1, now.Add(every)
+			s.Survey(now, f)
+		}
+		if step := mover.Next(s.Survey(now, f)); step.Action != wanted {
+			t.Errorf("with a crash every %v, the step is %+v", every, step)
+		}
 	}
 }
