@@ -48,9 +48,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
-- **While an app answers queued writes with 503, its queue moves at about two writes a second** (P48), since the rest wait after each. In `queue-refused` of [the check](../test/promises/README.md),
-  9 of 128 still waited after a minute. All were listed in the end.
-- **A write that a cut-off site queues after `delete` and `restore` is said to have expired within seconds** (P45), and never runs. It is listed. `queue-restored` shows it.
 - **A running app that is past its quota cannot take a `DELETE` for which it must first write a journal** (P78). It gets `ENOSPC` until a move, a failover or a deploy gives it a new mount, which has 4 MiB to spare.
   `restore-awkward` of [the check](../test/promises/README.md) shows it. To try: lend that room while a `DELETE` runs.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,

@@ -113,10 +113,11 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 	case b.closed || e.gone:
 	case err == nil:
 		e.delivered = true
+		b.schedule.appAnswered(b.q.cfg.Clock())
 		b.drop(e)
 		b.noteDelivered(e.id, e.holders)
 	case isTurnedAway: // Each request that meets an app which is down is spent, so the rest wait.
-		failed = b.end(e, Failed) != nil || turnedAway.appIsDown()
+		failed = b.end(e, Failed) != nil || turnedAway.appIsDown() && b.schedule.waitsForApp(b.q.cfg.Clock())
 	case e.state.final():
 	case isFinal:
 		failed = b.end(e, State(final.Code)) != nil

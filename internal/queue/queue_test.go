@@ -665,3 +665,16 @@ func TestWritesThatOutliveTheirServiceAreKeptOnlyForItsTenant(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesThatAnAppAlwaysTurnsAwayHoldUpNoOthersForLong(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		for i := range 300 {
+			c.expect(202, "a", fmt.Sprint(i), "x")
+		}
+		c.expect(202, "a", "last", "x")
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 503} } })
+		c.heal()
+		c.settle()
+		c.expectRuns("last", 1)
+	})
+}

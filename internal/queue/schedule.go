@@ -19,6 +19,8 @@ const (
 	// maxSendingBytes bounds the requests of one service that are in memory to be delivered, and likewise to be copied.
 	maxSendingBytes    = 2 * MaxBodyBytes
 	minPause, maxPause = 50 * time.Millisecond, time.Second
+	// appPatience is for how long deliveries pause for an app that turns them all away.
+	appPatience = 15 * time.Second
 )
 
 // schedule decides which of one service's requests a holder delivers, and when.
@@ -38,6 +40,8 @@ type schedule struct {
 	lag, laggedAt time.Duration
 	backoff       notify.Backoff
 	resumeAt      time.Duration
+	// The app counts as up until upUntil. After that it has turned every request away from downSince to downUntil.
+	upUntil, downSince, downUntil time.Duration
 }
 
 // line is the requests that have the same first holder, oldest first.
@@ -125,6 +129,22 @@ func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed b
 		s.backoff.Reset()
 		s.noteLag(now-e.since, now)
 	}
+}
+
+// appAnswered notes that the app has taken a request.
+func (s *schedule) appAnswered(now time.Duration) { s.upUntil, s.downUntil = now+maxPause, 0 }
+
+// waitsForApp notes that the app has turned a request away as if it were down, and reports whether the rest should wait.
+// They do not for long, nor while it takes others, or else requests that it always answers so would hold up all the rest.
+func (s *schedule) waitsForApp(now time.Duration) bool {
+	if now < s.upUntil {
+		return false
+	}
+	if s.downUntil == 0 || now-s.downUntil > appPatience {
+		s.downSince = now
+	}
+	s.downUntil = now
+	return now-s.downSince < appPatience
 }
 
 // noteLag adjusts longWait once a second, by whether requests are older at delivery than they were.

@@ -4,8 +4,8 @@
 
 **Cause.** Any answer counted as a delivery. So did `answer-gone`, which says nothing of what the answer was.
 
-**Fix.** A 5xx, 408 or 429 ends the write as `app-failed`, and `answer-gone` as that. Both are kept with their bodies. After a 502, 503 or 504 the holder pauses, so most of a backlog waits for the app.
+**Fix.** A 5xx, 408 or 429 ends the write as `app-failed`, and `answer-gone` as that. Both are kept with their bodies. After a 502, 503 or 504 the holder pauses, so most of a backlog waits for the app. It does so for 15 s at most, or such writes would hold up all others.
 
 **Cost.** A holder that was away for longer than answers are kept may list writes that ran well.
 
-**Tests.** `TestAQueuedWriteThatMeetsA5xxIsSavedOrListed`, `TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait`, `TestAWriteWhoseAnswerNoHolderSawIsListed`.
+**Tests.** `TestAQueuedWriteThatMeetsA5xxIsSavedOrListed`, `TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait`, `TestWritesThatAnAppAlwaysTurnsAwayHoldUpNoOthersForLong`, `TestAWriteWhoseAnswerNoHolderSawIsListed`.
