@@ -169,7 +169,9 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 	if starts := readerCount(s, string(backup.Node), "starts"); starts > 0 {
 		t.Errorf("%d readers were started", starts)
 	}
-	s.Await("a warning", func(seen status.Service) bool { return strings.Contains(strings.Join(seen.Warnings, " "), "`outbound: true`") })
+	s.Await("a warning", func(seen status.Service) bool {
+		return strings.Contains(strings.Join(seen.Warnings, " "), "`outbound: true`")
+	})
 	c.Must(c.Kill(t.Context(), "london-1"))
 	says(t, s.Expect("200", string(backup.Node), "POST /reach?url=https://example.com", ""), "welcome")
 }
