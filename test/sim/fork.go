@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // history is what one of two groups has committed.
@@ -48,7 +49,8 @@ func snapshotted(config Config) *world {
 	w := newWorld(config, rng, []int{0, 1, 1, 2}[rng.IntN(4)])
 	w.form()
 	w.shake(w.upTo(5 * time.Second))
-	w.leave(func(m group.Member) bool { return !m.Voter }, false)
+	r := w.checker.configuration
+	w.leave(slices.DeleteFunc(membersOf(r), func(node id.Node) bool { return r.On(node).Voter }), false)
 	w.runFor(time.Second)
 	for _, n := range w.nodes {
 		n.shunned = false
@@ -82,9 +84,9 @@ func (w *world) shake(d time.Duration) {
 }
 
 // leave takes the group off some of its members, for good. With replace, others take their places.
-func (w *world) leave(leaves func(group.Member) bool, replace bool) {
-	for _, m := range w.checker.configuration.Members {
-		w.byName[m.Node].shunned = leaves(m)
+func (w *world) leave(nodes []id.Node, replace bool) {
+	for _, node := range nodes {
+		w.byName[node].shunned = true
 	}
 	w.unmanaged = true
 	w.runUntil("leave some nodes", func() bool {
@@ -106,11 +108,12 @@ func (w *world) leave(leaves func(group.Member) bool, replace bool) {
 	w.unmanaged = false
 }
 
-// moveAway takes the group off all its present members, and returns the nodes that are then outside it.
+// moveAway takes the group off all its present voters, and returns the nodes that are then outside it.
 func (w *world) moveAway() []*node {
+	old := w.checker.configuration
 	w.heal()
 	w.awaitWrites()
-	w.leave(func(group.Member) bool { return true }, true)
+	w.leave(old.VoterNodes(), true)
 	w.shake(w.upTo(10 * time.Second))
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !w.isFormer(n) })
 }
