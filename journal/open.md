@@ -48,8 +48,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Nodes and apps
 
-- **A running app that is past its quota cannot take a `DELETE` for which it must first write a journal** (P78). It gets `ENOSPC` until a move, a failover or a deploy gives it a new mount, which has 4 MiB to spare.
-  `restore-awkward` of [the check](../test/promises/README.md) shows it. To try: lend that room while a `DELETE` runs.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, and its writes also change

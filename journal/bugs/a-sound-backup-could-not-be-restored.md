@@ -13,7 +13,7 @@ could be made. A restore or import reset the group of the state directory, so th
 - `--check` verifies the image, and runs the restore's own code into a volume that forgets its blocks.
 - `--secrets` takes `VARIABLE<<END`.
 
-**Cost.** `--check` takes as long as an import. The new names appear only where 5eba9b2 could write no archive, and it refuses them. A backup of 5eba9b2 that passed the two closed ways
+**Cost.** `--check` takes as long as an import. A forged backup can bring in what a hostile app could have committed, which is more than an import can: up to 24 MiB of block lists at the smallest quota. The new names appear only where 5eba9b2 could write no archive, and it refuses them. A backup of 5eba9b2 that passed the two closed ways
 is refused by `--check` too, and is restored with a larger `resources.disk` in `--spec`.
 
 **Tests.** `TestEveryStateComesBackFromABackupAndFromAnExport`, `TestARestoreIsBounded`, `TestASecretOfSeveralLinesCanBeGiven`, and all of `test/e2e/backup_states_test.go`.

@@ -34,10 +34,11 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 	s := newStreet(t, "4GiB", "--disk", "16MiB")
 	client := admin.NewClient(s.mallory.ClientConfig())
 	defer client.Close()
+	restore := true
 	deploy := func(words, more string, state []byte, layer ...tar.Header) {
 		t.Helper()
 		var packed bytes.Buffer
-		request := admin.Deployment{Spec: "name: costly\nimage: x\nport: 80\nstate: /data\n" + more, Primary: "london", Restore: state != nil}
+		request := admin.Deployment{Spec: "name: costly\nimage: x\nport: 80\nstate: /data\n" + more, Primary: "london", Restore: restore && state != nil}
 		request.ImageDigest = testkit.Must(image.Pack(t.Context(), imageWith(s.Cluster, nil, layer...), nil, &packed))
 		img := io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, int64(packed.Len()))
 		var stream io.Reader
@@ -63,14 +64,21 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 	for i := range 3000 { // three quarters of the quota, if only the blocks counted
 		scattered = append(scattered, tar.Header{Name: "sparse", Size: 1, PAXRecords: map[string]string{"DRIFTWELL.offset": fmt.Sprint((i+1)<<27 - 1)}})
 	}
+	restore = false
+	deploy("no space", "", tarOf(t, scattered...))
+	// An app can come to have so many, by removing files afterwards. So a restore takes them, but no more than an app could have.
+	restore, scattered = true, []tar.Header{{Name: "sparse", PAXRecords: map[string]string{"DRIFTWELL.size": fmt.Sprint(1 << 44)}}}
+	for i := range 21_000 { // a little more than the quota and its overdraft
+		scattered = append(scattered, tar.Header{Name: "sparse", Size: 1, PAXRecords: map[string]string{"DRIFTWELL.offset": fmt.Sprint((i+1)<<29 - 1)}})
+	}
 	deploy("no space", "", tarOf(t, scattered...))
 	deep := strings.Repeat(strings.Repeat("d", 250)+"/", 16)
 	var repeated, distinct []tar.Header
 	for i := range 5000 {
 		repeated, distinct = append(repeated, tar.Header{Name: deep}), append(distinct, tar.Header{Name: fmt.Sprint(deep, i, "/")})
 	}
-	deploy("very long paths", "", tarOf(t, distinct...))
-	// A directory is remembered once however often it comes, so this import gets as far as its last entry.
+	// A directory is remembered by its own name, and once however often it comes, so these imports get as far as their last entries.
+	deploy("last-entry", "", tarOf(t, append(distinct, tar.Header{Typeflag: tar.TypeChar, Name: "last-entry"})...))
 	deploy("last-entry", "", tarOf(t, append(repeated, tar.Header{Typeflag: tar.TypeChar, Name: "last-entry"})...))
 	deploy("no space", "", append(tarOf(t), tarOf(t, tar.Header{Name: "ledger.1", Size: 40 * mebibyte})...))
 	deploy("not one of its files", "", append(tarOf(t), tarOf(t, tar.Header{Name: "hoard", Size: mebibyte})...))

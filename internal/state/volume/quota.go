@@ -68,8 +68,9 @@ func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
 	}
 	fits := w.draft.usedBytes(RootInode)+bytes-allowedBytes <= quota || w.draft.usedBytes(RootInode)+bytes <= w.room.levelBytes.Load()
 	if overdraft := w.room.overdraftBytes.Load(); w.room.restoring.Load() {
-		fits = w.draft.blockCount[tree]*BlockSize+bytes-overdraft <= quota &&
-			w.draft.trieBytes[tree] <= 2*(quota/quotaPerMemory+overdraft/quotaPerMemory)+w.metaLimit(quota)
+		// The block lists may be as large as scatterBytes allows beside the most blocks and files that there can be.
+		maxTrieBytes := 2*(quota/quotaPerMemory+overdraft/quotaPerMemory) + w.metaLimit(quota)/fileBytes*usualPerFile
+		fits = w.draft.blockCount[tree]*BlockSize+bytes-overdraft <= quota && w.draft.trieBytes[tree] <= maxTrieBytes
 	}
 	if !fits {
 		return syscall.ENOSPC

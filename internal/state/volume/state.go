@@ -124,11 +124,13 @@ func (s *state) usedBytes(root Inode) int64 {
 	return s.blockCount[root.tree()]*BlockSize + s.metaBytes[root.tree()] + s.scatterBytes(root.tree())
 }
 
+// How much memory may locate blocks free of charge.
+const usualPerBlock, usualPerFile = 64, 128
+
 // scatterBytes is the charge for blocks that lie far apart in their files. Each of
 // those takes up to a hundred times the memory of one that has neighbours. It is
 // zero for ordinary files, and otherwise keeps that memory to 1/quotaPerMemory of the quota.
 func (s *state) scatterBytes(tree int) int64 {
-	const usualPerBlock, usualPerFile = 64, 128
 	return quotaPerMemory * max(0, s.trieBytes[tree]-usualPerBlock*s.blockCount[tree]-usualPerFile*s.fileCount[tree])
 }
 
