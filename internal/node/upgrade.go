@@ -14,12 +14,13 @@ import (
 
 const upgradePoll = 100 * time.Millisecond
 
-// followUpgrade tells the mesh once every node speaks the newest protocol.
+// followUpgrade tells the mesh once every node speaks the newest protocol. It waits for
+// the catalog itself, since the list on the node's disk lacks any old node that has joined while this one was down.
 func (n *node) followUpgrade(ctx context.Context) {
 	if n.peers.Upgraded() {
 		return
 	}
-	for !n.catalog.Loaded() || !allUpgraded(n.name, n.catalog.Nodes(), n.peers.Callers(), n.peers.Speaks) {
+	for !n.catalog.Connected() || !allUpgraded(n.name, n.catalog.Nodes(), n.peers.Callers(), n.peers.Speaks) {
 		if !notify.Sleep(ctx, upgradePoll) {
 			return
 		}

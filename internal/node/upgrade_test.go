@@ -1,11 +1,15 @@
 package node
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnUpgradeFinishesOnlyWithEveryNode(t *testing.T) {
@@ -26,5 +30,31 @@ func TestAnUpgradeFinishesOnlyWithEveryNode(t *testing.T) {
 		if got := allUpgraded("a", c.listed, c.callers, func(n id.Node) int { return c.greeted[n] }); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+// An old node may have joined while this one was down.
+func TestAnUpgradeDoesNotFinishByTheListOnANodesDisk(t *testing.T) {
+	cluster := controltest.NewCluster(t, 1)
+	config := cluster.Config(catalog.Node{Name: "a", Site: "london"})
+	before := catalog.Open(config)
+	stop := testkit.Run(t, before.Run)
+	testkit.Await(t, "a has read the catalog", before.Connected)
+	stop()
+	cluster.Stop(0)
+
+	mesh := testkit.Must(peer.New(peer.Config{Credentials: config.Credentials, Listen: "127.0.0.1:0", Mixed: true}))
+	defer mesh.Close()
+	n := &node{Config: Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, name: "a", catalog: catalog.Open(config), peers: mesh}
+	testkit.Run(t, n.catalog.Run)
+	testkit.Await(t, "a makes do with its cache", n.catalog.Loaded)
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	if n.followUpgrade(once); mesh.Upgraded() {
+		t.Fatal("the upgrade has finished before the catalog has answered")
+	}
+	cluster.Start(0)
+	if n.followUpgrade(t.Context()); !mesh.Upgraded() {
+		t.Error("the upgrade has not finished")
 	}
 }
