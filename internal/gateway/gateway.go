@@ -119,6 +119,8 @@ type Config struct {
 	Proxies   Proxies
 	// Queue takes the writes whose routes have one.
 	Queue Queue
+	// HasOldGateways, if set, reports whether some node may run a program that does not know of shared cookies.
+	HasOldGateways func() bool
 
 	// Deadline is for how long a request is tried again. If it is shorter than a
 	// failover and the app's start, clients see errors; the longer it is, the

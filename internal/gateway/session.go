@@ -122,7 +122,8 @@ func (s *session) cover(version id.Version) { s.token.Version = max(s.token.Vers
 func (v *clientRequest) writeSession() {
 	s, h := &v.session, v.w.Header()
 	text, name := s.token.Sign(s.key), cookieName(s.token)
-	if !slices.Contains(s.cookies, name) && s.token.Service == s.service {
+	mayShare := v.cfg.HasOldGateways == nil || !v.cfg.HasOldGateways()
+	if mayShare && !slices.Contains(s.cookies, name) && s.token.Service == s.service {
 		if ceiling := v.bursts.ceiling(v.cfg.Clock(), v.cfg.Proxies.clientOf(v.r), v.r.Header.Get(headerSession), s); ceiling != 0 {
 			name = s.sharedName(ceiling)
 		}
