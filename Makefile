@@ -78,12 +78,12 @@ promises: can-run build
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples
 
-## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load (FROM=ee1446f for the last version before 0.2.0)
+## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 6 minutes; FROM=ee1446f for the last version before 0.2.0)
 FROM ?= 5eba9b2
 upgrade: can-run
 	rm -rf build/old && mkdir -p build/old && git archive $(FROM) | tar -x -C build/old
 	go build -C build/old $(TAGS) -o ../driftwell-old ./cmd/driftwell && rm -rf build/old
-	go test $(TAGS),upgrade -count 1 -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
+	go test $(TAGS),upgrade -count 1 -timeout 30m -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -24,7 +25,8 @@ var oldBinary = flag.String("old-binary", "", "the program of the release to upg
 func TestAnUpgradeNodeByNodeFailsNoRequest(t *testing.T) {
 	installed := filepath.Join(t.TempDir(), "driftwell")
 	testkit.Check(t, os.Symlink(*oldBinary, installed))
-	c := rig.UpWith(t, devcluster.Options{Binary: installed, Topology: rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo", "paris")})
+	c := mixedCluster{rig.UpWith(t, devcluster.Options{Binary: installed, Topology: rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo", "paris")}), installed}
+	hadReadersByDefault := runsUnnumbered(c.Cluster)
 	byDefault := rig.Quaystall().With(rig.Spec{"name": "defaults", "consistency": "session"})
 	delete(byDefault, "readers")
 	services := []*rig.Service{
@@ -37,7 +39,7 @@ func TestAnUpgradeNodeByNodeFailsNoRequest(t *testing.T) {
 		runs = append(runs, service.Load(load.Config{Rate: 200, Mix: balanced()}))
 	}
 
-	testkit.Check(t, os.Remove(installed), os.Symlink(testkit.Must(rig.Binary()), installed))
+	c.install(testkit.Must(rig.Binary()))
 	for _, node := range c.Nodes() {
 		for _, clients := range runs {
 			clients.Writes(50)
@@ -61,7 +63,14 @@ func TestAnUpgradeNodeByNodeFailsNoRequest(t *testing.T) {
 			t.Errorf("%s runs %s", node.Name, node.Version)
 		}
 	}
-	if report := string(c.Run("status", "defaults")); !strings.Contains(report, release.ReadersNotice) {
-		t.Errorf("the status does not say that readers must now be asked for:\n%s", report)
+	if report := string(c.Run("status", "defaults")); strings.Contains(report, release.ReadersNotice) != hadReadersByDefault {
+		t.Errorf("the status must say that readers have to be asked for if and only if they were the default (%v):\n%s", hadReadersByDefault, report)
 	}
+}
+
+// runsUnnumbered reports whether a cluster that has yet to be upgraded is from before 0.2.0.
+func runsUnnumbered(c *rig.Cluster) bool {
+	var nodes []admin.NodeStatus
+	c.Must(c.TryJSON(&nodes, "nodes"))
+	return catalog.Node{Version: nodes[0].Version}.Unnumbered()
 }
