@@ -9,3 +9,5 @@
 **Cost.** Containers have no leases, even outside `state`.
 
 **Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`.
+
+**Review.** An independent review looked for other ways to the call. The filter admits no 32-bit calls and no io_uring, and denies fanotify and userfaultfd, which could hold up the flusher too.

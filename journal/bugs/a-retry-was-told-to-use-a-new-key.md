@@ -14,3 +14,5 @@ at other cookies. One reused key in 2^24 gets 409 in place of 422. The new form 
 A backup of 5eba9b2 knows only its own spec's callers.
 
 **Tests.** `TestARetryThatHasPickedUpACookieIsNotToldToUseANewKey`, `TestOnlyARetryWithOtherCookiesIsToldThatItsCallerChanged`, `TestARestoreKnowsARetryFromBeforeTheCallerChanged`, `TestACallerOutlastsTheReleaseThatHadIt`.
+
+**Review.** An independent review traced both forms of the sum through old and new primaries, gateways and holders, and retried keys across failovers in both directions of an upgrade. It found nothing.

@@ -17,3 +17,6 @@ Failing the mount when a FORGET left an answer outstanding would have ended an o
 **Tests.** `TestAnAppNearItsMemoryLimitLosesNoAppend`, `TestAPrefetchedListingBringsBackNoOldSize`, `TestALookupOfASecondNameBringsBackNoOldSize`, `TestFilesThatChangeTheirNamesGetBackNoOldSize`,
 `TestAKeptFileIsLetGo`,
 and `TestBackupMatchesPlainDirectoryUnderMemoryPressure`, which compares random calls with a plain directory across failovers.
+
+**Review.** An independent review traced each way in which the kernel can reach a file, the evidence that an answer was used, and the death of the flusher, which fails the mount before another cut.
+It ran git, `rsync -H`, `cp -al` and `rm -r` on new mounts beside two `find` loops, with appends through hard links, constant reclaim and a cut every 50 ms. It found nothing.

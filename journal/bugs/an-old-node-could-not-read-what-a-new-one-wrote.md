@@ -11,3 +11,11 @@ That is saved, and older programs are refused from then on. While a node from be
 **Cost.** The peer protocol and the disk's format are now 2, so a node cannot go back without being emptied. A listed node that is dead keeps the new forms off until it is removed.
 
 **Tests.** `TestMidUpgradeAnOldNodeReadsTheLedger` and `TestMidUpgradeARetryIsRecognised`, by `make upgrade FROM=ee1446f`; `TestAnUpgradeFinishesOnlyWithEveryNode`, `TestAnOlderNodeIsRefusedOnlyOnceTheUpgradeHasFinished`.
+`TestAnUpgradeThroughFailoversLosesNothing` and `TestAnUpgradeOfNodesThatAllWentDownLosesNothing` check a record of clients, from either version.
+
+**Review.** An independent review read the changes since 5eba9b2 for forms that one program would misread from the other, and found two faults.
+A node that could not reach the catalog ended the upgrade by the list on its disk, which lacks any old node that joined while it was down. It now waits for the catalog
+(`TestAnUpgradeDoesNotFinishByTheListOnANodesDisk`). And gateways set [shared session cookies](sessions-logged-browsers-out.md) at once, which an old gateway takes for the version that set them last,
+so a session could go back. They now wait for the end of the upgrade, and until then a burst leaves as many cookies as it used to (`TestNoCookieIsSharedUntilEveryGatewayUnderstandsThat`).
+
+An old node drops the fields that it does not know from any record that it rewrites. So a service that is deployed or restored in mid-upgrade may lose its `keep_alive`, or what it knows of its backup's source.

@@ -17,3 +17,6 @@ A copy that 5eba9b2 has already got wrong stays so, until `verify` finds it. A b
 
 **Tests.** `TestABlockIsKeptWhateverItsChecksum`, `TestOneClientsUploadNeverReplacesAnothersFile`, `TestABlockThatHashesToZeroIsNoHole`, `TestAnOldBlockIsNotTakenForItsTwin`,
 `TestAChangeThatKeepsItsChecksumReachesACopy`, `TestAReadDoesNotShowATwinThatTookItsSlot`.
+
+**Review.** An independent review read every comparison of checksums that remains, and found none that skips a byte. The log finds its frames again after damage by a checksum with a random salt,
+which a client cannot aim at. Copies apply a block that hashes to zero whether or not they know that the upgrade has ended.

@@ -11,3 +11,5 @@ Blocks were decoded beforehand already. A long report that is in a log from befo
 **Cost.** The primary applies each cut's metadata once more. An app with so many locks has no live readers.
 
 **Tests.** `TestManyFileLocksDoNotEndAService`, `TestWhateverMayBeProposedFitsInTheMark`, `TestALongReportOfLocksThatIsInTheLogAlreadyStopsNoCopy`, `TestACutThatNoCopyCouldApplyIsFoundAtItsSource`.
+
+**Review.** An independent review added up the largest report, plan and placement against the mark's limit, and followed every caller of `Propose`. It found nothing.

@@ -9,3 +9,6 @@
 **Cost.** While that half is taken, each further open file costs a round trip in every pass, at whichever service, and readers with more than 32 open files leave their reads to the primary.
 
 **Tests.** `TestATenantsOpenFilesFailNoOtherTenantsWrites`, `TestOneServicesOpenFilesDoNotStopAnother`, `TestACutCoversFilesForWhichTheFlusherHasNoDescriptors`.
+
+**Review.** An independent review found, by reading, one more way to take descriptors: each of an app's threads can have one file with several names kept open. Those may fill the limit to three quarters,
+after which a mount that has 32 kept files fails such lookups with `ENFILE`. With the limit that the packaged unit sets, that takes over 100,000 threads.
