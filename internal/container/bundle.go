@@ -54,11 +54,12 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 		}
 	}
 	if len(config.State) > 0 {
-		if err := u.mountShifted(config.StateSource, b.path("state")); err != nil {
+		// A link on the way to a state directory would lead into the node's files. The mounts that the app sees do follow links.
+		if err := u.mountShifted(config.StateSource, b.path("state"), unix.MOUNT_ATTR_NOSYMFOLLOW); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(u.mountShifted(config.Image.Root, b.path("image")), b.provideTmp(config, u)); err != nil {
+	if err := errors.Join(u.mountShifted(config.Image.Root, b.path("image"), 0), b.provideTmp(config, u)); err != nil {
 		return err
 	}
 	options = fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", b.path("image"), b.path("upper"), b.path("work"))
@@ -110,7 +111,7 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 		return specs.Mount{Type: kind, Source: kind, Destination: target, Options: append(options, "nosuid")}
 	}
 	bind := func(source, target string) specs.Mount {
-		return specs.Mount{Type: "bind", Source: source, Destination: target, Options: []string{"bind", "nosuid", "nodev"}}
+		return specs.Mount{Type: "bind", Source: source, Destination: target, Options: []string{"bind", "nosuid", "nodev", "symfollow"}}
 	}
 	mounts := []specs.Mount{
 		special("proc", "/proc", "noexec", "nodev"),

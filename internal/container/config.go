@@ -14,7 +14,6 @@ import (
 	"github.com/opencontainers/runc/libcontainer/configs"
 	"github.com/opencontainers/runc/libcontainer/specconv"
 	"github.com/opencontainers/runtime-spec/specs-go"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 )
@@ -66,8 +65,8 @@ type Config struct {
 
 // Directory is a part of [Config.StateSource] that a container sees.
 type Directory struct {
-	// Source is relative to the state source. It is resolved outside the container,
-	// so the caller must know that no part of it is a symbolic link.
+	// Source is relative to the state source. It is resolved outside the container, so no part of it
+	// may be a symbolic link. With user namespaces the kernel sees to that, and otherwise only the caller.
 	Source string
 	// Target is its absolute path in the container.
 	Target string
@@ -186,16 +185,15 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 	}
 	// Given the mappings, specconv would write them into devices that all containers share.
 	if c.users != 0 {
-		converted.Namespaces.Add(configs.NEWUSER, "")
+		converted.Namespaces.Add(configs.NEWUSER, pathOf(cmp.Or(c.app, c).owner))
 		converted.UIDMappings, converted.GIDMappings = c.users.mappings(), c.users.mappings()
 		maps.Copy(converted.Sysctl, userLimits())
 	}
 	if app := cmp.Or(c.app, c); app.network != nil {
-		app.shareNamespaces(converted)
+		app.shareNetwork(converted)
 	}
-	converted.Rlimits, err = config.Resources.processLimits()
-	if config.Tenant != "" {
-		converted.Rlimits = append(converted.Rlimits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: tenantLockedBytes, Hard: tenantLockedBytes})
+	if !c.distrusted() { // see confineSelf
+		converted.Rlimits, err = config.processLimits()
 	}
 	return converted, err
 }

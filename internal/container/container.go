@@ -65,7 +65,8 @@ type Container struct {
 	sidecars  []*Container
 	relay     *outbound.Relay // nil without an outbound network
 	network   *os.File        // its namespace
-	owner     *os.File        // the user namespace that owns it; nil without sidecars
+	owner     *os.File        // the user namespace that owns it; nil with neither sidecars nor a tenant
+	copiers   *copiers        // nil if its sendfile is the kernel's
 	freezer   freezer
 	uncharged uncharged
 	commands  atomic.Uint64 // how many have been started by Exec
@@ -122,6 +123,11 @@ func (c *Container) createAll() (err error) {
 			go each.wait()
 		}
 	}()
+	if c.distrusted() { // Libcontainer's would be the host's root's, and share its limits with all others.
+		if c.owner, err = c.users.namespace(c.users.onHost(0)); err != nil {
+			return err
+		}
+	}
 	if err := c.create(); err != nil {
 		return err
 	}
@@ -131,8 +137,10 @@ func (c *Container) createAll() (err error) {
 	if err := inNetwork(c.network, routeToNode); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
-	if c.owner, err = os.Open(c.namespace("user")); err != nil {
-		return err
+	if c.owner == nil {
+		if c.owner, err = os.Open(c.namespace("user")); err != nil {
+			return err
+		}
 	}
 	for _, sidecar := range c.sidecars {
 		if err := sidecar.create(); err != nil {
@@ -184,7 +192,7 @@ func (c *Container) spawn() error {
 	// Setting up touches the state directory, and so can hang with it.
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
-	err = c.inner.Start(process)
+	err = c.startProcess(process)
 	_ = input.Close()
 	if err != nil {
 		_ = output.Close()
@@ -388,6 +396,7 @@ func (c *Container) Close() error {
 
 func (c *Container) release() (err error) {
 	defer c.runtime.forget(c)
+	err = c.endCopiers()
 	for _, each := range c.all() {
 		err = errors.Join(err, each.releaseOwn())
 	}

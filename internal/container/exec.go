@@ -92,7 +92,7 @@ func (p *Process) start() error {
 		return errEnded
 	}
 	defer time.AfterFunc(enterTimeout, p.kill).Stop()
-	return p.in.inner.Start(p.inner)
+	return p.in.startProcess(p.inner)
 }
 
 func (p *Process) startOnPipes(command Command, start func() error) error {
@@ -132,7 +132,7 @@ func (p *Process) startOnTerminal(command Command, start func() error) error {
 	if err := start(); err != nil {
 		return err
 	}
-	if p.input, err = receiveTerminal(sockets[0]); err != nil {
+	if p.input, err = receiveFile(sockets[0], "terminal"); err != nil {
 		p.kill()
 		_, _ = p.inner.Wait() // it was killed
 		return fmt.Errorf("receive the terminal: %w", err)
@@ -141,9 +141,10 @@ func (p *Process) startOnTerminal(command Command, start func() error) error {
 	return nil
 }
 
-func receiveTerminal(socket int) (*os.File, error) {
-	name, control := make([]byte, unix.PathMax), make([]byte, unix.CmsgSpace(4))
-	_, n, _, _, err := unix.Recvmsg(socket, name, control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+// receiveFile takes a descriptor that has been sent already.
+func receiveFile(socket int, name string) (*os.File, error) {
+	text, control := make([]byte, unix.PathMax), make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(socket, text, control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +157,7 @@ func receiveTerminal(socket int) (*os.File, error) {
 		return nil, errors.Join(unix.ENOMSG, err)
 	}
 	err = unix.SetNonblock(files[0], true) // so that Close interrupts a read
-	return os.NewFile(uintptr(files[0]), "terminal"), err
+	return os.NewFile(uintptr(files[0]), name), err
 }
 
 // Write writes to the command's stdin.

@@ -1,7 +1,11 @@
 package container
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -12,6 +16,8 @@ import (
 	"github.com/opencontainers/cgroups"
 	"github.com/opencontainers/cgroups/fscommon"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func ownerOf(t *testing.T, path string) string {
@@ -133,5 +139,76 @@ func TestAPreferredContainerOutweighsTheOthers(t *testing.T) {
 	}
 	if preferred, other := weightOf(true), weightOf(false); preferred <= 2*other {
 		t.Errorf("the weights are %d and %d", preferred, other)
+	}
+}
+
+func TestNoStateDirectoryIsMountedThroughALink(t *testing.T) {
+	state, outside := t.TempDir(), t.TempDir()
+	check(t, errors.Join(os.Mkdir(filepath.Join(outside, "inner"), 0o755), os.Symlink(outside, filepath.Join(state, "link"))))
+	check(t, errors.Join(os.Chmod(filepath.Dir(outside), 0o755), os.Chmod(outside, 0o755)))
+	for _, source := range []string{"link", "link/inner"} {
+		config := of("mallory", "wait", "")
+		config.StateSource, config.State = state, []Directory{{Source: source, Target: "/data"}}
+		if _, err := newRuntime(t, t.TempDir()).Start(config); err == nil || !strings.Contains(err.Error(), unix.ELOOP.Error()) {
+			t.Errorf("mounting %s gave %v", source, err)
+		}
+	}
+}
+
+func TestAnAppFollowsItsOwnLinksInItsState(t *testing.T) {
+	state := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(state, "dir"), 0o755))
+	check(t, errors.Join(os.Symlink("file", filepath.Join(state, "dir/relative")), os.Symlink("/data/file", filepath.Join(state, "dir/absolute"))))
+	for _, tenant := range []string{"", "alice"} {
+		config := of(tenant, "write", "/data/relative", "read", "/data/absolute", "read", "/whole/dir/relative")
+		config.StateSource, config.State = state, []Directory{{Source: "dir", Target: "/data"}, {Source: ".", Target: "/whole"}}
+		wantOutput(t, config, "written true written true")
+	}
+}
+
+// The test makes no such pair, since nothing could end it.
+func TestTwoProcessesCannotKeepEachOtherFromDying(t *testing.T) {
+	const oldSetOptions = 21
+	for _, request := range []int{unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS, oldSetOptions} {
+		config := probe("trace", fmt.Sprint(request, unix.PTRACE_O_TRACEEXIT|unix.PTRACE_O_TRACECLONE), "trace", fmt.Sprint(request, unix.PTRACE_O_TRACECLONE))
+		wantOutput(t, config, fmt.Sprint(int(unix.EPERM), int(unix.ESRCH)))
+	}
+}
+
+func TestATenantsProcessesHaveTheirLimitsAndNothingOfTheNodes(t *testing.T) {
+	config := of("mallory", "read", "/proc/self/limits", "list", "/proc/self/fd")
+	config.Resources.Files = 64
+	for i := range 32 {
+		config.StateSource, config.State = cmp.Or(config.StateSource, t.TempDir()), append(config.State, Directory{Source: ".", Target: fmt.Sprint("/data", i)})
+		config.Scratch = append(config.Scratch, fmt.Sprint("/a", i), fmt.Sprint("/b", i))
+	}
+	app, _ := run(t, config)
+	var command strings.Builder
+	args := config.args()
+	config.Command = probe("wait", "").args()
+	_, err := testkit.Must(start(t, config).Exec(Command{Args: args, Stdout: &command, Stderr: io.Discard})).Wait(t.Context())
+	check(t, err)
+	for _, got := range []string{app, strings.Join(strings.Fields(command.String()), " ")} {
+		for _, want := range []string{"open files 64 64", "core file size 0 0", "locked memory 65536 65536", "pending signals 4096 4096", "pipe:"} {
+			if !strings.Contains(got, want) {
+				t.Errorf("%q is not in %s", want, got)
+			}
+		}
+		if strings.Contains(got, "socket:") || strings.Contains(got, "seccomp") {
+			t.Errorf("it has a descriptor of the node's: %s", got)
+		}
+	}
+}
+
+func TestConnectionsComeFromTheNodesAddressWithAnOutboundNetwork(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:80", "[::1]:80", ":80"} {
+		config := of("alice", "echo", address)
+		config.Outbound = true
+		c := newStreet(t, func(*Runtime) {}).settle(config)
+		conn := testkit.Must(c.Dial(t.Context(), 80))
+		if from := conn.LocalAddr().(*net.TCPAddr).IP; from.IsLoopback() {
+			t.Errorf("%s is reached from %s", address, from)
+		}
+		check(t, conn.Close())
 	}
 }

@@ -47,7 +47,7 @@ func (ts *tenants) checkMemory() {
 	// The node and the containers of no tenant come first.
 	room := min(all, max(held+ts.spare(), all/leastRoomPart))
 	if held > room {
-		found := ts.measure(func(c *Container) int64 { return c.cgroup.HeldBytes() })
+		found := ts.measure(func(c *Container) int64 { return c.cgroup.HeldBytes() + c.copiers.heldBytes() })
 		ts.stopOverdrawn(found, fair.Share{Each: room, All: room}, "memory")
 	}
 }

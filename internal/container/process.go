@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/container/sendfile"
 )
 
 // isolatedEnv marks the child of Isolate, which has yet to set up its mounts.
@@ -27,10 +28,22 @@ func startedAsContainer() bool { return os.Getenv("_LIBCONTAINER_INITPIPE") != "
 func init() { runtime.LockOSThread() }
 
 // Init must be the first call in main, and in TestMain where containers run. A
-// container begins as a copy of this program; in that copy, Init never returns.
+// container begins as a copy of this program, and so does the process that answers
+// its sendfile. In those copies, Init never returns.
 func Init() {
-	if startedAsContainer() {
+	exitIf := func(err error) {
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "driftwell:", err)
+			os.Exit(1)
+		}
+	}
+	switch {
+	case startedAsContainer():
+		exitIf(confineSelf())
 		libcontainer.Init()
+	case os.Getenv(copierEnv) != "":
+		exitIf(sendfile.Serve(firstExtraFile))
+		os.Exit(0)
 	}
 }
 

@@ -87,20 +87,24 @@ func canLimitSwap(memoryDir string) bool {
 }
 
 // processLimits allows no core dumps, which the host's handler would store.
-func (r Resources) processLimits() ([]configs.Rlimit, error) {
+func (c Config) processLimits() ([]configs.Rlimit, error) {
 	var own unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &own); err != nil {
 		return nil, os.NewSyscallError("getrlimit", err)
 	}
-	files := min(uint64(cmp.Or(r.Files, defaultFiles)), own.Max)
-	return []configs.Rlimit{
+	files := min(uint64(cmp.Or(c.Resources.Files, defaultFiles)), own.Max)
+	limits := []configs.Rlimit{
 		{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE},
 		{Type: unix.RLIMIT_SIGPENDING, Soft: maxPendingSignals, Hard: maxPendingSignals},
-	}, nil
+	}
+	if c.Tenant != "" {
+		limits = append(limits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: tenantLockedBytes, Hard: tenantLockedBytes})
+	}
+	return limits, nil
 }
 
-// userLimits are the sysctls of a container's user namespace. The kernel charges
-// all containers' inotify to the host's root, so each may have only a part of that.
+// userLimits are the sysctls of a container's user namespace. The kernel charges the inotify
+// of all containers without a tenant to the host's root, so each may have only a part of that.
 var userLimits = sync.OnceValue(func() map[string]string {
 	const part = 4
 	limits := map[string]string{"user.max_user_namespaces": "0"}

@@ -20,7 +20,8 @@
 // makes a request of that mount; only the container does.
 //
 // Each container owns two goroutines, which end with it: one copies its output and
-// one waits for its exit. With sidecars, a third starts them in order. While there are
+// one waits for its exit. With sidecars, a third starts them in order. A tenant's container or
+// command has one more, for the process that answers its sendfile. While there are
 // tenants' containers, the runtime owns one that watches them.
 package container
 
@@ -239,7 +240,7 @@ func (rt *Runtime) admit(config Config) (*Container, error) {
 		rt.starting.Done()
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
 	}
-	c.cgroup = rt.cgroup.Child(c.ownGroup)
+	c.cgroup, c.copiers = rt.cgroup.Child(c.ownGroup), newCopiers(c)
 	c.addSidecars(config.Sidecars)
 	rt.containers[c] = struct{}{}
 	return c, nil

@@ -44,6 +44,12 @@ var lastProtocols = map[uint64]uint64{
 // tenantRules leave a tenant no way to take what nobody counts. Each error is that of a kernel without the feature.
 func tenantRules() []specs.LinuxSyscall {
 	rules := []specs.LinuxSyscall{returning(unix.ENOSYS, []string{"io_setup"})} // the whole machine has one fs.aio-max-nr
+	// These could keep cached pages from being dropped that a neighbour or the node is charged for. See also package sendfile.
+	rules = append(rules,
+		returning(unix.EINVAL, []string{"splice", "tee", "vmsplice"}), // Go copies instead after this error, but not after ENOSYS.
+		returning(unix.ENOPROTOOPT, []string{"setsockopt"}, argumentIs(1, math.MaxUint32, unix.SOL_SOCKET), argumentIs(2, math.MaxUint32, unix.SO_ZEROCOPY)),
+		returning(0, []string{"mlock", "mlock2", "mlockall"}), // Programs lock their keys to keep them out of swap, of which a container has none.
+		returning(unix.EAGAIN, []string{"mmap"}, argumentIs(3, unix.MAP_LOCKED|unix.MAP_ANONYMOUS, unix.MAP_LOCKED)))
 	for family := range uint64(unix.AF_NETLINK + 1) {
 		isFamily := specs.LinuxSeccompArg{Index: 0, Op: specs.OpEqualTo, Value: family}
 		if last, allowed := lastProtocols[family]; allowed {
@@ -76,6 +82,11 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 		// Either would make a thread the node's to wait for. Nothing would, and until then its container could not end.
 		returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, unix.PTRACE_TRACEME)),
 		returning(unix.EPERM, []string{"clone"}, argumentIs(0, unix.CLONE_PARENT, unix.CLONE_PARENT)),
+	}
+	// A killed process stops for a tracer that has this option, whatever further signals it gets. Two that trace each other would never end.
+	const oldSetOptions = 21
+	for _, request := range []uint64{unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS, oldSetOptions} {
+		rules = append(rules, returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, request), argumentIs(3, unix.PTRACE_O_TRACEEXIT, unix.PTRACE_O_TRACEEXIT)))
 	}
 	// A lease would hold up the flusher's opening of the file, and so every answer. The error is that of a file system without them.
 	const setDelegation = 1040 // F_SETDELEG, of Linux 6.19

@@ -77,15 +77,18 @@ func (c *Container) addSidecars(sidecars []Sidecar) {
 	}
 }
 
-// shareNamespaces puts a sidecar, or an app that starts again, in the app's network and in the user namespace
-// that owns it. Both are set up already.
-func (c *Container) shareNamespaces(joining *configs.Config) {
-	path := func(namespace *os.File) string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd()) }
-	joining.Namespaces.Add(configs.NEWNET, path(c.network))
-	if c.users != 0 {
-		joining.Namespaces.Add(configs.NEWUSER, path(c.owner))
-	}
+// shareNetwork puts a sidecar, or an app that starts again, in the app's network, which is set up already.
+func (c *Container) shareNetwork(joining *configs.Config) {
+	joining.Namespaces.Add(configs.NEWNET, pathOf(c.network))
 	joining.Networks, joining.Sysctl = nil, nil
+}
+
+// pathOf returns how libcontainer can join a namespace. For nil it makes a new one.
+func pathOf(namespace *os.File) string {
+	if namespace == nil {
+		return ""
+	}
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd())
 }
 
 // hostnames returns the names by which a container, its app and that app's sidecars are reached.

@@ -3,20 +3,38 @@ package container
 /*
 #define _GNU_SOURCE
 #include <errno.h>
+#include <linux/securebits.h>
 #include <sched.h>
 #include <signal.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
-static int leave(void *unused) { return 0; }
+struct request { uid_t owner; int error; };
+
+// A namespace belongs to whoever made it. The C library's setresuid would change the node's threads too.
+static int make_namespace(void *arg) {
+	struct request *r = arg;
+	int failed = r->owner != 0 && (prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP) || syscall(SYS_setresuid, -1, r->owner, -1));
+	r->error = failed || unshare(CLONE_NEWUSER) ? errno : 0;
+	return 0;
+}
 
 // Returns a child that has ended in a new user namespace. It shares our memory,
 // whereas Go would copy the node's whole address space for it.
-static int zombie_in_new_namespace(void) {
-	char stack[4096] __attribute__((aligned(16)));
+static int zombie_in_new_namespace(uid_t owner) {
+	char stack[32768] __attribute__((aligned(16)));
+	struct request r = {owner, ESRCH};
 	sigset_t all, usual;
 	sigfillset(&all);
 	pthread_sigmask(SIG_SETMASK, &all, &usual);
-	int pid = clone(leave, stack + sizeof stack, CLONE_NEWUSER | CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, 0);
+	int pid = clone(make_namespace, stack + sizeof stack, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &r);
 	int result = pid < 0 ? -errno : pid;
+	if (pid > 0 && r.error != 0) {
+		waitpid(pid, 0, 0);
+		result = -r.error;
+	}
 	pthread_sigmask(SIG_SETMASK, &usual, 0);
 	return result;
 }
@@ -69,9 +87,10 @@ func (u users) give(path string, uid, gid int) error {
 	return os.Lchown(path, u.onHost(uid), u.onHost(gid))
 }
 
-// namespace returns an empty user namespace with the container's mappings.
-func (u users) namespace() (*os.File, error) {
-	pid := int(C.zombie_in_new_namespace())
+// namespace returns an empty user namespace with the container's mappings. Its owner, an ID of the
+// host's, is charged for all inotify instances, message queues and pending signals within it.
+func (u users) namespace(owner int) (*os.File, error) {
+	pid := int(C.zombie_in_new_namespace(C.uid_t(owner)))
 	if pid < 0 {
 		return nil, fmt.Errorf("make a user namespace: %w", unix.Errno(-pid))
 	}
@@ -95,7 +114,8 @@ func (u users) namespace() (*os.File, error) {
 // shifted returns a mount of dir, attached nowhere, through which the container
 // sees each file's owner as it is stored. So neither an image nor a state ever
 // holds the IDs of a host, and neither is copied or changed for a container.
-func (u users) shifted(dir string) (*os.File, error) {
+// Without a user namespace, the kernel may be too old for the flags, and they are left out.
+func (u users) shifted(dir string, flags uint64) (*os.File, error) {
 	fd, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return nil, &os.PathError{Op: "open_tree", Path: dir, Err: err}
@@ -104,12 +124,12 @@ func (u users) shifted(dir string) (*os.File, error) {
 	if u == 0 {
 		return tree, nil
 	}
-	namespace, err := u.namespace()
+	namespace, err := u.namespace(0)
 	if err != nil {
 		return nil, errors.Join(err, tree.Close())
 	}
 	defer func() { _ = namespace.Close() }()
-	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(namespace.Fd())}
+	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP | flags, Userns_fd: uint64(namespace.Fd())}
 	if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH, &attr); err != nil {
 		return nil, errors.Join(fmt.Errorf("map the owners of %s: %w", dir, err), tree.Close())
 	}
@@ -117,8 +137,8 @@ func (u users) shifted(dir string) (*os.File, error) {
 }
 
 // mountShifted attaches [users.shifted] at target, which it makes.
-func (u users) mountShifted(dir, target string) error {
-	tree, err := u.shifted(dir)
+func (u users) mountShifted(dir, target string, flags uint64) error {
+	tree, err := u.shifted(dir, flags)
 	if err != nil {
 		return err
 	}
@@ -143,7 +163,7 @@ func CheckUserNamespaces(dir string) error {
 	if major < 6 || major == 6 && minor < 12 {
 		return fmt.Errorf("mapping the owners of a FUSE mount needs Linux 6.12, and this is %d.%d", major, minor)
 	}
-	tree, err := usersOfSlot(0).shifted(dir)
+	tree, err := usersOfSlot(0).shifted(dir, 0)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ package examples_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,6 +26,8 @@ import (
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
 )
+
+var asTenant = flag.Bool("tenant", false, "run the examples as a tenant's, whose containers may do less than the operator's")
 
 func TestMain(m *testing.M) {
 	container.Init()
@@ -118,7 +121,11 @@ func buildImage(c *rig.Cluster, ref any) string {
 }
 
 func threeSites(t *testing.T) *rig.Cluster {
-	return rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	if *asTenant {
+		return c.Tenant("acme")
+	}
+	return c
 }
 
 // deployInLondon shows the end of the app's output if the test fails.

@@ -171,16 +171,46 @@ func run(verb, arg string) {
 				kept = append(kept, conn)
 			}
 		}()
-	case "pin": // the cached pages of a file, in pipes
-		file, err := syscall.Open(arg, 0, 0)
-		check(err)
-		for moved := 1; moved > 0; {
-			var pipe [2]int
-			check(syscall.Pipe2(pipe[:], syscall.O_NONBLOCK))
-			_, _, _ = syscall.Syscall(syscall.SYS_FCNTL, uintptr(pipe[1]), syscall.F_SETPIPE_SZ, 1<<20)
-			moved, err = syscall.Sendfile(pipe[1], file, nil, 1<<20)
-			check(errors.Join(err, syscall.Close(pipe[1])))
+	case "pin", "pin-in-sockets", "pin-by-splice", "pin-by-vmsplice":
+		pin(verb, arg)
+	case "hoard": // all that it can of what the kernel counts by user, and say whether that is any
+		var inotify, queues int
+		for ; ; inotify++ {
+			if _, err := syscall.InotifyInit(); err != nil {
+				break
+			}
 		}
+		for ; ; queues++ {
+			if _, err := syscall.Creat("/dev/mqueue/"+strconv.Itoa(queues), 0o600); err != nil {
+				break
+			}
+		}
+		if inotify == 0 || queues == 0 {
+			log.Fatalf("it has %d inotify instances and %d message queues", inotify, queues)
+		}
+	case "trace": // a process that does not exist
+		var request, options uintptr
+		_, err := fmt.Sscan(arg, &request, &options)
+		check(err)
+		_, _, errno := syscall.Syscall6(syscall.SYS_PTRACE, request, 99999, 0, options, 0, 0)
+		fmt.Println(int(errno))
+	case "list":
+		entries, err := os.ReadDir(arg)
+		check(err)
+		for _, entry := range entries {
+			target, _ := os.Readlink(arg + "/" + entry.Name())
+			fmt.Println(target)
+		}
+	case "lock":
+		lock(arg)
+	case "sendfile-cases":
+		sendfileCases()
+	case "sendfile-under-signals":
+		sendfileUnderSignals(number)
+	case "sendfile-for-ever":
+		sendfileForEver(arg)
+	case "copy-around":
+		copyAround()
 	case "reread": // a file, for ever
 		file, err := os.Open(arg)
 		check(err)

@@ -1,0 +1,139 @@
+package container
+
+// A copier is a process that answers a tenant's calls of sendfile: see package sendfile. There is one for an app, a sidecar
+// or a command, from its first such call. It is in a group beside the container's, so the tenant pays for it and no freeze stops it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/opencontainers/cgroups"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
+)
+
+const (
+	copierEnv = "_DRIFTWELL_COPIER"
+	// firstExtraFile is where a copier finds its listener, and where a process that is entering a container may find a socket to the node.
+	firstExtraFile = 3
+	// leastCopierBytes leaves room for this program, however little the app may take.
+	leastCopierBytes = 128 << 20
+)
+
+// copiers are those of an app, its sidecars and their commands.
+type copiers struct {
+	cgroup cgroup.Group // it exists once one has started
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex // held to add to running, and to cancel
+	running sync.WaitGroup
+}
+
+func newCopiers(c *Container) *copiers {
+	if !c.distrusted() {
+		return nil
+	}
+	cs := &copiers{cgroup: c.tenant.cgroup.Child(c.name + "-copiers")}
+	cs.ctx, cs.cancel = context.WithCancel(context.Background())
+	return cs
+}
+
+func (cs *copiers) heldBytes() int64 {
+	if cs == nil {
+		return 0
+	}
+	return cs.cgroup.HeldBytes()
+}
+
+// answerSendfile takes the listener. If its copier fails the containers end, since calls would go unanswered.
+func (c *Container) answerSendfile(listener *os.File, limits cgroups.Resources) {
+	cs := c.copiers
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.ctx.Err() != nil {
+		_ = listener.Close() // its process has been killed
+		return
+	}
+	cs.running.Go(func() {
+		// While it is open, the container cannot make a listener of its own, which could let the real call go ahead.
+		defer func() { _ = listener.Close() }()
+		if !awaitCall(cs.ctx, listener) {
+			return
+		}
+		if err := c.runCopier(listener, limits); err != nil && cs.ctx.Err() == nil {
+			c.fate.blame(fmt.Errorf("the app was stopped, because the process that answers its sendfile failed, perhaps for want of memory or processes: %w", err))
+			_ = c.killProcesses() // Close tries again and reports
+		}
+	})
+}
+
+// awaitCall returns false if none will come. It takes no thread meanwhile.
+func awaitCall(ctx context.Context, listener *os.File) bool {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	state := []unix.PollFd{{Events: unix.POLLIN}}
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool { // After an error a copier is started, which does no harm.
+			state[0].Fd = int32(fd)
+			ready, err := unix.Poll(state, 0)
+			return ready > 0 || err != nil
+		})
+	}
+	return ctx.Err() == nil && state[0].Revents&unix.POLLHUP == 0
+}
+
+// runCopier returns nil once no process is left that could call.
+func (c *Container) runCopier(listener *os.File, limits cgroups.Resources) error {
+	copier := exec.CommandContext(c.copiers.ctx, "/proc/self/exe")
+	copier.Args, copier.Env, copier.ExtraFiles = []string{"driftwell-sendfile"}, []string{copierEnv + "=1", "GOMAXPROCS=2"}, []*os.File{listener}
+	if err := copier.Start(); err != nil {
+		return err
+	}
+	if err := c.confineCopier(copier.Process, limits); err != nil {
+		_ = copier.Process.Kill() // it may be dead
+		return errors.Join(err, copier.Wait())
+	}
+	return copier.Wait()
+}
+
+// confineCopier holds a new copier up meanwhile, because memory stays charged to the group in which it was taken.
+func (c *Container) confineCopier(copier *os.Process, limits cgroups.Resources) error {
+	_ = copier.Signal(unix.SIGSTOP) // a signal fails only for a process that is dead
+	defer func() { _ = copier.Signal(unix.SIGCONT) }()
+	err := errors.Join(c.copiers.cgroup.Add(copier.Pid), os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", copier.Pid), []byte(strconv.Itoa(tenantOOMScore)), 0))
+	if err != nil || !c.runtime.limits {
+		return err
+	}
+	limits.Memory, limits.PidsLimit = max(limits.Memory, leastCopierBytes), nil
+	if limits.MemorySwap > 0 {
+		limits.MemorySwap = limits.Memory
+	}
+	return c.copiers.cgroup.Limit(limits)
+}
+
+// endCopiers ends them as [Container.Kill] does the container's own processes.
+func (c *Container) endCopiers() error {
+	cs := c.copiers
+	if cs == nil {
+		return nil
+	}
+	cs.mu.Lock()
+	cs.cancel()
+	cs.mu.Unlock()
+	if err := cs.cgroup.Kill(abortAfter); err != nil {
+		c.abortMount()
+		if err := cs.cgroup.Kill(killTimeout); err != nil {
+			return fmt.Errorf("end the process that answers sendfile: %w", err)
+		}
+	}
+	defer time.AfterFunc(abortAfter, c.abortMount).Stop() // The last of an exit can still wait for the mount's server.
+	cs.running.Wait()
+	return cs.cgroup.Destroy(abortAfter)
+}

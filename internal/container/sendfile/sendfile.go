@@ -1,0 +1,266 @@
+// Package sendfile answers other processes' calls of sendfile with a copy.
+//
+// The kernel's own sendfile puts a file's cached pages in a socket, where they cannot be
+// dropped, though someone else may be charged for them. A copy is charged to the socket.
+//
+// As in Linux before 2.6.33, the destination must be a socket. Programs expect EINVAL for
+// anything else, and then copy by themselves. So nothing here writes to a file.
+//
+// [Serve] reads its callers' files, which may hang, and takes memory and CPU on their
+// behalf. It therefore needs a process of its own, with limits. That process must not be
+// frozen with its callers, since none of them stops while it waits for an answer.
+// It has a goroutine for each call.
+package sendfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// buffers bounds both the memory and the threads that reading takes.
+	buffers, bufferBytes = 4, 128 << 10
+	// maxBytes is the most that the kernel moves in one call.
+	maxBytes = math.MaxInt32 &^ 4095
+	// A call that waits for room in its socket looks again at intervals, which a freeze has to wait for.
+	firstPause, maxPause = 100 * time.Microsecond, 5 * time.Millisecond
+
+	// restartCall is the kernel's ERESTARTSYS. On the way to a signal, it makes the call again or turns into EINTR.
+	restartCall = unix.Errno(512)
+	// anyThread is PIDFD_THREAD, of Linux 6.9.
+	anyThread = unix.O_EXCL
+)
+
+// notice and reply are the kernel's seccomp_notif and seccomp_notif_resp.
+type (
+	notice struct {
+		id            uint64
+		thread, flags uint32
+		call, arch    uint32
+		address       uint64
+		args          [6]uint64
+	}
+	reply struct {
+		id    uint64
+		value int64
+		errno int32
+		flags uint32
+	}
+)
+
+// Intercept makes the calling thread, and all that it becomes or starts, wait in sendfile for
+// whoever passes the returned descriptor to [Serve]. Another filter must deny foreign architectures.
+func Intercept() (listener int, err error) {
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_SENDFILE, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	// Without the second flag, a signal would make a caller repeat a call whose bytes have been sent. Libseccomp has it only from 2.6.
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	fd, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return -1, os.NewSyscallError("seccomp", errno)
+	}
+	return int(fd), nil
+}
+
+// Serve answers calls until no process is left that could make one.
+func Serve(listener int) error {
+	free := make(chan []byte, buffers)
+	for range buffers {
+		free <- make([]byte, bufferBytes)
+	}
+	for {
+		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("poll", err)
+		} else if state[0].Revents&unix.POLLHUP != 0 {
+			return nil
+		} else if state[0].Revents&unix.POLLIN == 0 {
+			continue
+		}
+		c := &call{listener: listener, free: free}
+		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &c.notice); {
+		case err == nil:
+			go c.answer()
+		case !errors.Is(err, unix.ENOENT): // which means that a signal has withdrawn the call
+			return fmt.Errorf("receive a call: %w", err)
+		}
+	}
+}
+
+func ioctl[T any](fd int, request uintptr, arg *T) error {
+	for {
+		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(arg))); errno {
+		case 0:
+			return nil
+		case unix.EINTR:
+		default:
+			return errno
+		}
+	}
+}
+
+// call is one thread's wait in sendfile.
+type call struct {
+	notice
+	listener int
+	free     chan []byte
+
+	socket, file int // copies of the caller's descriptors
+}
+
+func (c *call) answer() {
+	sent, err := c.perform()
+	answer := reply{id: c.id, value: sent}
+	if sent == 0 && err != nil {
+		errno := unix.EIO
+		errors.As(err, &errno)
+		answer.errno = -int32(errno)
+	}
+	_ = ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &answer) // the caller may have been killed
+}
+
+// perform has closed its descriptors when it returns, so that the caller's own close is the last.
+func (c *call) perform() (sent int64, err error) {
+	thread, err := unix.PidfdOpen(int(c.thread), anyThread)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(thread) }()
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.thread), os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = memory.Close() }()
+	if !c.waits() { // so the thread's ID may have been another's
+		return 0, unix.ESRCH
+	}
+	if c.socket, err = unix.PidfdGetfd(thread, int(int32(c.args[0])), 0); err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(c.socket) }()
+	if c.file, err = unix.PidfdGetfd(thread, int(int32(c.args[1])), 0); err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(c.file) }()
+	count := int64(c.args[3])
+	if count < 0 || !isStream(c.socket) || !isOrdinary(c.file) {
+		return 0, unix.EINVAL
+	}
+	count = min(count, maxBytes)
+
+	address := int64(c.args[2])
+	if address == 0 {
+		offset, err := unix.Seek(c.file, 0, io.SeekCurrent)
+		if err != nil {
+			return 0, err
+		}
+		sent, err = c.send(offset, count)
+		_, _ = unix.Seek(c.file, offset+sent, io.SeekStart) // it has just been read up to there
+		return sent, err
+	}
+	word := make([]byte, 8)
+	if _, err := memory.ReadAt(word, address); err != nil {
+		return 0, unix.EFAULT
+	}
+	offset := int64(binary.NativeEndian.Uint64(word))
+	sent, err = c.send(offset, count)
+	binary.NativeEndian.PutUint64(word, uint64(offset+sent))
+	if _, err := memory.WriteAt(word, address); err != nil {
+		return 0, unix.EFAULT
+	}
+	return sent, err
+}
+
+// isStream and isOrdinary leave out whatever judges a read or a write by who makes it, since this process is the host's root.
+func isStream(socket int) bool {
+	kind, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TYPE)
+	return err == nil && kind == unix.SOCK_STREAM
+}
+
+func isOrdinary(file int) bool {
+	var stat unix.Statx_t
+	var system unix.Statfs_t
+	kernels := []int64{unix.PROC_SUPER_MAGIC, unix.SYSFS_MAGIC, unix.CGROUP_SUPER_MAGIC, unix.CGROUP2_SUPER_MAGIC}
+	return unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG &&
+		unix.Fstatfs(file, &system) == nil && !slices.Contains(kernels, system.Type)
+}
+
+// send stops where the kernel would: at the file's end, at a signal, and at a full socket unless that blocks.
+func (c *call) send(offset, count int64) (sent int64, err error) {
+	for sent < count {
+		if sent > 0 && c.interrupted() {
+			break
+		}
+		n, err := c.sendSome(offset+sent, count-sent)
+		if errors.Is(err, unix.EAGAIN) {
+			if err = c.awaitRoom(); err == nil {
+				continue
+			}
+		}
+		if err != nil || n == 0 {
+			return sent, err
+		}
+		sent += int64(n)
+	}
+	return sent, nil
+}
+
+func (c *call) sendSome(offset, count int64) (n int, err error) {
+	buffer := <-c.free
+	defer func() { c.free <- buffer }()
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		n, err = unix.Pread(c.file, buffer[:min(count, bufferBytes)], offset)
+	}
+	if err != nil || n == 0 {
+		return 0, err
+	}
+	return unix.SendmsgN(c.socket, buffer[:n], nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+}
+
+func (c *call) awaitRoom() error {
+	if flags, err := unix.FcntlInt(uintptr(c.socket), unix.F_GETFL, 0); err != nil || flags&unix.O_NONBLOCK != 0 {
+		return unix.EAGAIN
+	}
+	timeout, err := unix.GetsockoptTimeval(c.socket, unix.SOL_SOCKET, unix.SO_SNDTIMEO)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	for pause := firstPause; ; pause = min(2*pause, maxPause) {
+		if c.interrupted() {
+			return restartCall
+		} else if timeout.Nano() > 0 && time.Since(start) > time.Duration(timeout.Nano()) {
+			return unix.EAGAIN
+		}
+		time.Sleep(pause)
+		if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.socket), Events: unix.POLLOUT}}, 0); ready > 0 {
+			return nil
+		}
+	}
+}
+
+func (c *call) waits() bool {
+	return ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &c.id) == nil
+}
+
+// interrupted reports whether the caller is dead, or is wanted by a signal or a freeze. Those wake it, and it goes on waiting in the state D.
+func (c *call) interrupted() bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.thread)) // it is empty if the caller is dead
+	afterName := stat[bytes.LastIndexByte(stat, ')')+1:]
+	return bytes.HasPrefix(afterName, []byte(" D")) || !c.waits()
+}
