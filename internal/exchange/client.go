@@ -13,7 +13,8 @@ func (r *Request) Client() string {
 }
 
 // ClientAt names who is at an address, with or without a port: that address, or for
-// IPv6 its /64 network. All that are malformed count as one client.
+// IPv6 its /48 network, since anybody can get a whole one. In a private network, which is
+// a single /48, it is the /64. All that are malformed count as one client.
 func ClientAt(address string) string {
 	if !strings.Contains(address, ":") {
 		return address
@@ -22,7 +23,11 @@ func ClientAt(address string) string {
 	if ip.Is4() {
 		return ip.String()
 	}
-	return netip.PrefixFrom(ip, 64).Masked().String()
+	bits := 48
+	if ip.IsPrivate() {
+		bits = 64
+	}
+	return netip.PrefixFrom(ip, bits).Masked().String()
 }
 
 // IsPrivateClient reports whether a client that [ClientAt] has named is on this machine or a private network.
