@@ -98,6 +98,8 @@ var blanks = regexp.MustCompile(`\x00+`)
 type lineWriter struct {
 	to      io.Writer
 	secrets []string // their lines, sorted
+	// beginnings has, for each of those, the longest other with which it begins, or -1.
+	beginnings []int32
 	// keepBytes allows for a secret that begins just before a line is cut off.
 	keepBytes int
 
@@ -118,6 +120,10 @@ func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
 		}
 	}
 	slices.Sort(w.secrets)
+	w.secrets = slices.Compact(w.secrets)
+	for i, secret := range w.secrets {
+		w.beginnings = append(w.beginnings, int32(w.longestOf(i-1, secret)))
+	}
 	return w
 }
 
@@ -133,21 +139,30 @@ func (w *lineWriter) blank(line []byte) {
 
 // longestSecretAt returns the length of the longest secret with which text begins, or zero.
 func (w *lineWriter) longestSecretAt(text string) int {
-	for len(text) >= minMaskedBytes {
-		i, found := slices.BinarySearch(w.secrets, text)
-		if found {
-			return len(text)
-		} else if i == 0 {
-			break
-		}
-		// Any secret with which text begins is also the beginning of the one that sorts just before text.
-		before, shared := w.secrets[i-1], 0
-		for shared < len(before) && before[shared] == text[shared] {
-			shared++
-		}
-		text = text[:shared]
+	i, found := slices.BinarySearch(w.secrets, text)
+	if found {
+		return len(text)
 	}
-	return 0
+	// Any secret with which text begins is also the beginning of the one that sorts just before text.
+	if i = w.longestOf(i-1, text); i < 0 {
+		return 0
+	}
+	return len(w.secrets[i])
+}
+
+// longestOf returns the longest with which text begins, of secret i and those that begin it, or -1.
+func (w *lineWriter) longestOf(i int, text string) int {
+	if i < 0 || strings.HasPrefix(text, w.secrets[i]) {
+		return i
+	}
+	shared := 0
+	for other := w.secrets[i]; shared < min(len(other), len(text)) && other[shared] == text[shared]; {
+		shared++
+	}
+	for i >= 0 && len(w.secrets[i]) > shared {
+		i = int(w.beginnings[i])
+	}
+	return i
 }
 
 func (w *lineWriter) Write(p []byte) (int, error) {

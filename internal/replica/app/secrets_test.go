@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"io"
+	"math/rand/v2"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -75,6 +78,48 @@ func TestEveryLineOfEverySecretIsMasked(t *testing.T) {
 		last := value[strings.LastIndex(value, "\n")+1:]
 		if testkit.Must(w.Write([]byte(last + "\n"))); out.String() != "[secret]\n" {
 			t.Errorf("%q became %q", last, &out)
+		}
+	}
+}
+
+// A container has not ended until its output has been read.
+func TestMaskingSecretsTakesLittleOfTheNodesTime(t *testing.T) {
+	secrets := map[string]string{}
+	for length := minMaskedBytes; length < 1400; length++ {
+		secrets[strconv.Itoa(length)] = strings.Repeat("b", length) + "a"
+	}
+	timeFor := func(letter string) time.Duration {
+		least := time.Hour
+		for range 3 {
+			w, start := newLineWriter(io.Discard, secrets), time.Now()
+			testkit.Must(w.Write([]byte(strings.Repeat(letter, maxLineBytes) + "\n")))
+			least = min(least, time.Since(start))
+		}
+		return least
+	}
+	if plain, crafted := timeFor("c"), timeFor("b"); crafted > 200*time.Millisecond+100*plain {
+		t.Errorf("a line that nearly matches every secret takes %v, and another %v", crafted, plain)
+	}
+}
+
+func TestTheLongestSecretIsFound(t *testing.T) {
+	word := func(length int) string { return strconv.FormatUint(rand.Uint64()|1<<63, 2)[1:][:length] }
+	for range 200 {
+		secrets := map[string]string{}
+		for i := range 30 {
+			secrets[strconv.Itoa(i)] = word(minMaskedBytes + rand.IntN(5))
+		}
+		w := newLineWriter(io.Discard, secrets)
+		for range 50 {
+			text, want := word(rand.IntN(10)), 0
+			for _, secret := range secrets {
+				if strings.HasPrefix(text, secret) {
+					want = max(want, len(secret))
+				}
+			}
+			if got := w.longestSecretAt(text); got != want {
+				t.Fatalf("%s begins with %d bytes of %v, not %d", text, want, w.secrets, got)
+			}
 		}
 	}
 }
