@@ -73,20 +73,14 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
-- **One tenant can get a neighbour killed or stalled, by pinning cached pages** with `sendfile` ([why](tenants.md#what-no-control-group-counts)). Pinned pages look like any cached file, so the node blames nobody.
-  Three ways were reproduced with real containers on cgroup v1, without a cluster. No attacker was stopped in any, and with nothing pinned the neighbour answered.
-  - *Pages of a state are charged to the node* if it prefetches them, and no share bounds their sum. In a control group of 384 MiB that stood for the machine, an app limited to 48 MiB pinned 200 MiB of small files.
-    A neighbour that then asked for 85 MiB was killed in one run of three, and had not answered after 8 s in the others. By reading, pages that the node warms or passes to a live reader would do as well.
-  - *Pages of an image that two tenants both have are charged to the first that reads them.* A neighbour limited to 128 MiB read 64 MiB of it, the attacker pinned those, and the neighbour was killed as it took 80 MiB, in four runs of four. The machine had memory to spare.
-  - *Three tenants can fill the group of all with their own pages.* With shares of 128 and 256 MiB, each pinned 105 MiB. A neighbour that asked for 85 MiB got 58, and had not answered after 8 s, in three runs of three.
-- **No limit on pipes or socket buffers bounds those pages.** A socket is charged for the bytes that are sent, and each byte can pin a page. Seven TCP connections, charged 1.8 MiB, pinned 128 MiB. So did 119 Unix ones, charged under 30 MiB.
-  To deny `sendfile` would break nginx, which by its source has no fallback. To fill no cache for tenants would make all their failovers cold, and close only the first way.
-  To try: deny `splice`, `vmsplice` and `tee`, and answer a tenant's `sendfile` with a copy, through seccomp's user notifications. That should close all three. An unpacked image for each tenant would close the second.
+- By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
+- A tenant's `sendfile` relies on `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`. Some kernels before 6.17 are said to lose an answer that comes at the same moment as a signal, and the call would then send bytes twice.
+  `TestSignalsAndFreezesMakeSendfileRepeatNothing` has run only on a later one. The process that copies has not run with cgroup v2's controllers.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
-  Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limits on terminals, inotify and POSIX message queues, and a few can use them up.
-- **A tenant with under 8 GiB of volumes and images at a node can still take the last of its disk,** by calculation, since its [earlier limit](../docs/security.md#fair-shares) is then too small. That needs a disk of about that size, or one that others have nearly filled.
-  Its small services stop at 256 MiB and its backups at 128 MiB, each plus that limit, where a neighbour with 2 GiB of state needs 768 MiB. Other tenants' images are then refused, and their apps are stopped if they add 32 MiB of scratch.
-  Scratch does not count towards that limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
+  Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
+- **A tenant can still fill a disk until it is short,** by reading. Writes go on then, but [each tenant may add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused. That needs a disk
+  about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
+  Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
 - **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
 - **Two tenants that each have 13 GiB or more at a node give way at about the same time,** and a smaller tenant can take the room of a larger one. An image counts only once it is stored. Placement does not know how much room a tenant's image must leave.
@@ -94,7 +88,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
   A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
-- That no state directory is mounted through a symbolic link rests on package `layout` and on the order of releases alone. To try: `nosymfollow` on the mount that they are bound from.
 - **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
   events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.

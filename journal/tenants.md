@@ -83,7 +83,7 @@ A stopped copy goes on counting as what it held, or it would be opened and stopp
 The table that shows its queues is a walk through all of the machine's netlink sockets, which an attacker can make long. So each socket counts as the most that it can hold, and `SO_SNDBUF` does nothing, which bounds that.
 Reading the count takes 33 µs for each container at each look (`go test -tags seccomp -run - -bench CountingNetlink ./internal/container`).
 
-**Pinned pages.** Denying `splice`, `vmsplice` and `tee` was rejected on paper. `sendfile` into a pipe pins the same pages, a filter cannot see what a descriptor is, and nginx fails a request if `sendfile` does.
+**Pinned pages.** These are now [prevented](bugs/a-tenant-pinned-its-neighbours-pages.md). At first, denying `splice`, `vmsplice` and `tee` was rejected on paper. `sendfile` into a pipe pins the same pages, a filter cannot see what a descriptor is, and nginx fails a request if `sendfile` does.
 So the pages must be the tenant's own. The node drops its cache of an image when a tenant first runs it, and reads it with `O_DIRECT` from then on. That start reads from the disk, even in a failover, which has not been timed.
 A tenant's group also stays for as long as files are cached in it, or its next container could pin what the last one had read.
 

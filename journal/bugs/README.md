@@ -72,3 +72,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A level that a deploy had raised did not hold at a site that was cut off](a-raised-level-did-not-hold-at-a-cut-off-site.md)
 - [Commands gave up too soon, or never](commands-gave-up-too-soon-or-never.md)
 - [A move was refused while its target joined](a-move-was-refused-while-its-target-joined.md)
+- [A tenant got its neighbour killed by pinning pages](a-tenant-pinned-its-neighbours-pages.md)
+- [A few containers used up everybody's inotify and message queues](a-few-containers-used-up-inotify.md)
+- [A link could have led a mount out of the state](a-link-could-have-led-a-mount-out-of-the-state.md)
+- [One IPv6 network counted as 65,536 clients](one-ipv6-network-counted-as-many-clients.md)

@@ -9,3 +9,6 @@
 **Cost.** Masking does a binary search for each byte that an app with secrets prints. That was not timed.
 
 **Tests.** `TestMaskingSecretsTakesLittleOfTheNodesMemory`, `TestEveryLineOfEverySecretIsMasked`, `TestAnImageKeepsLittleOfTheNodesMemory`.
+
+**Review.** An independent review found that an app could steer the search. With secrets that nearly match, one line took a second of the node's CPU, and a container does not end until its output is read.
+Each secret now knows which others begin it, so one search is enough (`TestMaskingSecretsTakesLittleOfTheNodesTime`, `TestTheLongestSecretIsFound`).

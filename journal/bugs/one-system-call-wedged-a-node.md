@@ -10,3 +10,6 @@ the node erased no other service's files, followed the catalog no more, and did 
 **Cost.** A debugger can attach to a program in a container, but cannot start one under itself in the old way.
 
 **Test.** `TestAnAppCannotWedgeItsNode`.
+
+**Review.** An independent review looked for other ways to outlive a kill, and found one. A killed process stops for a tracer that has `PTRACE_O_TRACEEXIT`, and further kills do nothing. That was run with one tracer.
+Two processes that trace each other would never end, so no such pair was made. The option is now denied, at the cost of `strace` (`TestTwoProcessesCannotKeepEachOtherFromDying`).

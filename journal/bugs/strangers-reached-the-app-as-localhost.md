@@ -9,3 +9,6 @@
 **Cost.** Three more system calls for each connection. An app whose `health` is for local callers only, or which believes forwarding headers only from them, must be told the new address.
 
 **Test.** `TestKioskDoesNotTakeAClientForItsOwnMachine`.
+
+**Review.** An independent review tried an outbound network, with listeners on either loopback alone (`TestConnectionsComeFromTheNodesAddressWithAnOutboundNetwork`), and 45,000 connections in a row through its connection tracking.
+None failed, and the kernel tracked at most about 13,500.

@@ -1,7 +1,7 @@
 package image
 
-// A cached page is charged to whoever read it first, and sendfile lets anyone who can read it keep the kernel
-// from dropping it. So the node must have no page of an image in the cache while a tenant runs that image.
+// A cached page is charged to whoever read it first, and a tenant is to pay for what it
+// uses. So the node must have no page of an image in the cache while a tenant runs that image.
 
 import (
 	"errors"

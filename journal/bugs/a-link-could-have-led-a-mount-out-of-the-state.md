@@ -1,0 +1,11 @@
+# A link could have led a mount out of the state
+
+**How it showed.** By reading. No way was found to put a symbolic link on the path of a state directory, but with one there a container was given a directory of the node's.
+
+**Cause.** Those paths are resolved outside the container, and only package `layout` kept links out of them.
+
+**Fix.** With user namespaces, the mount that they are bound from is `nosymfollow`. The mounts that the app sees are not.
+
+**Cost.** None.
+
+**Tests.** `TestNoStateDirectoryIsMountedThroughALink`, `TestAnAppFollowsItsOwnLinksInItsState`.
