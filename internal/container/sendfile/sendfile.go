@@ -44,17 +44,16 @@ const (
 // notice and reply are the kernel's seccomp_notif and seccomp_notif_resp.
 type (
 	notice struct {
-		id            uint64
-		thread, flags uint32
-		call, arch    uint32
-		address       uint64
-		args          [6]uint64
+		id     uint64
+		thread uint32
+		_      [20]byte // flags, and the call's number, architecture and address
+		args   [6]uint64
 	}
 	reply struct {
 		id    uint64
 		value int64
 		errno int32
-		flags uint32
+		_     uint32 // flags
 	}
 )
 
