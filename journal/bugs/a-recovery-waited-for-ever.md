@@ -8,6 +8,8 @@ copy was ahead of the only log, and the leader waited for entries that nobody ha
 
 **Fix.** A change from an earlier term than the committed configuration's is ignored, since terms never fall along a log. A leader whose copy is ahead of its log says that it is stuck, and `recover` goes on from the copy.
 
+The simulation then found a third. If f voters were lost while another's removal was pending, no election could succeed, yet the status said that one was under way. It now says that the group is stuck.
+
 **Cost.** None.
 
-**Tests.** `TestARecoveryIgnoresAChangeThatCanNeverCommit`, `TestTheSeedsThatOnceFailed`, `TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered`.
+**Tests.** `TestARecoveryIgnoresAChangeThatCanNeverCommit`, `TestTheSeedsThatOnceFailed`, `TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered`, `TestAnElectionThatCannotSucceedIsCalledStuck`.

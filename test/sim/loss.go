@@ -62,3 +62,11 @@ func (w *world) restartWithLateNetwork(n *node) {
 	n.step(func(g *group.Group) { g.Leave(n.now()) })
 	w.runFor(2 * time.Second)
 }
+
+// addsToLoss reports whether a change would give up on one more voter, with none in its place, while others are lost for
+// good. A leader that has yet to notice the loss may agree to that, and the group has then lost more than f.
+func (w *world) addsToLoss(r *group.Configuration, c group.Change) bool {
+	m := r.On(c.Node)
+	return w.LosesForGood && (c.Op == group.Demote || c.Op == group.Remove) && m != nil && m.Voter && !w.byName[c.Node].lost &&
+		len(r.VoterNodes()) <= 2*w.f+1 && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.lost })
+}

@@ -55,7 +55,9 @@ func (w *world) operate() {
 	case !w.repair(configuration, &c):
 		return
 	}
-	w.change(leader, c)
+	if !w.addsToLoss(configuration, c) {
+		w.change(leader, c)
+	}
 }
 
 func (w *world) handOver(leader *node, to id.Node, swap group.Swap) {

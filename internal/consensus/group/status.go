@@ -93,6 +93,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return g.rejoin.problem, lasting
 	case g.leader.id == 0 && !g.configuration.hasQuorum(g.live):
 		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or crashed", g.configuration.voters(), g.missingVoters()), lasting
+	case g.leader.id == 0 && !g.configuration.hasQuorum(func(m *Member) bool { return g.live(m) && g.stays(m) }):
+		return "it has no quorum without a voter that is being removed, and is waiting for " + g.missingVoters(), lasting
 	case g.leader.id == 0 && g.belowMinLog() && g.rejoin.problem != "":
 		return g.rejoin.problem, lasting
 	case g.leader.id == 0:
