@@ -8,7 +8,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 ### Readers
 
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
-  its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md).
+  its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
 
 ### Former members
 
@@ -193,7 +193,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
-- **A move can leave a write half done,** as `kill -9` would, if it is a `GET` of over a second that has not begun its answer. A retry gets `in-doubt`.
+- **One client's long write delays a move or a shutdown,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one. The group's repairs wait behind a move.
+  A node whose tries add up to more than its unit's 120 s is killed, and its services fail over. This is by reading.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

@@ -31,7 +31,7 @@ A poll has sent nothing by which to know it, and looks like a request that queue
 - **Kept:** a poll that ends lets one more in at its path, unless there is an overload, so the number stays level. It grows only while the app answers later requests first or answers
   nothing, and after two such seconds it may keep doubling, unless the app has just started. The price is that a new crowd of polls takes seconds to get in.
 
-A `POST` on a write route is never set aside. A handover would leave every slow upload in doubt.
+A `POST` on a write route is never set aside. A `GET` there is, but [a drain still waits for it](bugs/a-move-cut-a-slow-get-short.md).
 
 ## Between nodes
 

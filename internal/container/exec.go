@@ -23,8 +23,8 @@ const (
 	enterTimeout = 5 * time.Second
 	// endNotice is how long the death of a command may precede that of the container which caused it.
 	endNotice = time.Second
-	// signalStatus is added to the number of the signal that ended a command, as shells do.
-	signalStatus = 128
+	// SignalStatus is added to the number of the signal that ended a command, as shells do.
+	SignalStatus = 128
 )
 
 var errEnded = errors.New("its container has ended")
@@ -206,7 +206,7 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 	case end.Signal() == unix.SIGKILL && (p.in.fate.ending() || p.in.exitsWithin(ctx, endNotice)):
 		return 0, errEnded
 	default:
-		return signalStatus + int(end.Signal()), nil
+		return SignalStatus + int(end.Signal()), nil
 	}
 }
 

@@ -10,3 +10,5 @@ the reader had rendered in between passed for fresh. The cache was in `scratch`,
 **Cost.** Such a service's reads are less often answered nearby.
 
 **Tests.** `TestDokuWikiShowsAnEditUnderTheReadersThatCheckRecommends`, `TestASpecWithScratchGetsNoLiveReader`.
+
+**Review.** An independent review read the fix and its tests, and found nothing.

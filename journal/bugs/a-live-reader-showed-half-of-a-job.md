@@ -12,3 +12,5 @@ no write running, and no write lock held or taken, bars live readers from that v
 **Cost.** An app that changes files without a lock after its answers, at a WebSocket's message or in a read gets snapshots until its next release, even if that was harmless.
 
 **Tests.** `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`, `TestLiveReadersGiveWayToAJobThatHoldsNoLock`, `TestWhatOnlyAStartUndoesRulesOutLiveReaders`, `TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease`, `TestAppsWithNoJobKeepTheirLiveReaders`.
+
+**Review.** An independent review showed what remains, in `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`, which is expected to fail. By reading, a job's first change is also missed if it is the first after a write that took a lock.

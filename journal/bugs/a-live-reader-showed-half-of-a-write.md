@@ -15,3 +15,6 @@ A spec with `live` and no `health` is still accepted, since deployed ones must g
 **Cost.** Any client that can make a handler panic turns live readers into snapshots until the app next starts. Each cut of a service with live readers reads one file in `/proc` for each container. An open `exec` sends fresh reads to the primary.
 
 **Tests.** Those in `test/e2e/half_writes_test.go` and `internal/replica/primary/live_test.go`.
+
+**Review.** An independent review tried a killed command, and a locked job that dies behind a supervisor. [Both showed half](a-live-reader-showed-half-of-work-that-was-killed.md), and are fixed.
+By reading, a reader of 5eba9b2 obeys the bar, and under a primary of 5eba9b2 the old bug lasts until that is upgraded.

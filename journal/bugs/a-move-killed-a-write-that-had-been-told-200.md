@@ -11,3 +11,6 @@ open for those that are running, and holds other writes only for those that begi
 away. If streamed writes that do not ask keep beginning, all other writes are held or refused for up to one `request_timeout`.
 
 **Tests.** `TestAMoveLosesNoWriteWhoseClientHasBeenTold200`, `TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt`, `TestEveryPlannedStopWaitsForStreamedWrites`, `TestADrainWaitsForAStreamedWriteAndReleasesItsEnd`.
+
+**Review.** An independent review found [a slow `GET`](a-move-cut-a-slow-get-short.md) still cut short. A queued write that streams its answer is read to its end like any other, and is not (`TestAMoveDoesNotCutShortAQueuedWriteThatStreamsItsAnswer`).
+By reading, no client can hold a drain off for ever in this way, since the second wait has the gate shut.

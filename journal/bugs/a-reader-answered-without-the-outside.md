@@ -10,3 +10,5 @@ have been a guess, since an app can find out that it has no way out without tryi
 **Cost.** The primary answers all the reads of such a service, even if the app calls out only in writes.
 
 **Test.** `TestAReadThatNeedsTheOutsideIsNotAnsweredWithoutIt`.
+
+**Review.** An independent review read the fix and its tests, and found nothing.

@@ -17,3 +17,5 @@ emptied. It offers none for a file that changes with no request, which is a job'
 
 **Tests.** `TestASnapshotDoesNotShowTheFirstRunOfItsOwnHourlyJob`, `TestASnapshotDoesNotShowItsOwnStoreIntoAFileThatWasOnceDisposable` and its live twin,
 `TestAServiceThatLosesItsReadersIsToldAndKeepsServing`, `TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData`, `TestWhatAReaderWritesLeavesItsNeighboursTheirRoom`, `TestAReadersFilesStopNoOtherTenantsWrites`.
+
+**Review.** An independent review read the rules and the replaced tests, and found no way past them. `check` can offer a file whose data no sample reads, which the documents now say.

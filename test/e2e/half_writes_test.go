@@ -1,7 +1,9 @@
 package e2e_test
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -35,6 +38,13 @@ func TestAReaderShowsNoHalfOfAWriteWhoseServerDiedBehindASupervisor(t *testing.T
 	t.Parallel()
 	s := purseDeploy(t, purseSpec().With(rig.Spec{"command": []string{"/purse", "supervised"}}))
 	purseStaysWhole(s, func() { s.Expect("502", "london-1", "POST /move?how=dying", "") })
+}
+
+// The job's lock goes with its process, and no write is there to fail.
+func TestAReaderShowsNoHalfOfALockedJobWhoseServerDiedBehindASupervisor(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec().With(rig.Spec{"command": []string{"/purse", "supervised"}}))
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-job", "") })
 }
 
 func TestAReaderShowsNoHalfOfAWriteWhoseConnectionTheAppDropped(t *testing.T) {
@@ -72,6 +82,21 @@ func TestAReaderShowsNoHalfOfAStopThatOutlastedItsGrace(t *testing.T) {
 	purseStaysWhole(s, func() { s.Cluster.Run("move", s.Name, "--primary", "newyork") })
 }
 
+// The command's own request to the app goes on without it.
+func TestAReaderShowsNoHalfOfACommandThatWasKilled(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() {
+		command := s.Cluster.Command(t.Context(), "exec", s.Name, "--", "/purse", "ask")
+		out, err := command.StdoutPipe()
+		s.Cluster.Must(err)
+		s.Cluster.Must(command.Start())
+		_, err = bufio.NewReader(out).ReadString('\n')
+		s.Cluster.Must(errors.Join(err, command.Process.Kill()))
+		_ = command.Wait() // it was killed
+	})
+}
+
 // A running service cannot tell this job from two that are each finished. So `driftwell check` must not recommend a reader that shows it.
 func TestAReaderShowsNoHalfOfAJobThatHoldsNoLock(t *testing.T) {
 	t.Parallel()
@@ -101,6 +126,19 @@ func TestLiveReadersGiveWayToAJobThatHoldsNoLock(t *testing.T) {
 	s.Cluster.Run("move", s.Name, "--primary", "newyork")
 	s.Await("a warning", func(seen status.Service) bool {
 		return strings.Contains(strings.Join(seen.Warnings, " "), "no write running")
+	})
+}
+
+// From outside, this is a write that changes some files, and later a job that changes others. Each might be whole.
+func TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `[1-9]\d* of \d+ answers showed half of a move`) {
+		return
+	}
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() {
+		token := s.Expect("200", "london-1", "POST /move?pause=20s&how=begun-job", "").Header.Get(tokenHeader)
+		s.Send(purseFar, "GET /coins", "", tokenHeader, token)
 	})
 }
 

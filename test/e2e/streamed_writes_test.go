@@ -59,6 +59,36 @@ func TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt(t *testing.T) {
 	}
 }
 
+// After a second it looks like a long poll.
+func TestAMoveWaitsForASlowGetOnAWriteRoute(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(purseSpec().With(rig.Spec{"readers": "none", "reads": []any{"GET /coins"}}), "--primary", "london")
+	s.AwaitRedundant()
+	outcome := make(chan string, 1)
+	go func() { outcome <- s.Send("paris-1", "GET /move?pause=8s", "", "Idempotency-Key", "once").Outcome() }()
+	time.Sleep(2 * time.Second)
+	c.Run("move", s.Name, "--primary", "paris")
+	if got, coins := <-outcome, s.Expect("200", "paris-1", "GET /coins", "").Body; got != "200" || coins != "90 10" {
+		t.Errorf("the write got %s, and left %q", got, coins)
+	}
+}
+
+func TestAMoveDoesNotCutShortAQueuedWriteThatStreamsItsAnswer(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	queued := rig.Spec{"readers": "none", "writes": []rig.Spec{{"match": "POST /move", "consistency": "eventual", "queue": "always"}}}
+	s := c.Deploy(purseSpec().With(queued), "--primary", "london")
+	s.AwaitRedundant()
+	s.Expect("202", "paris-1", "POST /move?pause=5s&how=events", "")
+	time.Sleep(3 * time.Second / 2)
+	_, _ = c.Try("move", s.Name, "--primary", "paris") // It may give up instead.
+	listing := opsAwaitSettledQueue(s)
+	if coins := s.Expect("200", "paris-1", "GET /coins", "").Body; coins != "90 10" || len(listing.Ended) > 0 {
+		t.Errorf("the write left %q, and the queue has %+v", coins, listing.Ended)
+	}
+}
+
 // The second write begins while the first is being waited for, and outlasts an ordinary drain.
 func TestEveryPlannedStopWaitsForStreamedWrites(t *testing.T) {
 	t.Parallel()

@@ -58,16 +58,16 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 	return resume, err
 }
 
-// drainStreamed is drain for a command that must go ahead although writes are streaming their answers. Their clients have
-// been told 200, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
+// drainStreamed is drain for a command that must go ahead although writes are streaming their answers, or look
+// like long polls. They may be half done, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
 //
 // It first waits for those that are running with the gate open, so that one long write costs other clients nothing.
 func (l *Leader) drainStreamed(ctx context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
-	if p.AwaitStreamedWrites(l.ctx) {
+	if p.AwaitLongWrites(l.ctx) {
 		ctx = l.ctx
 	}
 	resume, err = drain(ctx, p, timeout)
-	for err != nil && p.AwaitStreamedWrites(l.ctx) { // The gate stays shut, so they run out.
+	for err != nil && p.AwaitLongWrites(l.ctx) { // The gate stays shut, so they run out.
 		earlier := resume
 		ctx = l.ctx
 		resume, err = drain(ctx, p, timeout)
@@ -219,7 +219,7 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	var err error
 	if next != nil {
 		_, resume, err = l.drainStreamed(ctx, p, timeout)
-	} else if p.Stats().StreamedWrites > 0 { // Sleep can wait.
+	} else if p.Stats().LongWrites > 0 { // Sleep can wait.
 		return ErrUndrained
 	} else {
 		resume, err = drain(ctx, p, timeout)

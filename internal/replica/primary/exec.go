@@ -44,12 +44,27 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 				command.Env = []string{"TERM=" + request.TerminalType}
 			}
 			process, err := current.Exec(command)
-			if err == nil {
-				p.cfg.Report("exec", describeCommand(caller, request))
+			if err != nil {
+				return nil, err
 			}
-			return process, err
+			p.cfg.Report("exec", describeCommand(caller, request))
+			return watchedCommand{process, current}, nil
 		},
 	})
+}
+
+// watchedCommand bars live readers if it is killed. Its locks then go in the middle of its
+// work, and whatever it had asked of the app goes on unseen, as after a write with no answer.
+type watchedCommand struct {
+	execution.Process
+	in *run
+}
+
+func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
+	if status, err = c.Process.Wait(ctx); err != nil || status > container.SignalStatus {
+		c.in.doubts.lasting.CompareAndSwap(nil, &errKilled)
+	}
+	return status, err
 }
 
 // confirmedApp passes the gate once, so that no command starts on a primary that is deposed or is handing over.

@@ -25,6 +25,7 @@ const healthRetry = time.Second
 // Why live readers are barred.
 var (
 	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
+	errKilled     = errors.New("a command was killed, and may have left its work half done; they return when the app next starts")
 	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
 	errBackground = errors.New("the app changes its files with no write running and no file lock held, so they could show half of its work; " +
 		"set `readers: snapshot`, or have it take a lock")
@@ -32,9 +33,9 @@ var (
 
 // doubts is what a run has left in an unknown state.
 type doubts struct {
-	// lasting is set by a write whose end only the app's death can prove.
+	// lasting is set by a write or a command whose end only the app's death can prove.
 	lasting atomic.Pointer[error]
-	// failed counts the writes that were answered with a 5xx, since the app last began to show itself healthy.
+	// failed counts the writes that were answered with a 5xx, and the jobs that let go of a lock, since the app last began to show itself healthy.
 	failed atomic.Int32
 }
 
@@ -50,6 +51,8 @@ type work struct {
 	unasked bool
 	// locked says that the last report had a write lock, held or taken. What is written under it may come in the next cut.
 	locked bool
+	// jobHasLock says that a write lock has been held since a cut at which no write or command was running.
+	jobHasLock bool
 	// background is set for good once the release has been seen to work unasked without a lock.
 	background bool
 	// barred says whether the last report barred live readers.
@@ -169,6 +172,10 @@ func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) 
 	w := &p.work
 	w.mu.Lock()
 	c.quiet = c.quiet && w.begun == c.begun
+	if moment != nil && w.jobLetGo(moment.Locks, c.quiet) && p.app.isServing(c.run) && p.cfg.Spec.Health != "" {
+		p.doubt(c.run, http.StatusInternalServerError) // It may have died behind a supervisor, with no write to show that.
+		c.sound = false
+	}
 	unasked := c.sound && (w.unasked || w.idle == c.run && changes != w.changesAtCut)
 	if w.idle, w.changesAtCut, w.unasked = nil, changes, false; c.quiet && c.sound && c.run.doubts.lasting.Load() == nil {
 		w.idle = c.run
@@ -183,6 +190,14 @@ func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) 
 	if news != nil {
 		p.cfg.Report("reader-demoted", fmt.Sprintf("snapshot readers replace the live readers, because %v", news))
 	}
+}
+
+// jobLetGo takes each report, and says whether a job's write lock has gone since the last. The caller holds w.mu.
+func (w *work) jobLetGo(lockReport []byte, quiet bool) bool {
+	report, _ := locks.ParseReport(lockReport) // without live readers there is none
+	had, held := w.jobHasLock, report.WriteHeld()
+	w.jobHasLock = held && (had || quiet)
+	return had && !held
 }
 
 // barIfNeeded puts a bar into a moment's report, and returns its reason if that is news. The caller holds p.work.mu.

@@ -124,6 +124,8 @@ func TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease(t *testing.T) {
 		<-time.After(aMoment)
 		r.locked.Store(false)
 		r.changeUnasked("unlocking")
+		r.expectShown(toNone) // until `health` shows that the job has not died
+		<-time.After(slowStart)
 		r.expectShown(toAll)
 
 		r.changeUnasked("unlocked")

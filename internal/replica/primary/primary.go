@@ -130,8 +130,8 @@ type Primary struct {
 	streams stream.Set
 	// commands counts those that are running, or waiting to. See [Primary.Exec].
 	commands atomic.Int32
-	// awaitingStreams counts the calls of [Primary.AwaitStreamedWrites].
-	awaitingStreams atomic.Int32
+	// awaitedPaths has the paths of the writes that [Primary.AwaitLongWrites] is waiting for, or is nil.
+	awaitedPaths atomic.Pointer[map[string]bool]
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
 	work    work
@@ -143,8 +143,8 @@ type Primary struct {
 	// mu guards the pipeline and its timers. See [Primary.update].
 	mu       sync.Mutex
 	pipeline *pipeline.Pipeline
-	// streamed has a channel for each write whose answer is still streaming, which is closed when no drain need wait for it.
-	streamed map[*attempt]chan struct{}
+	// long has a channel for each write that is streaming its answer or looks like a long poll. It is closed when no drain need wait for that.
+	long map[*attempt]chan struct{}
 	// hold is the latest that streams have asked for.
 	hold *sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
@@ -173,7 +173,7 @@ func Start(cfg Config) (*Primary, error) {
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 		}),
-		taskDue: make(chan struct{}, 1), streamed: map[*attempt]chan struct{}{},
+		taskDue: make(chan struct{}, 1), long: map[*attempt]chan struct{}{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
 	p.work.inherit(cfg.Locks, cfg.Release)
@@ -209,7 +209,7 @@ func (p *Primary) CommitTime() (took time.Duration, committing bool) {
 // SlowestWrite returns about how long the slowest of the app's recent writes took.
 func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite }
 
-// Drain holds new writes, and returns once those under way have finished, streamed
+// Drain holds new writes, and returns once those under way have finished, long
 // ones too, and their cut is proposed. No cut follows it, so the log can come to rest even if
 // the app does not. Whether or not Drain succeeds, the caller must call resume
 // for the Primary to go on.
@@ -248,8 +248,8 @@ type Stats struct {
 	LedgerBytes                int64
 	// Writes counts the write requests that have ended, and whose effects have been cut.
 	Writes uint64
-	// StreamedWrites counts those whose answers are streaming.
-	StreamedWrites int
+	// LongWrites counts the running ones that are streaming their answers or look like long polls.
+	LongWrites int
 	// Queued counts the requests that wait for their turn. Stalled is the time for which
 	// no write was admitted, because too many were uncommitted.
 	Queued  int
@@ -264,7 +264,7 @@ func (p *Primary) Stats() Stats {
 		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(), NoLiveReaders: p.liveReadersBarred(),
 	}
 	p.mu.Lock()
-	s.StreamedWrites = len(p.streamed)
+	s.LongWrites = len(p.long)
 	p.mu.Unlock()
 	status := p.status()
 	s.Queued, s.Stalled = status.Waiting, status.StalledFor

@@ -94,6 +94,8 @@ type attempt struct {
 	// steps has room for one, since the pipeline tells no other before that one is done.
 	steps                    chan pipeline.Step
 	arrived, began, finished time.Duration
+	// streams is set once the answer of a write has become a stream.
+	streams bool
 }
 
 func (p *Primary) newAttempt() *attempt {
@@ -106,7 +108,6 @@ func (p *Primary) attemptAt(req *exchange.Request) *attempt {
 	a := p.newAttempt()
 	a.Write, a.Key.Client = req.Write, req.Client()
 	a.Path, _, _ = strings.Cut(req.URI, "?")
-	// A handover does not wait for a write that is taken for a long poll, and leaves it in doubt.
 	a.MayPoll = !req.Write || req.Method == http.MethodGet
 	a.SpareFiles = maxStreamsAndPolls(p.cfg.Spec) - int64(p.streams.Len())
 	return a

@@ -192,7 +192,7 @@ func TestOnlyWritesThatAskForEventsWaitWhileStreamedOnesRunOut(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s := r.subscribe(r.post("a", "/stream"))
 		waited := make(chan bool)
-		go func() { waited <- r.primary.AwaitStreamedWrites(r.t.Context()) }()
+		go func() { waited <- r.primary.AwaitLongWrites(r.t.Context()) }()
 		<-time.After(time.Second)
 		r.expect(r.post("b", "/"), "2")
 		asking := &exchange.Request{Method: http.MethodGet, URI: "/stream", Write: true, Key: "c", Header: http.Header{"Accept": {"text/event-stream"}}}
@@ -271,16 +271,66 @@ func (r *rig) poll(key string) *call {
 	return r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/slow", Write: key != "", Key: key})
 }
 
-func TestALongPollOnAWriteRouteBlocksNoDrainAndRunsOnce(t *testing.T) {
+func TestALongPollOnAReadRouteBlocksNoDrain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.poll(""), "held")
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
+		defer cancel()
+		if testkit.Must(r.primary.Drain(ctx)); r.primary.AwaitLongWrites(ctx) {
+			r.t.Error("it was waited for")
+		}
+	})
+}
+
+func TestALongPollOnAWriteRouteRunsOnce(t *testing.T) {
 	withRig(t, func(r *rig) {
 		first := r.poll("a")
 		r.expect(first, "held")
-		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
-		defer cancel()
-		testkit.Must(r.primary.Drain(ctx))
+		r.expect(r.post("b", "/"), "2")
 		r.failOver()
 		r.expect(first, "unknown")
 		r.expect(r.poll("a"), "in-doubt")
+	})
+}
+
+func TestADrainWaitsForASlowGetOnAWriteRoute(t *testing.T) {
+	withRig(t, func(r *rig) {
+		slow := r.poll("a")
+		<-time.After(2 * time.Second)
+		drained := make(chan struct{})
+		go func() { defer close(drained); testkit.Must(r.primary.Drain(r.t.Context())) }()
+		if <-time.After(10 * time.Second); notify.Closed(drained) {
+			r.t.Fatal("the drain did not wait")
+		}
+		close(r.finishSlow)
+		<-drained
+		r.expect(slow, "1")
+		r.failOver()
+		r.expect(r.poll("a"), "replayed 1")
+	})
+}
+
+func TestALongPollOnAWriteRouteIsAwaitedUntilItsDeadlineAndNotRenewed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		get := func(key, uri string) *call {
+			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodGet, URI: uri, Write: true, Key: key})
+		}
+		first := get("a", "/hang")
+		<-time.After(2 * time.Second)
+		waited := make(chan bool)
+		go func() { waited <- r.primary.AwaitLongWrites(r.t.Context()) }()
+		<-time.After(time.Second)
+		r.expect(get("b", "/"), "2")
+		r.expect(get("c", "/hang?again"), "refused starting")
+		if !<-waited {
+			r.t.Error("it says that there was nothing to wait for")
+		}
+		r.expect(first, "no-answer")
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
+		defer cancel()
+		if testkit.Must(r.primary.Drain(ctx)); r.primary.Stats().LongWrites > 0 {
+			r.t.Error("it still counts as running")
+		}
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,7 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
-var errStoppingSoon = errors.New("the app is about to be stopped, so a write that asks for events must wait for the next")
+var errStoppingSoon = errors.New("the app is about to be stopped, so a write that is likely to take long must wait for the next")
 
 // isUnfinished reports whether the app may still be working on the write that it has begun to
 // answer. A WebSocket is not meant to end, so its write is over with its head.
@@ -31,7 +31,8 @@ func isUnfinished(answer *exchange.Answer) bool {
 // the answer ends, the write holds up no cut, a drain waits for it, and a fault leaves it in doubt (I3).
 func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) (*exchange.Answer, error) {
 	p.update(func(now time.Duration) {
-		p.streamed[a] = make(chan struct{})
+		a.streams = true
+		p.beginLong(a)
 		p.pipeline.BeginStream(now, &a.Attempt)
 	})
 	headAt, hold := p.now(), p.nextHold()
@@ -89,26 +90,67 @@ func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer)
 
 func (p *Primary) endStream(a *attempt) {
 	p.update(func(time.Duration) {
-		close(p.streamed[a])
-		delete(p.streamed, a)
+		p.endLong(a)
 		p.pipeline.EndStream()
 	})
 }
 
-// AwaitStreamedWrites waits for the writes whose answers are streaming now, and reports whether there were any. Each lasts for
-// limits.request_timeout at most. Other writes go on meanwhile, but for those that ask for events: the drain would have to wait for them too.
-func (p *Primary) AwaitStreamedWrites(ctx context.Context) (waited bool) {
-	p.awaitingStreams.Add(1)
-	defer p.awaitingStreams.Add(-1)
+// awaitIfSetAside makes a write count as long from when it is taken for a long poll, which it may not be.
+// The caller must call answered once the write has its answer, or the head of one.
+func (p *Primary) awaitIfSetAside(a *attempt) (answered func()) {
+	a.TellAside = func() { p.beginLong(a) }
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !a.streams {
+			p.endLong(a)
+		}
+	}
+}
+
+// The callers of beginLong and endLong hold p.mu.
+func (p *Primary) beginLong(a *attempt) {
+	if p.long[a] == nil {
+		p.long[a] = make(chan struct{})
+	}
+}
+
+func (p *Primary) endLong(a *attempt) {
+	if ended := p.long[a]; ended != nil {
+		close(ended)
+		delete(p.long, a)
+	}
+}
+
+// AwaitLongWrites waits for the writes that are streaming their answers now or look like long polls, and reports whether there were
+// any. Each lasts for limits.request_timeout at most. Most other writes go on meanwhile. Calls must not overlap.
+func (p *Primary) AwaitLongWrites(ctx context.Context) (waited bool) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
 	p.mu.Lock()
-	ends := slices.Collect(maps.Values(p.streamed))
+	long := maps.Clone(p.long)
 	p.mu.Unlock()
-	for _, end := range ends {
-		notify.Await(ctx, end)
+	paths := map[string]bool{}
+	for a := range long {
+		paths[a.Path] = true
 	}
-	return len(ends) > 0 && ctx.Err() == nil
+	p.awaitedPaths.Store(&paths)
+	defer p.awaitedPaths.Store(nil)
+	for _, ended := range long {
+		notify.Await(ctx, ended)
+	}
+	return len(long) > 0 && ctx.Err() == nil
+}
+
+// wouldProlongTheWait reports whether long writes are being awaited, and req is likely to be another: it asks for
+// events, or is the next poll. The drain that follows would have to wait for that with the gate shut.
+func (p *Primary) wouldProlongTheWait(req *exchange.Request) bool {
+	awaited := p.awaitedPaths.Load()
+	if awaited == nil || req.Upgrades() {
+		return false
+	}
+	path, _, _ := strings.Cut(req.URI, "?")
+	return req.Subscribes() || req.Method == http.MethodGet && (*awaited)[path]
 }
 
 // recordOf reads the rest of an answer, and returns what the ledger is to say of its write.

@@ -35,6 +35,9 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		return nil, p.refuse(exchange.Overloaded, err)
 	}
 	a.Fingerprint = p.fingerprint(sum)
+	if a.MayPoll {
+		defer p.awaitIfSetAside(a)()
+	}
 	if _, err := a.arrive(ctx); err != nil {
 		return nil, err
 	}
@@ -99,7 +102,7 @@ func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
 	if err := p.room(req); err != nil {
 		return p.refuse(exchange.Full, err)
 	}
-	if p.awaitingStreams.Load() > 0 && req.Subscribes() && !req.Upgrades() {
+	if p.wouldProlongTheWait(req) {
 		return p.refuse(exchange.Starting, errStoppingSoon)
 	}
 	return p.waitForApp(ctx, req)

@@ -163,7 +163,7 @@ func (p *Pipeline) cutAt() time.Duration {
 	switch running := len(p.writing); {
 	case p.halted:
 		return Never
-	case running == 0 && p.streamedWrites == 0 && p.drains > 0:
+	case running == 0 && !p.hasLongWrites() && p.drains > 0:
 		return 0
 	case running > 0 && p.writes.Waiting() > 0, p.unshipped > 1:
 		return max(p.dueAt, p.openedAt+max(busyInterval, p.slack()))
@@ -255,8 +255,8 @@ func (p *Pipeline) beginSeal(now time.Duration) Task {
 			task.Records = append(task.Records, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
 		}
 	}
-	settled := len(p.writing) == 0 // Neither a drain nor a pause waits for long polls.
-	p.halted = settled && p.streamedWrites == 0 && p.drains > 0
+	settled := len(p.writing) == 0 // A pause does not wait for the writes that are set aside.
+	p.halted = settled && !p.hasLongWrites() && p.drains > 0
 	p.planPause(now, settled)
 	return task
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // A long poll is a request that waits inside the app for something to happen. It is set aside: it
-// then holds no place in the app, and no cut or drain waits for it. Its answer is held like any other.
+// then holds no place in the app, and no cut waits for it. Its answer is held like any other.
+// A drain waits for one that is a write, since that may only be slow, and half done.
 //
 // A request that queues inside an overloaded app looks much the same, and to set all those aside
 // would switch admission off. So the number of polls grows only while the app shows no such queue.
@@ -95,6 +96,9 @@ func (p *Pipeline) BeginStream(now time.Duration, a *Attempt) {
 
 // EndStream undoes one call of BeginStream.
 func (p *Pipeline) EndStream() { p.streamedWrites-- }
+
+// hasLongWrites reports whether a drain must wait for writes for which cuts do not.
+func (p *Pipeline) hasLongWrites() bool { return p.asideWrites > 0 || p.streamedWrites > 0 }
 
 // setAside returns the poll's path, or nil if there is no room for it. A write keeps
 // its claim, and its ID goes into the next cut as if it were listed as running (I3).
