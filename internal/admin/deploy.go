@@ -156,6 +156,9 @@ func (s *Server) clearStale(ctx context.Context, name string) (catalog.Service, 
 func (s *Server) clearDeploy(r *http.Request) (summary Summary, err error) {
 	err = settle(r.Context(), errDeploying, func() error {
 		service, err := s.clearStale(r.Context(), r.PathValue("name"))
+		if record, _ := s.Catalog.Service(r.PathValue("name")); err == nil && record.State == catalog.Deleted {
+			s.announce(r.Context(), record) // Its founder may have given it up, and not yet have told every node.
+		}
 		summary = s.summarize(service)
 		return err
 	})

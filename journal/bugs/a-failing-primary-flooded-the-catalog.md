@@ -9,3 +9,5 @@
 **Cost.** A primary that is handed back to a member at which it cannot run stays there for up to five minutes.
 
 **Test.** `TestAFailingAppCannotFloodTheCatalog`.
+
+**Review.** An independent review read the fix for races and for other ways round it, ran its test, and found nothing.

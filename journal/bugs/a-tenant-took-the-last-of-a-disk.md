@@ -9,3 +9,5 @@
 **Cost.** On a short disk a growing tenant is refused earlier. What each had when there was room is known only in memory, so a restart of the node grants another 32 MiB.
 
 **Tests.** `TestATenantThatFillsTheDiskStopsNoOtherTenantsWrites`, `TestAnImportStopsNoOtherTenantsWrites`.
+
+**Review.** An independent review read the fix. A tenant can still make a disk short, after which each neighbour may add only 32 MiB: see [what remains](../open.md#security).

@@ -9,3 +9,5 @@
 **Cost.** On a slow node more containers may be starting at once.
 
 **Test.** `TestAnImageThatHangsItsSetUpDelaysNoOtherTenant`.
+
+**Review.** An independent review read the fix for races and for other ways round it, ran its test, and found nothing.

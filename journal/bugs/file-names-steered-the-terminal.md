@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAnAppCannotSteerTheOperatorsTerminal`.
+
+**Review.** An independent review read the fix for races and for other ways round it, ran its test, and found nothing.

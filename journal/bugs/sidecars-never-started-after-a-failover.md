@@ -9,3 +9,5 @@
 **Cost.** A deploy whose later sidecar always exits now fails after `limits.start_timeout`, and not at once.
 
 **Tests.** `TestSidecarsStartAfterAFailover`, `TestALaterSidecarIsStartedAgainUntilTheAppIsReady`.
+
+**Review.** An independent review read the fix for races and for other ways round it, ran its test, and found nothing.
