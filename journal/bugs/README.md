@@ -79,3 +79,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A move cut a slow `GET` on a write route short](a-move-cut-a-slow-get-short.md)
 - [A live reader showed half of work that was killed](a-live-reader-showed-half-of-work-that-was-killed.md)
 - [An interrupted deploy returned before every node knew](an-interrupted-deploy-returned-before-every-node-knew.md)
+- [A full ledger dropped answers before their time](a-full-ledger-dropped-answers-early.md)

@@ -11,3 +11,6 @@ forgotten any of its own. Any other is a client's. While older nodes remain, who
 **Cost.** After a recovery, a retry with the key that a 504 named gets `in-doubt` more often where it could have run. A service that an earlier version restored into another name or cluster does not know its source.
 
 **Tests.** `TestAKeyThatAnotherServicesGatewayMadeIsANewKeyHere`, `TestAnInheritedKeyThatIsForgottenDoesNotRunAgain`, `TestOnlyAPredecessorsKeyIsInherited`.
+
+**Review.** An independent review found that a restore wiped the ledger's note that it had forgotten keys, so a source's forgotten key ran a second time. The note is now kept: `TestARestoredLedgerKnowsThatItHasForgottenOwnKeys`.
+A service that 5eba9b2 restored lacks it until it has forgotten a key of its own. By reading, a mixed cluster refuses where it cannot tell.

@@ -6,7 +6,7 @@ For a service with `hosts`, the old node told a retry that its key belonged to a
 **Cause.** A new primary used its new forms at once, and nothing knew whether old nodes remained.
 
 **Fix.** One rule for all formats: a node reads both forms, and writes the new one only when `Mesh.Upgraded` says that every listed node speaks the newest protocol.
-That is saved, and older programs are refused from then on. While a node from before 0.2.0 is listed, a primary also binds no key to a host, and opens no overflow in the ledger.
+That is saved, and older programs are refused from then on. While a node from before 0.2.0 is listed, a primary also binds no key to a host.
 
 **Cost.** The peer protocol and the disk's format are now 2, so a node cannot go back without being emptied. A listed node that is dead keeps the new forms off until it is removed.
 

@@ -83,11 +83,15 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 	deploy("no space", "", append(tarOf(t), tarOf(t, tar.Header{Name: "ledger.1", Size: 40 * mebibyte})...))
 	deploy("not one of its files", "", append(tarOf(t), tarOf(t, tar.Header{Name: "hoard", Size: mebibyte})...))
 
-	// A stranger's large answers come to twice the ledger's size, and displace nobody else's.
+	// A stranger's large answers would come to twice the ledger's size. They are refused, and displace nobody else's.
 	n := s.mallory.Deploy(rig.Hostile(apps.Neighbour).With(rig.Spec{"limits": rig.Spec{"ledger": "1MiB"}}), "--primary", "london")
 	n.Expect("200", streetNode, "POST /echo", "", "Idempotency-Key", "first")
-	for range 64 {
-		n.Expect("200", streetNode, "POST /echo?"+strings.Repeat("x", 32<<10), "")
+	large := "POST /echo?" + strings.Repeat("x", 32<<10)
+	for i := range 64 {
+		// The first 20 fit in a client's share, and the last 32 would be past the ledger's end.
+		if got := n.Send(streetNode, large, "").Outcome(); (got != "200" || i >= 32) && (got != "503 full" || i < 20) {
+			t.Fatalf("large answer %d: %s", i, got)
+		}
 	}
 	if again := n.Expect("200", streetNode, "POST /echo", "", "Idempotency-Key", "first"); again.Header.Get("Idempotent-Replayed") == "" {
 		t.Errorf("the first write ran again: %s", again.Body)

@@ -8,6 +8,7 @@ import (
 // Answers form one endless stream, each behind its length, and an answer's
 // address is its offset in that stream. A segment holds a stretch of it. The
 // overflow series is a second such stream, whose addresses begin far above.
+// Only earlier programs wrote it.
 const (
 	maxSegmentBytes      = 64 << 20
 	firstOverflowAddress = 1 << (8*outcomeBytes - 1)
@@ -15,10 +16,6 @@ const (
 
 func (l *Ledger) appendAnswer(from account, answer []byte) (address int64, err error) {
 	segments, end := &l.header.answers, &l.header.answersEnd
-	if l.overflows(from, int64(len(answer))) {
-		segments, end = &l.header.overflow, &l.header.overflowEnd
-		*end = max(*end, firstOverflowAddress)
-	}
 	segment := segments.writable()
 	if segment == nil || segment.size >= min(maxSegmentBytes, l.options.BudgetBytes/8) {
 		if segment, err = l.extend(segments, 0, *end); err != nil {

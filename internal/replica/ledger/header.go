@@ -80,9 +80,10 @@ func Rebase(view *volume.View) error {
 	if err := h.checkNoOtherFiles(dir); err != nil || !found {
 		return err
 	}
-	h.ownHorizon = 0
+	// An inherited key is looked up as made at version 0. The new incarnation's own are made at 1 or later.
+	h.ownHorizon = min(h.ownHorizon, 1)
 	for _, f := range h.ownKeys {
-		f.closedIn = 0
+		f.closedIn = 1
 	}
 	return h.store(dir)
 }

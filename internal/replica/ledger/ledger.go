@@ -15,10 +15,8 @@
 //
 // That age is also the clock by which a queued write says when it was accepted: see [Ledger.Covers].
 //
-// When the budget runs out, answers are dropped early and keys never are. Writes
-// are refused only when the keys alone fill it. No one client can take it all:
-// see [Ledger.Admits] for keys. For answers, those of a client that already has a
-// quarter of the budget go into a fourth series, the overflow, which is dropped first.
+// Nothing is forgotten early. When the budget runs out, writes are refused, and no
+// one client can take it all: see [Ledger.Admits].
 //
 // A restored backup brings files that a tenant may have forged. They can mislead
 // that tenant's own service, and never make a node panic or allocate without bound.
@@ -59,8 +57,6 @@ type Options struct {
 	BudgetBytes int64
 	// AnswerBytes is the largest answer that is put. One that is far larger reads as gone.
 	AnswerBytes int64
-	// NoOverflow keeps the ledger readable by programs from before that series.
-	NoOverflow bool
 	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
 	Random io.Reader
 }
@@ -176,6 +172,9 @@ func (l *Ledger) Put(key Key, record Record) error {
 	defer l.mu.Unlock()
 	s := slot{hash: hashKey(l.header.salt, key.Text), fingerprint: record.Fingerprint}
 	from := l.accountOf(key.Client)
+	if record.State == Answered && l.overrun() {
+		record.State = AnswerGone
+	}
 	switch record.State {
 	case Running:
 		s.outcome = outcomeRunning
@@ -197,9 +196,8 @@ func (l *Ledger) Put(key Key, record Record) error {
 }
 
 // Tick tells the ledger how long it has been open, by a monotonic clock, and
-// the version of the cut being made. It forgets what has expired, and the answers
-// for which there is no room. Call it before the Puts of each cut that has any,
-// and now and then while the ledger is full.
+// the version of the cut being made. It forgets what has expired.
+// Call it before the Puts of each cut that has any, and now and then while the ledger is full.
 func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -239,7 +237,7 @@ func (l *Ledger) expire(files *series, keep time.Duration) error {
 		l.close(f)
 		changed = true
 	}
-	for len(*files) > 0 && (*files)[0].closed && (l.header.age-(*files)[0].closedAt >= keep || l.mustShrink(files)) {
+	for len(*files) > 0 && (*files)[0].closed && l.header.age-(*files)[0].closedAt >= keep {
 		oldest := (*files)[0]
 		if err := l.dir.remove(oldest.name()); err != nil {
 			return err

@@ -38,8 +38,12 @@ func (s series) bytes() (total int64) {
 	return total
 }
 
-func (h *header) keyBytes() int64 { return h.keys.bytes() + h.ownKeys.bytes() }
-func (h *header) bytes() int64    { return h.keyBytes() + h.answers.bytes() + h.overflow.bytes() }
+func (h *header) bytes() (total int64) {
+	for _, files := range h.series() {
+		total += files.bytes()
+	}
+	return total
+}
 
 // Bytes returns the most space that the ledger's present files can take.
 func (l *Ledger) Bytes() int64 {
@@ -48,34 +52,29 @@ func (l *Ledger) Bytes() int64 {
 	return l.header.bytes()
 }
 
-// Full reports whether keys take so much of the budget that [Ledger.Admits] may
-// refuse a client until older ones expire.
+// Full reports whether so much of the budget is taken that [Ledger.Admits] may
+// refuse a client until older records expire.
 func (l *Ledger) Full() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	used := l.header.keyBytes()
+	used := l.Bytes()
 	return !fair.Allows(used, l.options.BudgetBytes-used)
 }
 
-// Admits reports whether there is room for another of a client's keys. As keys
-// fill the budget, the clients that have the most are refused first.
+// Admits reports whether there is room for another of a client's writes. As keys and
+// answers fill the budget, the clients that have the most are refused first.
 func (l *Ledger) Admits(client string) bool {
 	if !l.Full() {
 		return true
 	}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	a, free := l.accountOf(client), l.options.BudgetBytes-l.header.keyBytes()
-	return free > 0 && fair.Allows(l.header.keys.chargedTo(a)+l.header.ownKeys.chargedTo(a), free)
+	a, free, held := l.accountOf(client), l.options.BudgetBytes-l.header.bytes(), int64(0)
+	for _, files := range l.header.series() {
+		held += files.chargedTo(a)
+	}
+	return free > 0 && fair.Allows(held, free)
 }
 
-// overflows reports whether an answer would take an account past its share of the budget.
-func (l *Ledger) overflows(a account, answerBytes int64) bool {
-	free := l.options.BudgetBytes/4 - answerBytes
-	return !l.options.NoOverflow && l.header.answers.bytes() > free && l.header.answers.chargedTo(a) > free
-}
-
-// mustShrink reports whether a series must drop its oldest file before its time.
-func (l *Ledger) mustShrink(files *series) bool {
-	return (files == &l.header.overflow || files == &l.header.answers) && l.header.bytes() > l.options.BudgetBytes
+// overrun reports whether the writes that were running as the budget ran out have taken an eighth more.
+func (l *Ledger) overrun() bool {
+	return l.header.bytes()-l.options.BudgetBytes > l.options.BudgetBytes/8
 }

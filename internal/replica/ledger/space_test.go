@@ -9,15 +9,19 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestOneClientsLargeAnswersDisplaceOnlyItsOwn(t *testing.T) {
+func TestOneClientsLargeAnswersDisplaceNone(t *testing.T) {
 	const budget = 32 << 20
 	r, large := newRig(t, budget), Record{State: Answered, Answer: testkit.Noise(1 << 20)}
 	key := func(client string, i int) Key { return Key{Text: fmt.Sprint(client, i), Client: client} }
 	const writes = 100
+	admitted := 0
 	for i := range writes {
 		r.pass(time.Second)
-		r.must(errors.Join(r.Put(key("neighbour", i), answered("small")), r.Put(key("attacker", i), large)))
-		if !r.Admits("neighbour") || r.Bytes() > budget+2<<20 {
+		if r.must(r.Put(key("neighbour", i), answered("small"))); r.Admits("attacker") {
+			r.must(r.Put(key("attacker", admitted), large))
+			admitted++
+		}
+		if !r.Admits("neighbour") || r.Bytes() > budget {
 			t.Fatalf("after %d large answers the ledger has %d bytes, and admits the neighbour: %v", i+1, r.Bytes(), r.Admits("neighbour"))
 		}
 	}
@@ -26,20 +30,66 @@ func TestOneClientsLargeAnswersDisplaceOnlyItsOwn(t *testing.T) {
 	for i := range writes {
 		r.expect(key("neighbour", i), Answered)
 	}
-	r.expect(key("attacker", writes/2), AnswerGone)
-	r.expect(key("attacker", writes-1), Answered)
+	for i := range max(admitted, 24) {
+		r.expect(key("attacker", i), Answered)
+	}
 }
 
-func TestAnswersGiveWayBeforeKeys(t *testing.T) {
+func TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire(t *testing.T) {
 	r, large := newRig(t, 1<<20), Record{State: Answered, Answer: testkit.Noise(64 << 10)}
-	for i := range 100 {
-		r.pass(time.Second)
-		r.must(r.Put(Key{Text: fmt.Sprint(i), Client: fmt.Sprint(i)}, large))
+	writes := 0
+	for ; r.Admits(fmt.Sprint(writes)) && writes < 100; writes++ {
+		r.must(r.Put(Key{Text: fmt.Sprint(writes), Client: fmt.Sprint(writes)}, large))
 	}
-	r.expect(Key{Text: "0"}, AnswerGone)
-	r.expect(Key{Text: "99"}, Answered)
-	if r.Full() {
-		t.Error("answers have filled the ledger")
+	r.wait(r.options.KeepAnswers - time.Minute)
+	for i := range writes {
+		r.expect(Key{Text: fmt.Sprint(i)}, Answered)
+	}
+	r.wait(r.options.KeepAnswers / 2)
+	if r.expect(Key{Text: "0"}, AnswerGone); r.Full() {
+		t.Error("answers that have expired fill the ledger")
+	}
+}
+
+// overrun puts the answers of writes that were all admitted while the ledger was empty.
+func overrun(t *testing.T) (r *rig, last Key) {
+	r = newRig(t, 1<<20)
+	for i := range 100 {
+		last = Key{Text: fmt.Sprint(i)}
+		r.must(r.Put(last, Record{State: Answered, Answer: testkit.Noise(64 << 10)}))
+	}
+	return r, last
+}
+
+func TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget(t *testing.T) {
+	r, _ := overrun(t)
+	if r.expect(Key{Text: "0"}, Answered); r.Bytes() > r.options.BudgetBytes*5/4 {
+		t.Errorf("the ledger has %d bytes", r.Bytes())
+	}
+}
+
+func TestEveryWriteThatWasAdmittedHasRoomForItsAnswer(t *testing.T) {
+	if testkit.KnownBug(t, `key "99" is in state 3, want 2`) {
+		return
+	}
+	r, last := overrun(t)
+	r.expect(last, Answered)
+}
+
+// No version of the restored service can show that a key of its source is later than those which were forgotten.
+func TestARestoredLedgerKnowsThatItHasForgottenOwnKeys(t *testing.T) {
+	for _, forgottenFirst := range []bool{true, false} {
+		r, key := newRig(t, 1<<20), Key{Text: "inherited", Own: true}
+		r.must(r.Put(key, answered("201")))
+		if r.wait(5 * time.Minute); forgottenFirst {
+			r.wait(time.Hour)
+		}
+		r.must(Rebase(r.head))
+		r.commit()
+		r.failOver()
+		r.wait(time.Hour)
+		r.expect(key, Stale)
+		r.expect(Key{Text: "new", Own: true, Born: 1}, Absent)
 	}
 }
 

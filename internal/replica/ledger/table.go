@@ -138,7 +138,7 @@ func (l *Ledger) nextTableBytes(tables series) int64 {
 		size = 3 * last.size
 	}
 	// A table must not spend the whole budget, or all that is left of it, while it is still empty.
-	freeBytes := l.options.BudgetBytes - l.header.keyBytes()
+	freeBytes := l.options.BudgetBytes - l.header.bytes()
 	size = max(minTableBytes, min(size, maxTableBytes, l.options.BudgetBytes/8, freeBytes/2))
 	return size - size%volume.BlockSize
 }

@@ -16,7 +16,7 @@ const (
 	ThisProgram Program = iota
 	// FirstProtocol programs compare all the bytes of a fingerprint with those of the request's sum.
 	FirstProtocol
-	// Unnumbered programs, from before 0.2.0, also bind no key to a host, and cannot read a ledger that has an overflow.
+	// Unnumbered programs, from before 0.2.0, also bind no key to a host.
 	Unnumbered
 )
 

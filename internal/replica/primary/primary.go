@@ -163,7 +163,7 @@ func Start(cfg Config) (*Primary, error) {
 		KeepKeys: cfg.Spec.Idempotency.Keys, QueueLifetime: cfg.Spec.QueueLifetime(),
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
 		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
-		Random: rand.Reader, NoOverflow: cfg.OldestProgram != nil && cfg.OldestProgram() == Unnumbered,
+		Random: rand.Reader,
 	})
 	if err != nil {
 		return nil, err

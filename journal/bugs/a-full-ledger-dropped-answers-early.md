@@ -1,0 +1,14 @@
+# A full ledger dropped answers before their time
+
+**How it showed.** Once answers filled `limits.ledger`, a retry got `answer-gone` well within `idempotency.answers`. The documents admitted it.
+
+**Cause.** Only keys counted towards refusing a write. Answers made room by being dropped.
+
+**Fix.** Answers count too, and nothing is dropped. A client is refused with 503 `full` once it holds four times what is still free. The overflow, a series of answers that went first, is still read but no longer written.
+
+**What remains.** An answer's size is not known until its write has run. Writes that are running as the room ends may take an eighth more, which is 1 GiB by default. Past that their answers are not saved.
+To reserve `limits.saved_answer` for each would close that, but a small ledger would then run one write at a time, or none.
+
+**Cost.** Availability. A service whose answers fill its ledger refuses writes until they expire, which takes up to 19 minutes. With the defaults that is from about 6 MB of answers a second, and strangers with many addresses can bring it about for everybody.
+
+**Tests.** `TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire`, `TestOneClientsLargeAnswersDisplaceNone`, `TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget`. Expected to fail: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`.
