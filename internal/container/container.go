@@ -69,6 +69,7 @@ type Container struct {
 	copiers   *copiers        // nil if its sendfile is the kernel's
 	freezer   freezer
 	uncharged uncharged
+	crashes   crashes
 	commands  atomic.Uint64 // how many have been started by Exec
 	closeOnce sync.Once
 	closeErr  error
@@ -408,6 +409,7 @@ func (c *Container) releaseOwn() error {
 	err := errors.Join(c.bundle.remove(), os.RemoveAll(filepath.Join(c.runtime.dir, c.name)))
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
 	c.uncharged.close()
+	c.crashes.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()

@@ -131,3 +131,20 @@ func TestAnAnswerWhoseWorkerRunsOutOfMemoryIsNotWhole(t *testing.T) {
 	}
 	s.Expect("200", "paris-1", "POST /?name=b", "")
 }
+
+func TestAnAnswerWhoseWorkerCrashesIsNotWhole(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"command": []string{"/till", "prefork"}}), "--primary", "london")
+	for i := range 4 {
+		s.Expect("200", "paris-1", "POST /?wait=200ms&name=a", "")
+		key := fmt.Sprint(i)
+		answer := tillOpen(s, "paris-1", "POST /crash HTTP/1.1", "Idempotency-Key: "+key)
+		if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode == http.StatusOK {
+			t.Errorf("%q passed for the whole answer", body)
+		}
+		if retry := s.Send("rome-1", "POST /crash", "", "Idempotency-Key", key); retry.Status != http.StatusConflict {
+			t.Errorf("its retry got %s %q", retry.Outcome(), retry.Body)
+		}
+	}
+}

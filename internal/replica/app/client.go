@@ -51,11 +51,11 @@ type client struct {
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
-	// ending, killed and memoryKills are the container's, and nil if there is none to ask.
+	// ending, killed and deaths are the container's, and nil if there is none to ask.
 	ending, killed func() bool
-	memoryKills    func() uint64
-	// knownKills is the most that memoryKills has returned.
-	knownKills atomic.Uint64
+	deaths         func() uint64
+	// knownDeaths is the most that deaths has returned.
+	knownDeaths atomic.Uint64
 	// keepAlive lets a connection carry more than one request.
 	keepAlive bool
 
@@ -71,13 +71,13 @@ type client struct {
 
 type conn struct {
 	net.Conn
-	socket     net.Conn
-	limit      headLimit
-	r          *bufio.Reader
-	w          *bufio.Writer
-	deadline   time.Time // of the present request
-	knownKills uint64    // the client's, as that began
-	idleSince  time.Time
+	socket      net.Conn
+	limit       headLimit
+	r           *bufio.Reader
+	w           *bufio.Writer
+	deadline    time.Time // of the present request
+	knownDeaths uint64    // the client's, as that began
+	idleSince   time.Time
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
@@ -96,7 +96,7 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 		c.put(cn)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, ErrUnread)
 	}
-	cn.deadline, cn.knownKills = deadline, c.knownKills.Load()
+	cn.deadline, cn.knownDeaths = deadline, c.knownDeaths.Load()
 	// An app may answer without reading the body, so a failed send proves nothing.
 	sent, last := make(chan error, 1), c.announcesClose(req)
 	if req.Body.Len() <= maxInlineBytes {
@@ -191,6 +191,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 
 	crashed := c.killed // A proxy in the container may finish the answer of a server that was killed just before it.
 	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
+		c.lostWorker(cn) // The container watches a worker only once it has been asked.
 		crashed = func() bool { return c.lostWorker(cn) || c.died() }
 	}
 	var prompt *promptPart
@@ -291,16 +292,16 @@ func (c *client) died() bool {
 	return err != nil
 }
 
-// lostWorker reports whether a process may have been killed for its memory during a connection's request.
+// lostWorker reports whether a process may have crashed, or been killed for its memory, during a connection's request.
 func (c *client) lostWorker(cn *conn) bool {
-	if c.memoryKills == nil {
+	if c.deaths == nil {
 		return false
 	}
-	kills := c.memoryKills()
-	if kills > c.knownKills.Load() {
-		c.knownKills.Store(kills)
+	deaths := c.deaths()
+	if deaths > c.knownDeaths.Load() {
+		c.knownDeaths.Store(deaths)
 	}
-	return kills > cn.knownKills
+	return deaths > cn.knownDeaths
 }
 
 // watchedReader keeps the first failure of a reader.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const testBodyLimit = 16
@@ -218,5 +219,16 @@ func TestAnAnswerThatEndsDuringAKillIsNotWhole(t *testing.T) {
 	c.killed = killed.Load
 	if got, err := post(c, nil); !errors.Is(err, errDied) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+// The bytes, and all that the kernel knows, are the same as if "half" were all that the app had to say.
+func TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole(t *testing.T) {
+	if testkit.KnownBug(t, "passed for the whole answer") {
+		return
+	}
+	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nhalf", true })
+	if got, err := post(c, nil); err == nil {
+		t.Errorf("%q passed for the whole answer", got)
 	}
 }

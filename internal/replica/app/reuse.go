@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -14,7 +15,20 @@ import (
 // being run as a request, which would pass by the spec's routes. It is not said without need, since some
 // servers then end an answer by closing the connection, and it no longer shows whether it is whole.
 func (c *client) announcesClose(req *exchange.Request) bool {
-	return !c.keepAlive && req.Body.Len() > 0
+	switch {
+	case c.keepAlive || req.Body.Len() == 0:
+		return false
+	case req.Body.Len() > maxInlineBytes, req.Method != http.MethodPost && req.Method != http.MethodPut && req.Method != http.MethodPatch:
+		return true // It is too long to search, or apps expect none.
+	}
+	body, err := req.Body.Bytes()
+	return err != nil || mayHoldRequest(body)
+}
+
+// mayHoldRequest reports whether a lenient parser could find a request line in a body, of which the
+// app may have read any part. Each names its protocol, except in HTTP/0.9, whose only method is GET.
+func mayHoldRequest(body []byte) bool {
+	return bytes.Contains(body, []byte(http.MethodGet)) || bytes.Contains(bytes.ToUpper(body), []byte("HTTP/"))
 }
 
 // mayReuse reports whether another request may follow a whole exchange on its connection.

@@ -137,3 +137,18 @@ func TestAConnectionForEachRequestUsesUpNoPorts(t *testing.T) {
 		t.Errorf("the kernel keeps %d sockets after %d requests", kept, clients*requests)
 	}
 }
+
+// Chunks are all that shows whether an answer without a length is whole.
+func TestAServerThatSendsNoChunksOnALastRequestKeepsThemForAnOrdinaryBody(t *testing.T) {
+	c := serve(t, func(r *http.Request) (string, bool) {
+		if r.Close {
+			return "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nhalf", true
+		}
+		return "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n", true
+	})
+	for _, body := range []string{"", "a=1&b=2", `{"link": "http://example.com/a"}`, "two lines\nof text"} {
+		if got, err := post(c, []byte(body)); err == nil {
+			t.Errorf("after the body %q, %q passed for a whole answer", body, got)
+		}
+	}
+}

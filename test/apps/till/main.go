@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"runtime/debug"
 	"strings"
 	"time"
 )
@@ -121,6 +122,7 @@ func prefork() {
 		worker := exec.Command("/till", "worker")
 		worker.ExtraFiles = []*os.File{listener}
 		must(0, worker.Start())
+		go func() { _ = worker.Wait() }()
 	}
 	cache := bytes.Repeat([]byte{1}, 128<<20)
 	time.Sleep(time.Hour)
@@ -138,7 +140,10 @@ func work() {
 			for hoard := [][]byte(nil); r.URL.Path == "/hoard"; { // until the kernel kills it
 				hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<20+len(hoard)))
 			}
-			if pause(r); r.Method == http.MethodPost {
+			if pause(r); r.URL.Path == "/crash" {
+				debug.SetTraceback("crash") // which ends in SIGABRT
+				panic("a bug")
+			} else if r.Method == http.MethodPost {
 				order(r.FormValue("name"))
 				_, _ = io.WriteString(conn, "saved\n")
 			} else {

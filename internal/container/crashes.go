@@ -1,0 +1,87 @@
+package container
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxWatched bounds the descriptors, and the time that a look takes.
+const maxWatched = 64
+
+// crashes watches processes that are not the node's children, and counts those that die of a fault.
+type crashes struct {
+	mu sync.Mutex
+	// watched has a descriptor for each process's ID, by which its status outlives it.
+	watched map[int]int
+	count   uint64
+	closed  bool
+}
+
+// Crashes returns how many processes have died of a fault such as SIGSEGV, of those that were alive at an earlier call.
+// It counts each before its connections close. Before Linux 6.15 it misses one whose parent has already waited for it.
+func (c *Container) Crashes() uint64 {
+	pids, _ := c.cgroup.Pids() // Without them, those that are known are still watched.
+	w := &c.crashes
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.watched == nil {
+		w.watched = map[int]int{}
+	}
+	for _, pid := range pids {
+		if _, known := w.watched[pid]; !known && !w.closed && len(w.watched) < maxWatched {
+			if fd, err := unix.PidfdOpen(pid, 0); err == nil {
+				w.watched[pid] = fd
+			}
+		}
+	}
+	for pid, fd := range w.watched {
+		status, gone := exitStatus(pid, fd)
+		if isFault(status) {
+			w.count++
+		} else if !gone {
+			continue
+		}
+		_ = unix.Close(fd)
+		delete(w.watched, pid)
+	}
+	return w.count
+}
+
+// exitStatus returns zero for a process that has not begun to exit. It is gone once its parent has waited for it.
+func exitStatus(pid, fd int) (status unix.WaitStatus, gone bool) {
+	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if unix.IoctlPidfdInfo(fd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
+		return unix.WaitStatus(info.Exit_code), true
+	}
+	const exitCodeField = 52 - 3 // counted from the one after the name
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if err != nil || len(fields) <= exitCodeField {
+		return 0, true
+	}
+	code, _ := strconv.ParseUint(string(fields[exitCodeField]), 10, 32)
+	return unix.WaitStatus(code), false
+}
+
+// isFault leaves out the signals with which an app ends its own helpers.
+func isFault(status unix.WaitStatus) bool {
+	switch status.Signal() {
+	case unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGTRAP, unix.SIGSYS:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *crashes) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, fd := range w.watched {
+		_ = unix.Close(fd)
+	}
+	w.watched, w.closed = nil, true
+}
