@@ -38,6 +38,14 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
 
+### Requests
+
+- **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
+  A crash is missed in a process that was started for the request and dies at once, or is past a container's 64th, and mostly before Linux 6.15. To try: the kernel's task statistics, which report every exit.
+- **A browser can still lose the app's cookies** if some 180 overlapping answers reach it in reverse order, or each from another gateway: `TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies` ([more](bugs/sessions-logged-browsers-out.md)).
+  To try, for streams: one name for the latest mark, and one for the latest that was dropped.
+- **The answers of writes that are running as a ledger fills are not saved** once they have taken an eighth more than `limits.ledger`, so a retry gets `answer-gone`: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer` ([why](bugs/a-full-ledger-dropped-answers-early.md)).
+
 ### Disks
 
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has

@@ -86,6 +86,19 @@ func Verify(key []byte, service, text string) (Token, error) {
 	return t, nil
 }
 
+// Claimed returns the incarnation that a token names, whoever made it.
+func Claimed(text string) (incarnation id.Incarnation, wellFormed bool) {
+	if len(text) > maxTokenChars {
+		return 0, false
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	r := wire.NewReader(raw)
+	format, incarnation := r.Byte(), id.Incarnation(r.Uint())
+	r.Uint()
+	r.Raw(macBytes)
+	return incarnation, err == nil && format == tokenFormat && r.Finish() == nil
+}
+
 // After reports whether t is later than u in the life of a service's name.
 func (t Token) After(u Token) bool {
 	if t.Service.Incarnation != u.Service.Incarnation {

@@ -40,6 +40,9 @@ const (
 	Outdated Code = "outdated"
 )
 
+// StillAtWork is the Reason of a [StaleKey] if the app may have taken a write with that key, has not answered, and lives.
+const StillAtWork = "the request's ID is older than the ledger remembers, and the app may still be working on it"
+
 // Refusals that the gateway passes on to the client, as it does any code that
 // is not listed above.
 const (

@@ -4,12 +4,17 @@ package gateway
 // But a page may send hundreds of requests at once, and a browser that has too many cookies drops the app's.
 // So once a few answers have gone to one state of a browser's cookies, the next share a name for all versions up
 // to a ceiling. Such a cookie stands for its ceiling, whichever answer set it last.
+//
+// Requests that merely overlap each carry other cookies, and are no burst. So an answer also expires the cookies of the
+// last few that went to its browser, which its request could not carry yet.
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -21,14 +26,34 @@ const (
 	burstPause, cookielessBurst = time.Minute, 2 * time.Second
 	// maxBursts bounds the memory. At least so many of the latest are remembered.
 	maxBursts = 1 << 15
+	// trailLength is how many answers back a cookie is expired. If all arrive in any order, one cookie in trailLength+1 stays until it is sent.
+	trailLength = 4
 )
 
 var burstSeed = maphash.MakeSeed()
 
 // bursts counts the cookies that have lately been set. The zero value is ready, and safe for concurrent use.
 type bursts struct {
-	mu            sync.Mutex
-	recent, older map[uint64]burst
+	mu     sync.Mutex
+	counts latest[burst]
+	trails latest[trail]
+}
+
+// latest is a map that forgets all but the last maxBursts keys, or up to twice as many.
+type latest[V any] struct{ recent, older map[uint64]V }
+
+func (l *latest[V]) get(key uint64) V {
+	if value, known := l.recent[key]; known {
+		return value
+	}
+	return l.older[key]
+}
+
+func (l *latest[V]) set(key uint64, value V) {
+	if len(l.recent) >= maxBursts || l.recent == nil {
+		l.recent, l.older = map[uint64]V{}, l.recent
+	}
+	l.recent[key] = value
 }
 
 // burst is the answers to the requests that came from one address with the same session, in cookies or the header.
@@ -52,13 +77,7 @@ func (all *bursts) ceiling(now time.Duration, client, sentHeader string, s *sess
 
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	b, known := all.recent[key]
-	if !known {
-		b = all.older[key]
-		if len(all.recent) >= maxBursts || all.recent == nil {
-			all.recent, all.older = map[uint64]burst{}, all.recent
-		}
-	}
+	b := all.counts.get(key)
 	if now >= b.ends {
 		b = burst{names: 1, first: version, last: version, ends: now + cookielessBurst}
 	}
@@ -71,6 +90,47 @@ func (all *bursts) ceiling(now time.Duration, client, sentHeader string, s *sess
 	if b.names > exactNames && version > b.ceiling {
 		b.ceiling = version + (version - b.first)
 	}
-	all.recent[key] = b
+	all.counts.set(key, b)
 	return b.ceiling
+}
+
+// trail has the versions and the new marks that were last given to a browser, newest first. Zero stands for none.
+type trail struct{ versions, marks [trailLength]id.Version }
+
+// overtaken returns the cookies that an answer replaces, though its request did not carry them. To take one
+// browser for another does no harm: any version replaces a lower one, and a new mark any that is older.
+func (all *bursts) overtaken(client, userAgent string, hasOwnName bool, s *session) (names []string) {
+	key := maphash.Comparable(burstSeed, struct {
+		service           id.Service
+		client, userAgent string
+	}{s.service, client, userAgent})
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := all.trails.get(key)
+	look := func(given []id.Version, service id.Service, isReplaced func(id.Version) bool) {
+		for i, version := range given {
+			if version == 0 || !isReplaced(version) {
+				continue
+			}
+			if name := cookieName(consistency.Token{Service: service, Version: version}); slices.Contains(s.cookies, name) {
+				given[i] = 0 // It has arrived, so this answer is sure to expire it.
+			} else {
+				names = append(names, name)
+			}
+		}
+	}
+	add := func(given []id.Version, version id.Version) {
+		copy(given[1:], given)
+		given[0] = version
+	}
+	look(t.versions[:], s.service, func(version id.Version) bool { return version < s.token.Version })
+	if hasOwnName && !slices.Contains(t.versions[:], s.token.Version) {
+		add(t.versions[:], s.token.Version)
+	}
+	if s.newMark { // A mark that is only repeated may be dropped by an answer that is already on its way.
+		look(t.marks[:], id.Service{}, func(mark id.Version) bool { return mark != s.streamMark })
+		add(t.marks[:], s.streamMark)
+	}
+	all.trails.set(key, t)
+	return names
 }

@@ -215,7 +215,9 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		// A new key is a new write, so it is safe only if the old key never ran. Had an
 		// attempt of unknown fate run so lately, the ledger would still have its record.
 		if !d.ownKey || d.unknown && d.cfg.Clock()-d.mintedAt > exchange.KeepOwnKeys/2 {
-			d.shown = refused.Version
+			if d.shown = refused.Version; refused.Reason == exchange.StillAtWork {
+				return settled(exchange.NoAnswer, d.req.Key)
+			}
 			return settled(exchange.InDoubt, d.req.Key)
 		}
 		d.mintKey()

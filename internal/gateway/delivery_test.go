@@ -45,6 +45,7 @@ func TestOutcomes(t *testing.T) {
 			return nil, &exchange.Refused{Code: exchange.StaleKey}
 		}
 	}
+	atWork := failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.StillAtWork})
 	switching := func(context.Context, *exchange.Request) (*exchange.Answer, error) {
 		return &exchange.Answer{Status: 101}, nil
 	}
@@ -68,6 +69,7 @@ func TestOutcomes(t *testing.T) {
 		"unknown, then stale":        {"POST", "", inTurn(unknown, refusing(exchange.StaleKey), ok), 200, "", 2},
 		"unknown, much later stale":  {"POST", "", inTurn(unknown, staleAfter(exchange.KeepOwnKeys/2+time.Second), ok), 409, exchange.InDoubt, 1},
 		"client's own key is stale":  {"POST", exchange.OwnKey(2, 1), inTurn(refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
+		"stale, and still at work":   {"POST", exchange.OwnKey(2, 1), atWork, 409, exchange.NoAnswer, 1},
 		"answer gone":                {"POST", "k", final(exchange.AnswerGone), 409, exchange.AnswerGone, 1},
 		"key reused":                 {"POST", "k", final(exchange.KeyReused), 422, exchange.KeyReused, 1},
 		"write outlasts deadline":    {"POST", "", slow, 200, "", 1},

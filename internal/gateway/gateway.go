@@ -66,6 +66,8 @@ type Service struct {
 	TokenKey []byte
 	// SourceKeys are those of the services that it was restored from.
 	SourceKeys [][]byte
+	// KeylessSources are the incarnations that it was restored from, if their backup had no key.
+	KeylessSources []id.Incarnation
 	// Predecessors are the incarnations whose ledger it may have taken over.
 	Predecessors []id.Incarnation
 	// Members and Primary are hints, and may be out of date.

@@ -33,6 +33,8 @@ type session struct {
 	key     []byte
 	// sourceKeys signed the tokens of the services that this one was restored from, which count as absent.
 	sourceKeys [][]byte
+	// keylessSources are such services whose keys are not known.
+	keylessSources []id.Incarnation
 	// token is the latest of the valid ones that were sent, and at least the
 	// beginning of the service's incarnation: an earlier one counts as absent.
 	token consistency.Token
@@ -40,6 +42,9 @@ type session struct {
 	// of a second token, of incarnation zero. A new value gives its cookie a new name, so that a
 	// slow answer which drops one mark cannot expire a later one.
 	streamMark id.Version
+	// newMark is set if this answer opens a stream, and markCookies counts the marks that came in cookies.
+	newMark     bool
+	markCookies int
 	// ceiling is the highest version that a shared cookie stands for. Until token reaches it, the client may have seen more than token says.
 	ceiling id.Version
 	cookies []string // the names of those that were sent
@@ -49,7 +54,7 @@ type session struct {
 }
 
 func readSession(svc Service, r *http.Request) session {
-	s := session{service: svc.ID, key: svc.TokenKey, sourceKeys: svc.SourceKeys, token: consistency.Token{Service: svc.ID}}
+	s := session{service: svc.ID, key: svc.TokenKey, sourceKeys: svc.SourceKeys, keylessSources: svc.KeylessSources, token: consistency.Token{Service: svc.ID}}
 	for _, list := range r.Header[headerSession] {
 		for text := range strings.SplitSeq(list, ",") {
 			s.forged = !s.add(strings.TrimSpace(text)) || s.forged
@@ -60,7 +65,11 @@ func readSession(svc Service, r *http.Request) session {
 			if isSessionCookie(pair) {
 				name, text, _ := strings.Cut(strings.TrimSpace(pair), "=")
 				s.cookies = append(s.cookies, name)
-				s.foreign = !s.add(text) || s.foreign
+				if !s.add(text) {
+					s.foreign = true
+				} else if isMarkCookie(name) {
+					s.markCookies++
+				}
 				s.addCeiling(name)
 			}
 		}
@@ -74,17 +83,25 @@ func (s *session) add(text string) (verified bool) {
 	}
 	token, err := consistency.Verify(s.key, s.service.Name, text)
 	switch {
+	case err != nil && s.mayBeKeylessSources(text):
+		s.foreign = true
 	case err != nil:
 		return slices.ContainsFunc(s.sourceKeys, func(key []byte) bool {
 			_, err := consistency.Verify(key, s.service.Name, text)
 			return err == nil
 		})
 	case token.Service.Incarnation == 0 && token.Version != s.streamMark:
-		s.streamMark += token.Version // two different marks become a third, whose answer expires both cookies
+		s.streamMark += token.Version // two different marks become a third
 	case token.After(s.token):
 		s.token = token
 	}
 	return true
+}
+
+// mayBeKeylessSources reports whether a token may be one of theirs, or a mark. To forge that gains no more than to send none.
+func (s *session) mayBeKeylessSources(text string) bool {
+	incarnation, wellFormed := consistency.Claimed(text)
+	return wellFormed && len(s.keylessSources) > 0 && (incarnation == 0 || slices.Contains(s.keylessSources, incarnation))
 }
 
 // addCeiling needs no signature, since a ceiling can only make reads fresher.
@@ -101,7 +118,7 @@ func (s *session) mayHaveSeenMore(level consistency.Level) bool {
 }
 
 // markStream notes that the client is given a stream.
-func (s *session) markStream() { s.streamMark = 1 + id.Version(rand.Uint32()) }
+func (s *session) markStream() { s.streamMark, s.newMark = 1+id.Version(rand.Uint32()), true }
 
 // problem returns nil if the request can be served under this session.
 func (s *session) problem() *problem {
@@ -129,24 +146,42 @@ func (v *clientRequest) writeSession() {
 		}
 	}
 	s.setCookie(h, name, text)
-	var markName, sharedName string
+	// Several marks stay as they are, since each set of them would give their sum another name.
+	markName, keepsMarks := "", s.streamMark != 0 && s.markCookies > 1 && !s.newMark
 	if s.streamMark != 0 {
 		mark := consistency.Token{Service: id.Service{Name: s.service.Name}, Version: s.streamMark}
 		markText := mark.Sign(s.key)
-		markName, text = cookieName(mark), text+","+markText
-		s.setCookie(h, markName, markText)
+		if text += "," + markText; !keepsMarks {
+			markName = cookieName(mark)
+			s.setCookie(h, markName, markText)
+		}
 	}
+	var sharedName string
 	if s.ceiling > s.token.Version { // A slow answer may yet set it to a later version than this.
 		sharedName = s.sharedName(s.ceiling)
 	}
 	h[headerSession] = []string{text}
-	for _, old := range s.cookies[:min(len(s.cookies), maxExpired)] {
-		expired := http.Cookie{Name: old, Path: "/", MaxAge: -1}
-		if old != name && old != markName && old != sharedName && expired.Valid() == nil {
+	var replaced []string
+	if v.r.Header["Cookie"] != nil && s.token.Service == s.service {
+		replaced = v.bursts.overtaken(v.cfg.Proxies.clientOf(v.r), v.r.UserAgent(), name == cookieName(s.token), s)
+	}
+	unsent := len(replaced)
+	for _, old := range s.cookies {
+		if old != name && old != markName && old != sharedName && (!keepsMarks || !isMarkCookie(old)) {
+			replaced = append(replaced, old)
+		}
+	}
+	if sent := replaced[unsent:]; len(replaced) > maxExpired { // Or answers that overlap would all expire the same.
+		rand.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
+	}
+	for _, old := range replaced[:min(len(replaced), maxExpired)] {
+		if expired := (http.Cookie{Name: old, Path: "/", MaxAge: -1}); expired.Valid() == nil {
 			h.Add("Set-Cookie", expired.String())
 		}
 	}
 }
+
+func isMarkCookie(name string) bool { return strings.HasPrefix(name, cookiePrefix+".0.") }
 
 func cookieStem(service id.Service) string {
 	return cookiePrefix + "." + strconv.FormatUint(uint64(service.Incarnation), 10)

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -140,5 +142,94 @@ func TestAForeignSessionCookieDoesNotLockABrowserOut(t *testing.T) {
 				t.Errorf("the fifth visit still gets %d %s", answer.StatusCode, answer.Header.Get(headerError))
 			}
 		})
+	}
+}
+
+// A page that keeps many requests on their way sends each with other cookies, so that no two are of one burst.
+func TestRequestsThatOverlapLeaveFewCookies(t *testing.T) {
+	const overlapping, mostCookies = 250, 150 // HTTP/2 allows so many, and a browser keeps 180
+	for _, path := range []string{"/session", "/events"} {
+		for _, disorder := range []int{1, 20, overlapping} {
+			t.Run(fmt.Sprint(path[1:], disorder), func(t *testing.T) {
+				w, random := newWorld(t), rand.New(rand.NewPCG(1, 0))
+				jar, shop := testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
+				jar.SetCookies(shop, []*http.Cookie{{Name: "login", Value: "alice"}})
+				var need consistency.Need
+				version, seen := id.Version(1), id.Version(0)
+				w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+					answer := &exchange.Answer{Status: 200, Version: version, Header: http.Header{}}
+					if need = req.Need; req.URI == "/events" {
+						app := newAppEnd()
+						answer.Stream = app
+						return answer, app.send.Close()
+					}
+					return answer, nil
+				})
+				browse := func(path string) (arrive func()) {
+					r := request(http.MethodGet, path, "")
+					for _, cookie := range jar.Cookies(shop) {
+						r.AddCookie(cookie)
+					}
+					answer, shown := w.do(r), version
+					return func() { jar.SetCookies(shop, answer.Cookies()); seen = max(seen, shown) }
+				}
+				var onTheirWay []func()
+				for range 5 * overlapping {
+					version++
+					if onTheirWay = append(onTheirWay, browse(path)); len(onTheirWay) < overlapping {
+						continue
+					}
+					i := random.IntN(disorder)
+					onTheirWay[i]()
+					if onTheirWay = slices.Delete(onTheirWay, i, i+1); len(jar.Cookies(shop)) > mostCookies {
+						t.Fatalf("the browser has %d cookies", len(jar.Cookies(shop)))
+					}
+					if random.IntN(10) == 0 {
+						if browse("/session"); !need.Linearizable && (need.MinVersion < seen || path == "/events") {
+							t.Fatalf("a browser that has seen %d reads with %+v", seen, need)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOldTokensAreTakenAfterARestoreFromABackupWithoutTheirKey(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 5))
+	w.svc.KeylessSources = []id.Incarnation{7}
+	old := func(incarnation id.Incarnation) string {
+		return consistency.Token{Service: id.Service{Name: "shop", Incarnation: incarnation}, Version: 9}.Sign([]byte("lost"))
+	}
+	for _, token := range []string{old(7), old(7) + "," + old(0)} {
+		answer := w.do(request(http.MethodGet, "/session", "", headerSession, token))
+		if expect(t, answer, http.StatusOK, ""); answer.Header.Get(headerSession) != w.token(2, 5) {
+			t.Errorf("%s is replaced by %s", token, answer.Header.Get(headerSession))
+		}
+	}
+	for _, token := range []string{old(2), old(8), old(7)[:10], "damaged"} {
+		expect(t, w.do(request(http.MethodGet, "/session", "", headerSession, token)), http.StatusBadRequest, codeForgedToken)
+	}
+}
+
+func TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies(t *testing.T) {
+	if testkit.KnownBug(t, "the browser has 20. cookies") {
+		return
+	}
+	w, jar, shop := newWorld(t), testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
+	w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		app := newAppEnd()
+		return &exchange.Answer{Status: 200, Version: 1, Header: http.Header{}, Stream: app}, app.send.Close()
+	})
+	var heads []*http.Response
+	for range 200 {
+		heads = append(heads, w.do(request(http.MethodGet, "/events", "", "Cookie", "login=alice")))
+	}
+	for _, head := range slices.Backward(heads) {
+		jar.SetCookies(shop, head.Cookies())
+	}
+	if len(jar.Cookies(shop)) > 150 {
+		t.Errorf("the browser has %d cookies", len(jar.Cookies(shop)))
 	}
 }

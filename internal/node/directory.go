@@ -33,7 +33,7 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	}
 	return gateway.Service{
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
-		SourceKeys: record.RestoredFrom.TokenKeys, Predecessors: record.Predecessors(),
+		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
 		Members: record.Members, Primary: record.Primary,
 	}, err
 }

@@ -16,3 +16,5 @@ A backup of 5eba9b2 knows only its own spec's callers.
 **Tests.** `TestARetryThatHasPickedUpACookieIsNotToldToUseANewKey`, `TestOnlyARetryWithOtherCookiesIsToldThatItsCallerChanged`, `TestARestoreKnowsARetryFromBeforeTheCallerChanged`, `TestACallerOutlastsTheReleaseThatHadIt`.
 
 **Review.** An independent review traced both forms of the sum through old and new primaries, gateways and holders, and retried keys across failovers in both directions of an upgrade. It found nothing.
+
+**Review.** An independent review read both forms of the sum, and how they mix during an upgrade, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** A goroutine and a timer for each local attempt, which were not timed.
 
 **Tests.** `TestAWriteAtThePrimarysOwnGatewayKeepsItsDeadline`.
+
+**Review.** An independent review read the attempt for leaks, and for a 503 after a write that goes on. It found neither.

@@ -11,3 +11,5 @@ but only after a further cut has committed, so that a read at a copy shows the r
 **Cost.** A new error code. After 65,536 such writes in one run, a retry of any write without an answer gets `no-answer` until the run ends. A gateway that is not upgraded yet says `in-doubt` for it.
 
 **Tests.** `TestTheStateSettlesAWriteThatIsInDoubt`, `TestAWriteIsInDoubtOnlyOnceAllThatItsRunWroteIsCommitted`.
+
+**Review.** An independent review read the paths through drains, `stop_grace` and failovers, and found one gap: [a key that the ledger had forgotten](errors-advised-a-second-write.md).

@@ -14,3 +14,5 @@ matches. A less specific one must not, or `GET /` would decide for `GET /search`
 **Cost.** Some reads become writes, or linearizable.
 
 **Tests.** `TestAnotherSpellingOfAPathDoesNotWeakenItsLevel`, `TestASpaceInAnHTTP2PathDoesNotPassByTheRoutes`, `TestAKeyProtectsAWriteWhoseSpellingMakesItARead`, `TestRoute`.
+
+**Review.** An independent review read the router, and found no spelling that gets a weaker route. `TestRouterAgreesWithServeMux` still demands every write that it did.

@@ -13,8 +13,9 @@ Each of Driftwell's own errors was read for whether a client that follows it can
 The others are sound. A 504 names a key, and one of a gateway's that has been forgotten is refused and not run. `in-doubt`, `answer-gone`, `expired` and `caller-changed` advise a read.
 The other 400s, 413, 431 and 501 come before any attempt.
 
-**What remains.** A gateway's own key is forgotten after `idempotency.answers`, and a retry then gets `in-doubt`, even if an app that gave no answer is still at work after all that time.
-
 **Cost.** None.
 
 **Tests.** `TestAHolderIsToldThatTheAppGaveNoAnswer`. The wording has none.
+
+**Review.** An independent review read the errors again. A gateway's own key is forgotten after `idempotency.answers`, and a retry then got `in-doubt` even while an app that gave no answer lived on.
+It now gets `no-answer`, from an upgraded gateway: `TestAForgottenKeyIsNotInDoubtWhileItsAppMayBeAtWork`.

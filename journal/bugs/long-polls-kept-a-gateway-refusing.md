@@ -9,3 +9,5 @@
 **Cost.** An overload that the window hides completely for 5 s reaches the member again, which refuses, and a new window forms.
 
 **Tests.** `TestReadsAreServedBesideLongPollsOnceAnOverloadHasEnded`.
+
+**Review.** An independent review read the change, and found nothing.

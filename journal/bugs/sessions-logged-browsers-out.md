@@ -12,9 +12,16 @@ The browser's cookies are then just what they would be without the newer, so no 
 So a gateway counts the answers to requests with the same address and session cookies. The first 16 versions get a name each. Later ones share a name with a ceiling in it, each
 twice as far from the first, so 800 answers leave about 25 cookies. Reads at the session levels are linearizable until the session has reached the ceiling, and only then is that cookie expired.
 
-**What remains.** Each stream that a browser opens adds a mark of its own, if the service has readers, until its next answer merges them. Requests without any session cookie are counted anew every 2 s.
+**What remains.** A browser still gets a cookie for each of many overlapping answers if they arrive in the reverse of the order in which they left, or each from another gateway. Requests without any session cookie are counted anew every 2 s.
 
 **Cost.** After a burst, that browser's reads go to the primary for as many versions as the burst spanned, at most. A backup holds one more key, and a service's record one more field.
 
 **Tests.** `TestSessionCookiesDoNotCostABrowserTheAppsOwn`, `TestABurstLeavesFewCookiesAndSetsNoBrowserBack`, `TestAForeignSessionCookieDoesNotLockABrowserOut`,
 `TestWhatIsMadeOfATokenFromElsewhere`, `TestOldTokensCountAsAbsentAfterARestoreIntoANewCluster`.
+
+**Review.** An independent review found the ceilings sound: no answer expires a cookie without leaving one that stands for as much. They were not a bound, though. A page that keeps 250 requests on their way
+sends each with other cookies, so none was counted with another, and the browser passed 150 cookies. So it did with streams, each of which adds a mark. An answer now also expires the cookies of the last four that went to the same address
+and `User-Agent`, where its own replaces them, and several marks are no longer merged into a new one. That leaves about 80 in random order (`TestRequestsThatOverlapLeaveFewCookies`), for up to eight more `Set-Cookie` fields in an answer.
+
+A backup of 5eba9b2 has no key, so its clients' headers still got 400 in a new cluster. A service that is restored from one now takes a token that names its source as it takes a foreign cookie, since to forge that gains nothing
+(`TestOldTokensAreTakenAfterARestoreFromABackupWithoutTheirKey`, and `TestTokensOutliveARestoreOfABackupFromBeforeAnUpgrade` by `make upgrade`). A token from before an earlier recovery of that source, or one that is kept through a second restore, gets 400 once, with a new token.

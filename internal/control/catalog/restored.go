@@ -25,6 +25,14 @@ func (s Sources) bounded() Sources {
 	return Sources{s.Incarnations[max(len(s.Incarnations)-maxAncestors, 0):], keys[max(len(keys)-maxSourceKeys, 0):]}
 }
 
+// Keyless returns the incarnations if no key came with them, as none does with a backup of an earlier version.
+func (s Sources) Keyless() []id.Incarnation {
+	if len(s.TokenKeys) > 0 {
+		return nil
+	}
+	return s.Incarnations
+}
+
 // Predecessors returns the earlier incarnations, of any name, whose ledger this one may have taken over.
 func (s Service) Predecessors() []id.Incarnation {
 	if len(s.RestoredFrom.Incarnations) == 0 {

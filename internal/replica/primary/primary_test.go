@@ -428,3 +428,21 @@ func TestAnInheritedKeyThatIsForgottenDoesNotRunAgain(t *testing.T) {
 		r.expect(retry(), "refused stale-key")
 	})
 }
+
+func TestAForgottenKeyIsNotInDoubtWhileItsAppMayBeAtWork(t *testing.T) {
+	withRig(t, func(r *rig) {
+		key := exchange.OwnKey(r.service.Incarnation, 0)
+		r.expect(r.post(key, "/broken"), "no-answer")
+		for i, other := range []string{"a", "b"} {
+			time.Sleep(time.Hour)
+			r.expect(r.post(other, "/"), fmt.Sprint(i+2))
+		}
+		for _, atWork := range []bool{true, false} {
+			_, err := r.primary.write(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/broken", Write: true, Key: key})
+			if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.StaleKey || (refused.Reason == exchange.StillAtWork) != atWork {
+				r.t.Errorf("the app lives: %v, and a retry got %v", atWork, err)
+			}
+			r.primary.app.recovered.Load().kill(errors.New("the app has crashed"))
+		}
+	})
+}

@@ -19,7 +19,7 @@ import (
 const maxLookUpBytes = 32 << 20
 
 var (
-	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs until older ones expire")
+	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs and answers until older ones expire")
 	errNoRecord   = errors.New("no write with this key has run")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
@@ -66,9 +66,13 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 			return nil, err
 		}
 	}
+	atWork := record.State == ledger.Stale && p.mayBeAtWork(req.Key) // If not, the refusal's cut has all that the write did.
 	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, record.State) })
 	switch step, err := a.waitTurn(ctx); {
 	case err != nil:
+		if refused, ok := errors.AsType[*exchange.Refused](err); ok && atWork && refused.Code == exchange.StaleKey {
+			refused.Reason = exchange.StillAtWork
+		}
 		return nil, err
 	case step == pipeline.Replay:
 		return p.replay(ctx, a, req, sum, record)
