@@ -11,3 +11,6 @@ that finds most members in another generation sets its data aside and joins them
 **Cost.** A founding waits up to 2 s for all members, and needs most of them on this version. A member without data no longer listens for nodes until it has a catalog.
 
 **Tests.** `TestAMemberThatMissedTheCatalogsRebuildMisleadsNoNode`, `TestEachRebuildIsAGenerationOfItsOwn`, `TestACatalogIsRebuiltAfterItsMembersWereReplaced`.
+
+**Review.** An independent review founded 60 catalogs of three and five members, with staggered starts and restarts, and all formed. It upgraded members on 5eba9b2's data (`TestAnUpgradeKeepsTheCatalogsData`).
+It found that two founders of five kept each other waiting for a third that had gone, while two others waited for them. A founder now begins again unless most members follow (`TestFoundersWhoAreTooFewBeginAgain`).

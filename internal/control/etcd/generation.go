@@ -42,7 +42,7 @@ const (
 	stragglerWait = 2 * time.Second
 	// watchPause is how often a member without a leader looks for another generation.
 	watchPause = 2 * time.Second
-	// lonelyFor is how long a founder waits for another member to follow, before it begins again.
+	// lonelyFor is how long a founder waits for most members to follow, before it begins again.
 	lonelyFor = 20 * time.Second
 )
 
@@ -218,8 +218,9 @@ func (c Config) awaitSuperseded(ctx context.Context, server *etcdserver.EtcdServ
 		if server.Leader() != 0 {
 			continue
 		}
-		counts := map[string]int{}
+		counts, established := map[string]int{}, slices.ContainsFunc(server.Cluster().Members(), hasStarted)
 		for _, a := range c.askOthers(ctx) {
+			established = established || a.generation == own && a.established()
 			if counts[a.generation]++; a.generation == own || !a.established() || 2*counts[a.generation] <= len(c.Cluster) {
 				continue
 			}
@@ -230,7 +231,7 @@ func (c Config) awaitSuperseded(ctx context.Context, server *etcdserver.EtcdServ
 				c.Logger.Error("the catalog has been rebuilt since this member's data was written; start it with --enter-through")
 			}
 		}
-		if counts[own] > 0 || slices.ContainsFunc(server.Cluster().Members(), hasStarted) {
+		if established || 2*(counts[own]+1) > len(c.Cluster) {
 			followed = time.Now()
 		} else if time.Since(followed) > lonelyFor {
 			return true

@@ -105,18 +105,7 @@ func TestAFounderThatNobodyFollowsBeginsAgain(t *testing.T) {
 		c.Stop(i)
 		c.Members[i].Dir = t.TempDir()
 	}
-	listener := testkit.Must(tls.Listen("tcp", c.Members[1].Peer, c.Members[1].Credentials.ServerTLS(pki.Node)))
-	vanishing := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Driftwell-Proposal", "0")
-		w.WriteHeader(http.StatusServiceUnavailable)
-	})}
-	go func() { _ = vanishing.Serve(listener) }()
-	c.Start(0)
-	testkit.Await(t, "it founds a catalog", func() bool {
-		_, err := os.Stat(filepath.Join(c.Members[0].Dir, "member", "wal"))
-		return err == nil
-	})
-	check(t, vanishing.Close())
+	foundWithOneThatVanishes(t, c, 1, 0)
 
 	c.Start(2)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -124,4 +113,42 @@ func TestAFounderThatNobodyFollowsBeginsAgain(t *testing.T) {
 	if _, err := clientOf(t, c, 2).Put(ctx, "key", "value"); err != nil {
 		t.Errorf("two of three members are up, and there is no catalog: %v", err)
 	}
+}
+
+// Two of five members found a catalog with a third that is never seen again. They must not keep each other waiting for it.
+func TestFoundersWhoAreTooFewBeginAgain(t *testing.T) {
+	t.Parallel()
+	c := controltest.NewCluster(t, 5)
+	for i := range c.Members {
+		c.Stop(i)
+		c.Members[i].Dir = t.TempDir()
+	}
+	foundWithOneThatVanishes(t, c, 2, 0, 1)
+
+	c.Start(3)
+	c.Start(4)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if _, err := clientOf(t, c, 4).Put(ctx, "key", "value"); err != nil {
+		t.Errorf("four of five members are up, and there is no catalog: %v", err)
+	}
+}
+
+func foundWithOneThatVanishes(t *testing.T, c *controltest.Cluster, gone int, founders ...int) {
+	listener := testkit.Must(tls.Listen("tcp", c.Members[gone].Peer, c.Members[gone].Credentials.ServerTLS(pki.Node)))
+	vanishing := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Driftwell-Proposal", "0")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})}
+	go func() { _ = vanishing.Serve(listener) }()
+	for _, i := range founders {
+		c.Start(i)
+	}
+	for _, i := range founders {
+		testkit.Await(t, "it founds a catalog", func() bool {
+			_, err := os.Stat(filepath.Join(c.Members[i].Dir, "member", "wal"))
+			return err == nil
+		})
+	}
+	check(t, vanishing.Close())
 }
