@@ -88,7 +88,8 @@ func (g *Group) plan(c Change) (*Configuration, error) {
 	case c.Op == Promote:
 		err = g.promote(next, m)
 	case c.Op == Add && c.Kind == Full:
-		m.Kind, m.Checkpointed = Full, m.Voter
+		// A new group may acknowledge nothing until f+1 sites are marked, so it must not count a copy that is only asked for.
+		m.Kind, m.Checkpointed = Full, m.Voter && next.checkpointedSites() > next.F
 	case m.ID == g.self:
 		err = refuse("%s leads, and must hand over first", c.Node)
 	case c.Op == Add:
@@ -143,6 +144,16 @@ func (g *Group) checkVoters(next *Configuration) error {
 		return refuse("too few of the voters could be reached")
 	}
 	return nil
+}
+
+func (r *Configuration) checkpointedSites() int {
+	sites := map[id.Site]bool{}
+	for _, m := range r.Members {
+		if m.Checkpointed {
+			sites[m.Site] = true
+		}
+	}
+	return len(sites)
 }
 
 // releaseCopy lets m stop keeping a copy, if I7 holds without it.

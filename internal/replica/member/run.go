@@ -44,9 +44,8 @@ type run struct {
 	lastLeader id.Node
 	toldOfFork bool
 
-	// recovered is set if the run began with an operator's recovery, and spread once the group may acknowledge writes.
-	recovered bool
-	spread    atomic.Bool
+	// spread is set once the group may acknowledge writes.
+	spread atomic.Bool
 
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
@@ -105,7 +104,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	}
 	start := driver.Start
 	if r.imported = found; found {
-		start, r.recovered = driver.Found, !r.Sandbox.Creating()
+		start = driver.Found
 	}
 	r.driver, err = start(config)
 	r.observer.Raise()

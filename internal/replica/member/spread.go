@@ -22,8 +22,7 @@ func (r *run) checkSpread() error {
 		if m.Voter {
 			voters, voting[m.Site] = voters+1, true
 		}
-		// A voting witness counts as checkpointed from when it is asked to copy. Its founder knows better.
-		if m.Kind == driver.Full && m.Checkpointed && (m.HasCopy || !r.recovered) {
+		if m.Kind == driver.Full && m.Checkpointed {
 			copied[m.Site] = true
 		}
 	}
