@@ -20,6 +20,7 @@ import (
 const (
 	methodLearn       = "admin.learn"
 	methodLearnTenant = "admin.learn-tenant"
+	methodTenant      = "admin.tenant"
 	methodEvents      = "admin.events"
 	methodDeploying   = "admin.deploying"
 )
@@ -42,6 +43,10 @@ func (s *Server) handlePeers() {
 	})
 	peer.HandleJSON(s.Peers, methodLearnTenant, func(_ context.Context, _ id.Node, record tenant.Tenant) (struct{}, error) {
 		return struct{}{}, s.Catalog.LearnTenant(record)
+	})
+	peer.HandleJSON(s.Peers, methodTenant, func(_ context.Context, _ id.Node, name id.Tenant) (tenant.Tenant, error) {
+		record, _ := s.Catalog.Tenant(name) // a tombstone is news too
+		return record, nil
 	})
 	peer.HandleJSON(s.Peers, methodEvents, func(_ context.Context, _ id.Node, q eventsQuery) ([]event.Event, error) {
 		return event.Merge(q.Limit, s.visible(q.Tenant, s.Events.Recent(q.Service, math.MaxInt))), nil
@@ -72,6 +77,24 @@ func askAll[T any](ctx context.Context, s *Server, timeout time.Duration, method
 // can reach the catalog. The others learn it from the catalog when they return.
 func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []id.Node) {
 	return askAll[id.Node](context.WithoutCancel(ctx), s, peerTimeout, methodLearn, record)
+}
+
+// compareTenant learns what the live nodes know of a tenant, until most nodes have once said. This
+// node may have missed a revocation, and a catalog that has been restored would not tell it.
+func (s *Server) compareTenant(ctx context.Context, name id.Tenant) {
+	isOld := func(n catalog.Node) bool { return !s.Peers.Upgraded() && n.Protocol == 0 } // it would never answer
+	if _, done := s.compared.Load(name); done || slices.ContainsFunc(s.Catalog.Nodes(), isOld) {
+		return
+	}
+	records := askAll[tenant.Tenant](context.WithoutCancel(ctx), s, peerTimeout, methodTenant, name)
+	for _, record := range records {
+		if known, _ := s.Catalog.Tenant(name); record.Name == name && !known.With(record).Equal(known) {
+			_ = s.Catalog.LearnTenant(record) // its name is a known one
+		}
+	}
+	if 2*len(records) > len(s.Catalog.Nodes()) {
+		s.compared.Store(name, true)
+	}
 }
 
 // inTouch reports whether this node hears most of the cluster, and so whether

@@ -89,6 +89,8 @@ type Server struct {
 
 	// deploying has the name of each first deploy that this node is running.
 	deploying sync.Map
+	// compared has the tenants whose records have been compared with most nodes'.
+	compared sync.Map
 
 	mu sync.Mutex
 	// heldImages has the digest of each deploy over a ready service that this node is running.

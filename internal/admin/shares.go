@@ -64,6 +64,11 @@ func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler htt
 		return
 	}
 	defer s.shares.end(token, call)
+	s.compareTenant(r.Context(), callerOf(r.Context()).Tenant)
+	if _, err := s.Identify(token); err != nil {
+		s.serveStranger(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, Caller{})), handler)
+		return
+	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {

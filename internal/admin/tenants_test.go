@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // asTenant creates a tenant, and returns the fixture with its client.
@@ -143,6 +144,36 @@ func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
 	}
 	if err := <-running; err == nil {
 		t.Error("a deploy outlived its token")
+	}
+}
+
+// revokeBehindTheCatalog leaves the cluster as a restore does, if only the first node remembers the revocation and it cannot reach the catalog.
+func (f fixture) revokeBehindTheCatalog() (secret string) {
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	f.Nodes["a"].LoseCatalog()
+	before, _ := f.Nodes["a"].Catalog.Tenant("alice")
+	after := before
+	after.Tokens = nil
+	check(f.t, f.Nodes["a"].Catalog.LearnTenant(after.Succeeding(before)))
+	return token.Secret
+}
+
+func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
+	f := start(t)
+	if got, _ := f.call(1, f.revokeBehindTheCatalog(), "GET /v1/services"); got != http.StatusUnauthorized {
+		t.Errorf("a revoked token got %d", got)
+	}
+}
+
+func TestATokenStaysRevokedWhileAllWhoKnowThatAreDown(t *testing.T) {
+	if testkit.KnownBug(t, "a revoked token got 200") {
+		return
+	}
+	f := start(t)
+	secret := f.revokeBehindTheCatalog()
+	f.Nodes["a"].Kill()
+	if got, _ := f.call(1, secret, "GET /v1/services"); got == http.StatusOK {
+		t.Errorf("a revoked token got %d", got)
 	}
 }
 
