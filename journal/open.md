@@ -26,9 +26,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Recoveries and the catalog
 
-- **A node with an empty disk believes a restored catalog** until a node that knows better has reached that, which takes a few seconds if one is up. A revoked token works there meanwhile. To try: ask the peers before admitting a token.
-- A copy that is set aside gets the tail of its own node's log only, and the logs are then removed. So the last writes of a history that was not chosen can be lost, if only a witness had them.
-- A recovery goes on with what it has at an entry that does not fit its copy, and says so only in an event.
+- **A revoked token works after the catalog is restored, at a node that missed the revocation, while no node that knows of it can be reached:** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`.
+  [That node sees just what it would see had the token never been revoked](bugs/a-rebuilt-catalog-forgot-who-owns-what.md), so it could only refuse all tenants whenever any node is down.
 
 ### Queued writes
 

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -32,14 +33,18 @@ func newExportCommand() *cobra.Command {
 }
 
 func newSalvageCommand() *cobra.Command {
-	return &cobra.Command{
+	var logs []string
+	cmd := &cobra.Command{
 		Use:   "salvage COPY DIR",
 		Short: "Copy the state out of a copy that this machine's node has set aside",
 		Args:  exactArgs("COPY", "DIR"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			v, err := volume.Open(disk.OS{}, args[0], volume.Options{})
+			v, unused, err := tail.Open(disk.OS{}, args[0], logs...)
 			if err != nil {
 				return fmt.Errorf("open %s, which must be a path that `driftwell status` names: %w", args[0], err)
+			}
+			for _, why := range unused {
+				note(cmd, "Some writes may be missing: %s.", why)
 			}
 			view := v.View()
 			err = unpackState(cmd, args[0], args[1], func(unpack func(io.Reader) error) error {
@@ -54,6 +59,8 @@ func newSalvageCommand() *cobra.Command {
 			return errors.Join(err, v.Close())
 		},
 	}
+	cmd.Flags().StringArrayVar(&logs, "log", nil, "a `FILE` in which another member of the copy's group has set its log aside; may be repeated")
+	return cmd
 }
 
 // unpackState fills a new or empty directory from the tar stream that export gives it.

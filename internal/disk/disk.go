@@ -7,7 +7,11 @@
 // be retried, because the kernel may already have dropped the dirty pages.
 package disk
 
-import "io"
+import (
+	"errors"
+	"io"
+	"os"
+)
 
 // FS is a tree of files. Its errors match those of package os under errors.Is.
 type FS interface {
@@ -49,4 +53,10 @@ type File interface {
 func HasDir(fs FS, path string) bool {
 	_, err := fs.List(path)
 	return err == nil
+}
+
+// LacksDir reports whether there is known to be no directory at path. If the disk fails, neither this nor [HasDir] is true.
+func LacksDir(fs FS, path string) bool {
+	_, err := fs.List(path)
+	return errors.Is(err, os.ErrNotExist)
 }

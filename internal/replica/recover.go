@@ -55,7 +55,7 @@ func (h *Host) surveyCopy(ctx context.Context, r *operator.Remains) error {
 			return nil // it is a witness, or its copy is on its way
 		}
 	}
-	if !disk.HasDir(h.Disk, h.Files(r.Source).VolumeDir()) {
+	if disk.LacksDir(h.Disk, h.Files(r.Source).VolumeDir()) {
 		return nil
 	}
 	// A member that cannot run may still have a sound copy. It starts again afterwards.

@@ -80,3 +80,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A live reader showed half of work that was killed](a-live-reader-showed-half-of-work-that-was-killed.md)
 - [An interrupted deploy returned before every node knew](an-interrupted-deploy-returned-before-every-node-knew.md)
 - [A full ledger dropped answers before their time](a-full-ledger-dropped-answers-early.md)
+- [A witness's log was erased with acknowledged writes in it](a-witness-log-was-erased-with-acknowledged-writes.md)
+- [`recover` dropped entries that its plan had counted on](recover-dropped-entries-that-it-had-promised.md)
+- [A recovered service took writes on one copy after its founder restarted](a-recovered-service-took-writes-on-one-copy-after-a-restart.md)

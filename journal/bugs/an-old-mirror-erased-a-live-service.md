@@ -10,3 +10,5 @@
 **Cost.** If a founder is lost after others have copied from it and before its deploy has finished, their copies are set aside until an operator removes them. One more field in the record, which 5eba9b2 ignores.
 
 **Tests.** `TestAnOldMirrorCannotAbandonAServiceThatHasServed`, `TestAServiceOutranksTheAbandonmentOfItsDeploy`, `TestOnlyADeletionErasesACopyThatHasServed`, `TestNothingElseErasesACopy`.
+
+**Review.** An independent review read every path to an erasure. It found that [a failed listing erased a copy](a-witness-log-was-erased-with-acknowledged-writes.md) that was to be set aside.

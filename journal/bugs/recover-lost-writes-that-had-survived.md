@@ -13,3 +13,6 @@ and are then set aside. The primary refuses writes, streams and commands until f
 
 **Tests.** `TestRecoverKeepsTheWritesThatOnlyAWitnessHas`, `TestRecoverKeepsWhatASurvivingWitnessHas`, `TestRecoverPrefersTheNewerCopyToTheSounderLog`, `TestRecoverSparesTheOldCopiesUntilThereIsANewOne`,
 `TestRecoverKeepsTheLogsTailDespiteOneFailedRead`, `TestACopyThatIsSetAsideKeepsTheLogsTail`, `TestARecoveredServiceAcknowledgesNothingOnOneDisk`, `TestARouteGoesFromLogToLog`.
+
+**Review.** An independent review tried restarts of the founder, entries that do not fit, failing disks, and a recovery in the middle of an upgrade (`TestARecoveryInTheMiddleOfAnUpgradeLosesNothing`).
+It found [writes on one copy](a-recovered-service-took-writes-on-one-copy-after-a-restart.md), [entries dropped](recover-dropped-entries-that-it-had-promised.md) and [logs erased](a-witness-log-was-erased-with-acknowledged-writes.md).

@@ -10,3 +10,5 @@ until `recover --from` chooses.
 **Cost.** The name answers 503 until then, even if one of the two is only a memory in an old mirror. Two more fields in the record. A node of 5eba9b2 ignores them, and goes on with the later service.
 
 **Tests.** `TestANameThatIsDeployedTwiceWaitsForAnOperator`, `TestANameThatIsUsedAgainAfterALossIsAnotherService`, `TestAMirrorThatMissedManyDeploysContestsNothing`.
+
+**Review.** An independent review looked, by reading, for a false contest after deletions, abandoned deploys and recoveries, with old mirrors. It found none beyond the cost above.

@@ -11,7 +11,8 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
-	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -104,16 +105,30 @@ func (c *cluster) expectAllStopped() {
 // expectSetAside demands that a machine has set a copy aside, with all that the service once had.
 func (c *cluster) expectSetAside(m *machine, once status.Service) {
 	c.t.Helper()
-	dir := filepath.Join("set-aside", serviceName+"@1")
-	copies, err := m.disk.List(dir)
-	if err != nil {
-		c.t.Fatalf("%s has set nothing aside: %v", m.Name, err)
-	}
-	kept := testkit.Must(volume.Open(m.disk, filepath.Join(dir, copies[0]), volume.Options{}))
-	if version := kept.Stats().Version; version < once.Version {
+	if version := c.salvage(m); version < once.Version {
 		c.t.Errorf("%s has kept version %d of %d", m.Name, version, once.Version)
 	}
+}
+
+// keptAt returns the directory that a machine has set aside.
+func (c *cluster) keptAt(m *machine) string {
+	c.t.Helper()
+	dir := filepath.Join("set-aside", serviceName+"@1")
+	copies, err := m.disk.List(dir)
+	if err != nil || len(copies) == 0 {
+		c.t.Fatalf("%s has set nothing aside: %v", m.Name, err)
+	}
+	return filepath.Join(dir, copies[0])
+}
+
+// salvage returns the version that `driftwell salvage` would write out.
+func (c *cluster) salvage(m *machine, logs ...string) id.Version {
+	c.t.Helper()
+	kept, _, err := tail.Open(m.disk, c.keptAt(m), logs...)
+	testkit.Check(c.t, err)
+	version := kept.Stats().Version
 	testkit.Check(c.t, kept.Close())
+	return version
 }
 
 // The group restarts so often that its configurations no longer show whether a former member's copy is of its history.

@@ -2,6 +2,8 @@ package inprocess
 
 import (
 	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -12,9 +14,11 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -149,27 +153,192 @@ func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
 	}
 }
 
-// A copy that is set aside must have all that its log held, even if one read of that fails, once.
+// A copy that is set aside must have all that its log held, even if some operations on the disk fail for a while.
 func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
-	for _, fails := range []bool{false, true} {
-		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
+	faults := map[string]crashdisk.Fault{
+		"nothing fails":              nil,
+		"many reads of the log fail": failSome(crashdisk.Read, ".wal", 0, 30),
+		"the log cannot be saved":    failSome(crashdisk.Write, "/"+tail.LogName, 0, 1),
+	}
+	for i := 0; i < 40; i += 3 {
+		faults[fmt.Sprint("read ", i, " of the log fails")] = failSome(crashdisk.Read, ".wal", i, 1)
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
 				a, b := c.machines[0], c.machines[1]
 				c.create(specWith("never", "f: 0\n"))
 				c.bookMany(b, "saved", 5)
 				version := testkit.Must(b.operator.Status(t.Context(), serviceName)).Version
-				if fails {
-					a.disk.SetFault(failOneLogRead())
-				}
-				c.registry.update(func(r *catalog.Service) bool { r.ID.Incarnation, r.Members = 1<<50, []id.Node{b.Name}; return true })
+				a.disk.SetFault(fault)
+				c.giveTheNameTo(b)
 				time.Sleep(20 * time.Second)
-				dir := filepath.Join("set-aside", serviceName+"@1")
-				kept := testkit.Must(volume.Open(a.disk, filepath.Join(dir, testkit.Must(a.disk.List(dir))[0]), volume.Options{}))
-				if kept.Stats().Version < version {
-					t.Errorf("version %d of %d is kept", kept.Stats().Version, version)
+				a.disk.SetFault(nil)
+				c.expectSetAside(a, status.Service{Version: version})
+			})
+		})
+	}
+}
+
+// A directory that cannot be listed, as when the node is out of descriptors, is not one that is absent.
+func TestACopyIsNotErasedBecauseItsDirectoryCouldNotBeListed(t *testing.T) {
+	for name, dir := range map[string]string{"the service's": "", "the volume's": "/volume"} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				a, b := c.machines[0], c.machines[1]
+				c.create(specWith("never", "f: 0\n"))
+				c.bookMany(b, "saved", 5)
+				was := testkit.Must(b.operator.Status(t.Context(), serviceName))
+				a.disk.FailListing("services/" + serviceName + "@1" + dir)
+				c.giveTheNameTo(b)
+				time.Sleep(20 * time.Second)
+				c.expectSetAside(a, was)
+			})
+		})
+	}
+}
+
+// The node that was to hold the second copy is lost. The witness has a vote, and is slow to make one. Then the founder restarts.
+func TestARecoveredServiceAcknowledgesNothingOnOneCopyAfterARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		founder := c.machines[0]
+		c.create(specWith("never", ""))
+		for _, m := range c.machines {
+			if c.powerOff(m); m != founder {
+				m.disk = crashdisk.New(1)
+				m.disk.SetFault(failSome(crashdisk.Write, "/blocks", 0, math.MaxInt))
+			}
+			c.boot(m)
+		}
+		c.recoverIfStuck(founder)
+		time.Sleep(5 * time.Second)
+		c.powerOff(c.machines[1])
+		for range 2 {
+			for range 6 {
+				if time.Sleep(time.Second); c.tryToBook(founder, "early") {
+					t.Fatalf("a write is acknowledged with one copy: %+v", testkit.Must(founder.operator.Status(t.Context(), serviceName)).Members)
 				}
-				testkit.Check(t, kept.Close())
+			}
+			founder.stop()
+			<-founder.stopped
+			c.boot(founder)
+		}
+		c.machines[2].disk.SetFault(nil)
+		c.boot(c.machines[1])
+		c.awaitRedundantAt(founder)
+		c.bookMany(founder, "saved", 1)
+	})
+}
+
+// giveTheNameTo has another service, which is to run on one machine, take the name.
+func (c *cluster) giveTheNameTo(m *machine) {
+	c.registry.update(func(r *catalog.Service) bool { r.ID.Incarnation, r.Members = 1<<50, []id.Node{m.Name}; return true })
+}
+
+// failSome lets so many operations of a kind pass, and then fails so many.
+func failSome(kind crashdisk.Op, suffix string, pass, fail int) crashdisk.Fault {
+	return func(op crashdisk.Op, path string) error {
+		if op != kind || !strings.HasSuffix(path, suffix) {
+			return nil
+		}
+		if pass--; pass < 0 && pass >= -fail {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+// The last primary's disk is lost, and the other copy lacks writes that the witness has. Then the service loses its name.
+func TestWritesThatOnlyAWitnessHadCanBeSalvaged(t *testing.T) {
+	for name, deposed := range map[string]bool{"the copy was behind": false, "its log ends in a write that never committed": true} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 4)
+				left, lost, witness, stranger := c.machines[1], c.machines[0], c.machines[2], c.machines[3]
+				c.isolate(stranger, true)
+				c.create(awakeSpec(""))
+				if s := c.awaitRedundantAt(lost); s.Member(witness.Name).Role != status.RoleWitness {
+					t.Fatalf("want the witness at c: %+v", s)
+				}
+				if deposed {
+					left, lost = lost, left
+				}
+				c.isolate(left, true)
+				if deposed && c.tryToBook(left, "unsaved") {
+					t.Fatal("a primary that is cut off has acknowledged a write")
+				}
+				c.bookMany(lost, "saved", 5)
+				version := testkit.Must(lost.operator.Status(t.Context(), serviceName)).Version
+				for _, m := range c.machines[:3] {
+					c.powerOff(m)
+				}
+				c.giveTheNameTo(stranger)
+				c.boot(left)
+				c.boot(witness)
+				time.Sleep(20 * time.Second)
+
+				if notices := witness.host.SetAside.Notices(serviceName); len(notices) != 1 || !strings.Contains(notices[0], "--log") {
+					t.Fatalf("the witness's log is gone: %q", notices)
+				}
+				log := testkit.Must(witness.disk.Open(filepath.Join(c.keptAt(witness), tail.LogName)))
+				brought := testkit.Must(left.disk.Create("brought"))
+				testkit.Must(io.Copy(io.NewOffsetWriter(brought, 0), io.NewSectionReader(log, 0, math.MaxInt64)))
+				// Looking at the copy alone must spoil nothing.
+				if alone := c.salvage(left); alone >= version {
+					t.Fatalf("the copy has version %d of %d without the witness", alone, version)
+				}
+				if got := c.salvage(left, "brought"); got != version {
+					t.Errorf("version %d of %d can be salvaged", got, version)
+				}
+			})
+		})
+	}
+}
+
+// One copy differs from what its place in the log says, so the next cut does not fit it.
+func TestRecoverSaysBeforehandThatAnEntryDoesNotFit(t *testing.T) {
+	for name, soundCopyIsUp := range map[string]bool{"another copy is sound": true, "it is the only copy": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				odd, sound, witness := c.machines[0], c.machines[1], c.machines[2]
+				c.create(specWith("never", ""))
+				saved := c.bookMany(odd, "saved", 5)
+				for _, m := range c.machines {
+					c.powerOff(m)
+				}
+				v := testkit.Must(volume.Open(odd.disk, filepath.Join("services", serviceName+"@1", "volume"), volume.Options{}))
+				_, _, mark := v.Committed()
+				head := testkit.Must(v.Head())
+				testkit.Check(t, release.Found(release.Request{ID: "odd", Code: &release.Code{Spec: specWith("never", ""), ImageDigest: "sha256:0"}}, time.Now()).Store(head))
+				testkit.Must(head.Seal()).Release()
+				testkit.Check(t, v.Commit(v.Stats().Newest, mark))
+				testkit.Must(v.Checkpoint())
+				testkit.Check(t, v.Close())
+				c.boot(odd)
+				if soundCopyIsUp {
+					c.boot(sound)
+				} else {
+					c.boot(witness)
+				}
+				time.Sleep(30 * time.Second)
+
+				plan := testkit.Must(odd.operator.PlanRecoveryFrom(t.Context(), serviceName, odd.Name))
+				if err := odd.operator.Recover(t.Context(), serviceName, plan); err == nil {
+					t.Fatalf("%d writes are lost, and the operator was told only: %s", len(c.missing(odd, saved)), plan.Warning)
+				}
+				time.Sleep(20 * time.Second)
+				plan = testkit.Must(odd.operator.PlanRecovery(t.Context(), serviceName))
+				testkit.Check(t, odd.operator.Recover(t.Context(), serviceName, plan))
+				if lost := c.missing(odd, saved); len(lost) > 0 && (soundCopyIsUp || !strings.Contains(plan.Warning, "would be lost")) {
+					t.Errorf("%d writes are lost, after the warning: %s", len(lost), plan.Warning)
+				}
+				if kept := odd.host.SetAside.Notices(serviceName); !soundCopyIsUp && len(kept) != 1 {
+					t.Errorf("the entries that were left out have not been set aside: %q", kept)
+				}
 			})
 		})
 	}

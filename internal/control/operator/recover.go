@@ -68,7 +68,8 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 		return cmp.Or(cmp.Compare(a.Source.Incarnation, b.Source.Incarnation), CompareEnds(reachOfA, reachOfB), CompareEnds(a.Copy, b.Copy))
 	})
 	ofSource := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Source != best.Source })
-	if from == "" && (c.Record.Contested() || c.Forked() || anyForked(ofSource)) {
+	stopped := slices.ContainsFunc(ofSource, func(r Remains) bool { return r.Forked })
+	if from == "" && (c.Record.Contested() || c.Forked() || stopped || anyForked(ofSource)) {
 		return Recovery{}, fmt.Errorf("%s has two histories, so choose one with `driftwell recover %s --from NODE`; these nodes hold a copy:%s", name, name, describe(all))
 	}
 	plan := Recovery{Service: c.Record.ID, From: best.Node, Source: best.Source, Version: best.Version, Chosen: from != "", Lost: lostMembers(c, all)}

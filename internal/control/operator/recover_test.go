@@ -67,3 +67,16 @@ func TestARouteKeepsToOneSideOfAFork(t *testing.T) {
 		t.Errorf("a copy from before the fork reaches %v", reach)
 	}
 }
+
+// A member of a second group has its first entry, and has not yet saved the restart that would show the fork.
+func TestARouteDoesNotLeaveWhatIsKnownToBeCommitted(t *testing.T) {
+	chosen, second := logOf("chosen", at(1, 1), at(2, 100)), logOf("second", at(1, 1), at(2, 10), at(3, 11))
+	chosen.Copy, chosen.Configuration, second.Configuration = at(2, 5), &group.Configuration{At: at(2, 50)}, &group.Configuration{At: at(2, 4)}
+	if _, reach := chosen.Route([]Remains{chosen, second}); reach != chosen.LogEnd {
+		t.Errorf("the copy is taken to %v", reach)
+	}
+	successor := logOf("successor", at(1, 1), at(2, 50), at(3, 60))
+	if _, reach := chosen.Route([]Remains{chosen, successor}); reach != successor.LogEnd {
+		t.Errorf("a later primary of its own history takes the copy to %v", reach)
+	}
+}

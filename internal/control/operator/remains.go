@@ -25,6 +25,8 @@ type Remains struct {
 	// Copy is where its copy stands in the log, or zero if it has no sound one.
 	Copy    group.Position
 	Version id.Version
+	// DeadEnd is where a recovery has found that the logs' next entry does not fit the copy.
+	DeadEnd group.Position
 	// Log has the stretches of its log that could be read, and LogEnd is its last entry, readable or not.
 	Log    []Stretch
 	LogEnd group.Position
@@ -41,7 +43,8 @@ type Stretch struct {
 	Ends []group.Position
 }
 
-func (s Stretch) end() group.Position { return s.Ends[len(s.Ends)-1] }
+// End returns the last entry.
+func (s Stretch) End() group.Position { return s.Ends[len(s.Ends)-1] }
 
 // continues reports whether the stretch has entries that follow p.
 func (s Stretch) continues(p group.Position) bool {
@@ -49,7 +52,7 @@ func (s Stretch) continues(p group.Position) bool {
 		return p == s.After
 	}
 	i := slices.IndexFunc(s.Ends, func(end group.Position) bool { return end.Index >= p.Index })
-	return i >= 0 && s.Ends[i].Term == p.Term && p != s.end()
+	return i >= 0 && s.Ends[i].Term == p.Term && p != s.End()
 }
 
 // Leg is the entries that one node's log adds to a copy.
@@ -68,11 +71,14 @@ func CompareEnds(a, b group.Position) int {
 // Route returns how far the logs of its own history can take a copy, and by which legs. Two logs of
 // one history that share an entry agree on all before it, so one may take over wherever another leaves off.
 func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
+	if r.DeadEnd == r.Copy {
+		return nil, r.Copy
+	}
 	all = r.ownHistory(all)
 	var stops []group.Position
 	for _, other := range all {
 		for _, s := range other.Log {
-			stops = append(stops, s.After, s.end())
+			stops = append(stops, s.After, s.End())
 		}
 	}
 	routes := map[group.Position][]Leg{r.Copy: nil}
@@ -85,7 +91,7 @@ func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
 					continue
 				}
 				for _, to := range stops {
-					if _, known := routes[to]; known || to.Index <= from.Index || to != s.end() && !s.continues(to) {
+					if _, known := routes[to]; known || to.Index <= from.Index || to != s.End() && !s.continues(to) {
 						continue
 					}
 					routes[to] = append(slices.Clone(routes[from]), Leg{other.Node, r.Source, from, to})
@@ -102,7 +108,7 @@ func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
 // ownHistory returns r, and the logs that are sure to be of its history. Where there
 // are two, a log that is older than the fork may end in entries of either.
 func (r Remains) ownHistory(all []Remains) []Remains {
-	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source })
+	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source || r.refutes(other) })
 	if !anyForked(all) {
 		return all
 	}
@@ -110,6 +116,21 @@ func (r Remains) ownHistory(all []Remains) []Remains {
 	return slices.DeleteFunc(all, func(other Remains) bool {
 		sameSide := len(opposed) > 0 && !slices.ContainsFunc(opposed, func(o Remains) bool { return !forked(other, o) })
 		return other.Node != r.Node && !sameSide
+	})
+}
+
+// refutes reports whether another log has left r's history before an entry that r knows to be committed. Its
+// later term would otherwise win, if it is of a second group and has not yet saved a configuration that shows that.
+func (r Remains) refutes(other Remains) bool {
+	return r.Configuration != nil && other.Node != r.Node && slices.ContainsFunc(other.Log, func(s Stretch) bool {
+		committed, before := r.Configuration.At, s.After
+		for _, end := range s.Ends {
+			if end.Term > committed.Term {
+				return before.Index < committed.Index
+			}
+			before = end
+		}
+		return false
 	})
 }
 

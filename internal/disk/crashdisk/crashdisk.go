@@ -60,6 +60,8 @@ type Disk struct {
 	fault         Fault
 	capacityBytes int64
 	usedPages     int64
+	// unlisted is the directory whose next listing fails.
+	unlisted string
 }
 
 var _ disk.FS = (*Disk)(nil)

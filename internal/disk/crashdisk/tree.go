@@ -270,6 +270,10 @@ func (d *Disk) MkdirAll(p string) error {
 // List implements [disk.FS].
 func (d *Disk) List(p string) (names []string, err error) {
 	err = d.do("list", p, func() error {
+		if p != "" && p == d.unlisted {
+			d.unlisted = ""
+			return syscall.EMFILE
+		}
 		dir, err := d.findDir(p)
 		if err == nil {
 			names = dir.sortedNames()
@@ -277,6 +281,13 @@ func (d *Disk) List(p string) (names []string, err error) {
 		return err
 	})
 	return names, err
+}
+
+// FailListing makes the next List of a directory fail. A [Fault] is not asked about those.
+func (d *Disk) FailListing(p string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unlisted = p
 }
 
 // SyncDir implements [disk.FS]. It does not make the directory's own name durable.

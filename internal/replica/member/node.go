@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,6 +94,8 @@ type Node struct {
 	headrooms     atomic.Pointer[headrooms]
 	heldWithRoom  map[id.Tenant]int64 // only ShareDisk uses it
 	streams       *stream.Room
+	// deadEnds has each incarnation's [operator.Remains.DeadEnd]. If one is forgotten, a recovery fails once more.
+	deadEnds sync.Map
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore
 }

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -29,16 +30,23 @@ const (
 
 // SurveyLog reads the node's log of a service, to find out what can be had from it.
 func (n *Node) SurveyLog(service id.Service) (operator.Remains, error) {
-	r := operator.Remains{Node: n.Self, Source: service}
+	r, _, err := n.surveyLog(service)
+	return r, err
+}
+
+// surveyLog also reports whether it has left out an entry that a later read may yet return.
+func (n *Node) surveyLog(service id.Service) (r operator.Remains, unsure bool, _ error) {
+	r = operator.Remains{Node: n.Self, Source: service, DeadEnd: n.deadEnd(service)}
 	logs, err := n.Logs.Get()
 	if err != nil || !slices.Contains(logs.Names(), service.String()) {
-		return r, err
+		return r, false, err
 	}
 	log := logs.Log(service.String())
 	r.Configuration, r.Forked = group.Saved(log.State())
 	var open *operator.Stretch
 	for next, end := log.First(), log.Last()+1; next < end; {
-		entries := readOn(log, next, end)
+		entries, err := readOn(log, next, end)
+		unsure = unsure || errors.Is(err, wal.ErrUnreadable)
 		term, err := log.Term(next - 1)
 		if len(entries) == 0 || err != nil {
 			next, open = next+1, nil
@@ -58,23 +66,29 @@ func (n *Node) SurveyLog(service id.Service) (operator.Remains, error) {
 	}
 	r.LogEnd.Index = log.Last()
 	r.LogEnd.Term, err = log.Term(r.LogEnd.Index)
-	return r, errors.Join(err, logs.Err())
+	return r, unsure, errors.Join(err, logs.Err())
+}
+
+func (n *Node) deadEnd(service id.Service) group.Position {
+	stored, _ := n.deadEnds.Load(service)
+	at, _ := stored.(group.Position)
+	return at
 }
 
 // readOn returns some entries from next on, or none if that one is lost.
-func readOn(log *wal.Log, next, end id.Index) []wal.Entry {
+func readOn(log *wal.Log, next, end id.Index) ([]wal.Entry, error) {
 	entries, err := log.Entries(next, end, readBatchBytes)
 	for try := 0; err != nil && try < readTries; try++ {
 		entries, err = log.Entries(next, next+1, readBatchBytes)
 	}
-	return entries
+	return entries, err
 }
 
 // SurveyCopy adds where the node's copy stands, if it has a sound one. No member may be using it.
 func (n *Node) SurveyCopy(r *operator.Remains) error {
 	v, err := n.Files(r.Source).Open(volume.Options{})
 	if err == nil {
-		_, err = locate(r, v)
+		_, err = tail.Locate(r, v)
 		err = errors.Join(err, v.Close())
 	}
 	if store.IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
@@ -83,20 +97,7 @@ func (n *Node) SurveyCopy(r *operator.Remains) error {
 	return err
 }
 
-func locate(r *operator.Remains, v *volume.Volume) (*follow.Follower, error) {
-	follower, err := follow.New(v)
-	if err != nil {
-		return nil, err
-	}
-	r.Version = follower.Version()
-	r.Copy, err = group.ParseMark(follower.Mark())
-	return follower, err
-}
-
-// LegReader visits the entries of a leg, and fails unless it has visited them all.
-type LegReader func(leg operator.Leg, visit func(driver.Entry) error) error
-
-// ReadLeg is the [LegReader] for the node's own log.
+// ReadLeg is the [tail.LegReader] for the node's own log.
 func (n *Node) ReadLeg(leg operator.Leg, visit func(driver.Entry) error) error {
 	logs, err := n.Logs.Get()
 	if err != nil {
@@ -107,13 +108,13 @@ func (n *Node) ReadLeg(leg operator.Leg, visit func(driver.Entry) error) error {
 
 // Salvage makes the node's copy of an earlier incarnation this member's, with all that
 // the logs can add to it. It fails if that is less than the operator has accepted.
-func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read LegReader) error {
+func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read tail.LegReader) error {
 	n, old := m.node, m.node.Files(plan.Source)
 	v, err := old.Open(m.volumeOptions())
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(m.applyTail(v, plan.Source, logs, read, plan.Reach), v.Close()); err != nil {
+	if err := errors.Join(m.applyTail(v, plan, logs, read), v.Close()); err != nil {
 		return err
 	}
 	// While the copy has its old name, its mark must be one of the old log, by which the next attempt would rank it.
@@ -129,65 +130,68 @@ func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read L
 	return errors.Join(follow.Found(v, driver.FoundingMark()), v.Close())
 }
 
-// applyTail takes a copy as far as the logs reach, durably.
-func (m *Member) applyTail(v *volume.Volume, source id.Service, logs []operator.Remains, read LegReader, atLeast group.Position) error {
-	own := operator.Remains{Node: m.node.Self, Source: source}
+// applyTail takes a copy as far as the logs reach, durably. If it cannot, the next plan will say so.
+func (m *Member) applyTail(v *volume.Volume, plan operator.Recovery, logs []operator.Remains, read tail.LegReader) error {
+	n := m.node
+	own := operator.Remains{Node: n.Self, Source: plan.Source, DeadEnd: n.deadEnd(plan.Source)}
 	for _, r := range logs {
-		if r.Node == own.Node && r.Source == source {
+		if r.Node == own.Node && r.Source == own.Source {
 			own = r
 		}
 	}
-	follower, err := locate(&own, v)
+	follower, err := tail.Locate(&own, v)
 	if err != nil {
 		return err
 	}
-	legs, reach := own.Route(logs)
-	if operator.CompareEnds(reach, atLeast) < 0 {
-		return fmt.Errorf("the logs now reach only entry %d of %d; run `driftwell recover` again", reach.Index, atLeast.Index)
+	_, reach := own.Route(logs)
+	if operator.CompareEnds(reach, plan.Reach) < 0 {
+		return fmt.Errorf("the logs now reach only entry %d of %d; run `driftwell recover` again", reach.Index, plan.Reach.Index)
 	}
-	if operator.CompareEnds(reach, own.LogEnd) < 0 {
-		m.Record("recovered", fmt.Sprintf("the log ends at entry %d, but is of no use past entry %d", own.LogEnd.Index, reach.Index))
-	}
-	for _, leg := range legs {
-		var misfit error
-		err := read(leg, func(e driver.Entry) error {
-			_, misfit = follower.Apply(e.Term, e.Data, e.Mark)
-			return misfit
-		})
-		if err == nil {
-			continue
+	if err = tail.Apply(follower, own, logs, read); errors.Is(err, tail.ErrMisfit) {
+		if mark, err := follower.Checkpoint(); err == nil {
+			own.Copy, _ = group.ParseMark(mark) // it is the log's own
 		}
-		if misfit == nil || errors.As(misfit, new(syscall.Errno)) { // a disk or a link may work the next time
-			return fmt.Errorf("apply the log of %s past version %d: %w", leg.Node, follower.Version(), err)
-		}
-		m.Record("recovered", fmt.Sprintf("the log is of no use past version %d: %v", follower.Version(), err))
-		break
+		n.deadEnds.Store(own.Source, own.Copy)
+		return fmt.Errorf("%w; run `driftwell recover` again, which will choose another copy or say what would be lost", err)
+	} else if err != nil {
+		return err
 	}
-	follower.Reset()
-	_, err = follower.Checkpoint()
-	return err
+	if _, err := follower.Checkpoint(); err != nil || operator.CompareEnds(reach, own.LogEnd) >= 0 {
+		return err
+	}
+	// The copy is about to leave the old incarnation's directory, so the log would not be set aside with it.
+	return n.keep(own, filepath.Join(n.Files(own.Source).Dir, "unused"), "a recovery has gone on without the end of this log")
 }
 
-// SetCopyAside keeps the copy, if there is one, for an operator, with all that the log holds. It must be closed.
+// SetCopyAside keeps the copy and the log for an operator, whichever of them the member has. It must be closed.
 func (m *Member) SetCopyAside(why string) error {
-	dir := m.files.VolumeDir()
-	if !disk.HasDir(m.node.Disk, dir) {
-		return nil
+	if disk.LacksDir(m.node.Disk, m.files.Dir) {
+		return nil // it had left its group, which had f+1 others with all that it had (I7), or a recovery has used its files
 	}
-	log, err := m.node.SurveyLog(m.ID)
-	if err != nil {
-		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
+	log, unsure, err := m.node.surveyLog(m.ID)
+	if err == nil && unsure {
+		err = wal.ErrUnreadable
 	}
-	v, err := m.files.Open(m.volumeOptions())
 	if err == nil {
-		err = errors.Join(m.applyTail(v, m.ID, []operator.Remains{log}, m.node.ReadLeg, group.Position{}), v.Close())
-	}
-	// A copy that is damaged or incomplete is kept as it is.
-	if err == nil || store.IsDamage(err) && !errors.As(err, new(syscall.Errno)) || errors.Is(err, fs.ErrNotExist) {
-		err = m.node.SetAside.Keep(m.ID, dir, why)
+		err = m.node.keep(log, m.files.VolumeDir(), why)
 	}
 	if err != nil {
 		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
 	}
 	return nil
+}
+
+// keep sets a directory aside, once it has put the log in it. A witness's log may be all that is left of acknowledged writes.
+func (n *Node) keep(log operator.Remains, dir, why string) error {
+	// An earlier try may have failed only after it had moved the directory.
+	saved := slices.ContainsFunc(n.SetAside.Dirs(log.Source), func(kept string) bool { return tail.IsSaved(n.Disk, kept, log) })
+	if (saved || len(log.Log) == 0) && disk.LacksDir(n.Disk, dir) {
+		return nil
+	}
+	if len(log.Log) > 0 {
+		if err := tail.Save(n.Disk, dir, log, n.ReadLeg); err != nil {
+			return err
+		}
+	}
+	return n.SetAside.Keep(log.Source, dir, why)
 }

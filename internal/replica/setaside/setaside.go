@@ -1,4 +1,4 @@
-// Package setaside keeps the copies that a node may neither serve nor erase: those that a recovery did not go on
+// Package setaside keeps the copies and logs that a node may neither serve nor erase: those that a recovery did not go on
 // from, and those of a service that has lost its name in any way but by an operator's deletion.
 // They can hold acknowledged writes, and only an operator may accept their loss (I8).
 //
@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // Config is what a Register works with.
 type Config struct {
 	Disk disk.FS
-	// Dir has a directory for each service, with a volume in it for each copy.
+	// Dir has a directory for each service, with one in it for each copy. That holds a volume, its log, or both.
 	Dir    string
 	Peers  *peer.Mesh
 	Record func(service, kind, message string)
@@ -78,6 +79,15 @@ func (r *Register) List() (services []id.Service) {
 	return services
 }
 
+// Dirs returns the directories that are kept of a service.
+func (r *Register) Dirs(service id.Service) (dirs []string) {
+	names, _ := r.cfg.Disk.List(r.dirOf(service)) // an operator may just have removed it
+	for _, name := range names {
+		dirs = append(dirs, filepath.Join(r.dirOf(service), name))
+	}
+	return dirs
+}
+
 // Erase removes the copies of a service that has ended.
 func (r *Register) Erase(service id.Service) error { return r.cfg.Disk.RemoveAll(r.dirOf(service)) }
 
@@ -91,7 +101,7 @@ func (r *Register) Keep(service id.Service, volumeDir, why string) error {
 	if err := fs.Rename(volumeDir, kept); err != nil {
 		return err
 	}
-	r.cfg.Record(service.Name, "set-aside", fmt.Sprintf("%s, so %s has stopped serving from its copy, and keeps it in %s", why, r.cfg.Peers.Self(), kept))
+	r.cfg.Record(service.Name, "set-aside", fmt.Sprintf("%s, so %s has stopped serving from what it has, and keeps it in %s", why, r.cfg.Peers.Self(), kept))
 	for _, p := range r.cfg.Peers.Stats() {
 		r.PeerChanged(p.Node)
 	}
@@ -104,10 +114,14 @@ func (r *Register) Notices(name string) (notices []string) {
 		if service.Name != name {
 			continue
 		}
-		copies, _ := r.cfg.Disk.List(r.dirOf(service)) // an operator may just have removed it
-		for _, kept := range copies {
+		for _, dir := range r.Dirs(service) {
+			if files, _ := r.cfg.Disk.List(dir); slices.Equal(files, []string{tail.LogName}) {
+				notices = append(notices, fmt.Sprintf("A log has been set aside, after a recovery or because this name has had two groups. %s keeps it as %s, and it may have acknowledged "+
+					"writes that this service lacks. Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))
+				continue
+			}
 			notices = append(notices, fmt.Sprintf("A copy has been set aside, after a recovery or because this name has had two groups. %s keeps it in %s, and it may have "+
-				"acknowledged writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), filepath.Join(r.dirOf(service), kept)))
+				"acknowledged writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), dir))
 		}
 	}
 	return notices
