@@ -67,11 +67,14 @@ func TestATenantLocksNoPagesOfAFile(t *testing.T) {
 }
 
 func TestATenantsSendfileAnswersAsTheKernelsDoes(t *testing.T) {
-	want, exit := run(t, probe("sendfile-cases", ""))
+	config := of("", "sendfile-cases", "")
+	config.Env["GODEBUG"] = "asyncpreemptoff=1" // a signal would cut a call short
+	want, exit := run(t, config)
 	if exit.Code != 0 || strings.Contains(want, "false") {
 		t.Fatalf("the kernel's gave %q and %v", want, &exit)
 	}
-	wantOutput(t, of("alice", "sendfile-cases", ""), want)
+	config.Tenant = "alice"
+	wantOutput(t, config, want)
 }
 
 func TestATenantsProgramCopiesWithoutSplice(t *testing.T) {

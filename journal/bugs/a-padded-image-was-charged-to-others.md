@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestOneTenantsPackIsNotAnothersImage`.
+
+**Review.** An independent review read the fix, ran its test, and found no more than is said here.

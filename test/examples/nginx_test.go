@@ -66,7 +66,11 @@ func TestATenantsNginxSendsItsFiles(t *testing.T) {
 				}
 			}
 			round()
-			c.Run("move", s.Name, "--primary", "rome")
+			c.Must(c.Kill(t.Context(), "london-1"))
+			c.Must(c.Start(t.Context(), "london-1"))
+			s.AwaitRedundant()
+			round()
+			c.Run("move", s.Name, "--primary", "london")
 			round()
 			s.Verify()
 		})
