@@ -31,7 +31,8 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 ### Queued writes
 
-- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run.
+- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run ([why](bugs/a-fresh-queued-write-expired-with-its-gateway.md)): `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
+  To try, where some other machine has stayed up: date the write by its clock too.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
@@ -49,7 +50,6 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
-- The unfit member of a sleeping service may be replaced only once the service wakes.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 

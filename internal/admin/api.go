@@ -159,6 +159,8 @@ type Deployed struct {
 type plan struct {
 	Founder  catalog.Node `json:"founder,omitzero"`
 	Existing *Summary     `json:"existing,omitempty"`
+	// WantsImage asks for the image even though the service runs it already.
+	WantsImage bool `json:"wants_image,omitempty"`
 }
 
 // update is one line of a stream. It has exactly one of its fields.

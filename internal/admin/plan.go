@@ -40,10 +40,16 @@ func (s *Server) plan(r *http.Request, request Deployment) (plan, error) {
 	}
 	if existing.State == catalog.Ready {
 		summary := s.summarize(existing)
-		return plan{Existing: &summary}, s.checkSuccessor(existing, request, declared)
+		wanted := existing.ImageDigest == request.ImageDigest && s.imageIsDamaged(r.Context(), declared.Name)
+		return plan{Existing: &summary, WantsImage: wanted}, s.checkSuccessor(existing, request, declared)
 	}
 	founder, err := s.awaitFounder(r.Context(), declared, request.Primary)
 	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}}, err
+}
+
+func (s *Server) imageIsDamaged(ctx context.Context, name string) bool {
+	reported, err := s.Host.Status(ctx, name)
+	return err == nil && reported.ImageDamaged
 }
 
 func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (founder catalog.Node, err error) {

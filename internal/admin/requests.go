@@ -150,7 +150,7 @@ func (c *Client) Deploy(ctx context.Context, name string, request Deployment, im
 	if err != nil {
 		return Deployed{}, err
 	}
-	if planned.Existing != nil && planned.Existing.Image == request.ImageDigest {
+	if planned.Existing != nil && planned.Existing.Image == request.ImageDigest && !planned.WantsImage {
 		request.ImageBytes = 0
 	}
 	sendImage := func() io.Reader {

@@ -39,7 +39,7 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 			firstChoice = r.holders
 		}
 		lacking := slices.DeleteFunc(slices.Clone(r.holders), func(node id.Node) bool { return slices.Contains(all.holding, node) })
-		result := q.offer(q.ctx, lacking, svc.ID, r, true)
+		result := q.offer(q.ctx, lacking, message{service: svc.ID, record: r, fresh: true})
 		if all.add(result); len(result.holding) == len(lacking) {
 			changed := !slices.Equal(firstChoice, r.holders)
 			q.release(svc.ID, r.id, union(r.holders, slices.Concat(all.holding, all.unsure)), changed)
@@ -82,11 +82,11 @@ func (o *outcome) add(more outcome) {
 }
 
 // offer asks some nodes at once to hold a request.
-func (q *Queue) offer(ctx context.Context, nodes []id.Node, service id.Service, r record, fresh bool) (o outcome) {
-	r.since -= q.cfg.Clock()
+func (q *Queue) offer(ctx context.Context, nodes []id.Node, offered message) (o outcome) {
+	offered.record.since -= q.cfg.Clock()
 	replies := atOnce(nodes, func(node id.Node) (_ string, err error) {
-		m := &message{service: service, record: r, fresh: fresh}
-		if m.record.origin, err = q.originFor(ctx, node, r.origin); err != nil {
+		m := new(offered)
+		if m.record.origin, err = q.originFor(ctx, node, m.record.origin); err != nil {
 			return "", fmt.Errorf("%w: %w", peer.ErrNotSent, err)
 		}
 		return q.call(ctx, node, holdMethod, m)
@@ -102,7 +102,7 @@ func (q *Queue) offer(ctx context.Context, nodes []id.Node, service id.Service, 
 			o.unsure = append(o.unsure, node)
 		}
 		if q.cfg.Peers.Answers(nodes[i]) { // one that does not is passed over anyway
-			q.nodes.avoid(service.Name, nodes[i], q.cfg.Clock())
+			q.nodes.avoid(offered.service.Name, nodes[i], q.cfg.Clock())
 		}
 	}
 	return o
@@ -113,7 +113,7 @@ func (q *Queue) offer(ctx context.Context, nodes []id.Node, service id.Service, 
 func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, err error) {
 	r, svc, now := m.record, q.cfg.Service(m.service.Name), q.cfg.Clock()
 	if svc.Deleted || svc.ID.Incarnation < m.service.Incarnation || m.fresh && svc.ID != m.service ||
-		svc.ShowsDeleted(m.service) && r.state != Orphaned {
+		svc.ShowsDeleted(m.service) && r.state != Orphaned || r.state == Orphaned && m.tenant != svc.Tenant {
 		return "the node knows of no such service", nil
 	}
 	v := q.view(svc)

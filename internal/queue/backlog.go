@@ -45,7 +45,10 @@ type entry struct {
 	// unasked is set if that node could not be reached then.
 	late, unasked bool
 	// undone is set once a delivery has ended the primary. Another would do so again.
-	undone bool
+	// suspect is set in its place if others were under way, any of which may be to blame. It is then delivered alone.
+	undone, suspect bool
+	// turn is the number of its latest delivery, or zero if others were under way as that began.
+	turn uint64
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
 }

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type cluster struct {
 	deliveries int
 	// app, if set, gives the answer to a write that runs.
 	app func() error
+	// undoes, if set, is asked about a write that is to run, and reports whether the primary has ended meanwhile.
+	undoes func(key string) bool
 	// beforeDelivery, if set, is called when a holder has sent a request, and the primary has yet to get it.
 	beforeDelivery func(from id.Node)
 	// intercept, if set, wraps each call between nodes.
@@ -62,6 +65,8 @@ type machine struct {
 	hidesClock       bool
 	process, machine uint64
 	booted           time.Time
+	// mirror, if set, is what the node takes the service to be, because it is cut off from the catalog.
+	mirror *Service
 }
 
 func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*cluster)) {
@@ -92,10 +97,10 @@ func (c *cluster) change(edit func()) {
 	edit()
 }
 
-func (c *cluster) currentService(string) Service {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.service
+func (m *machine) service(string) Service {
+	m.c.mu.Lock()
+	defer m.c.mu.Unlock()
+	return *cmp.Or(m.mirror, &m.c.service)
 }
 
 func (c *cluster) start(name id.Node) {
@@ -103,7 +108,7 @@ func (c *cluster) start(name id.Node) {
 	c.change(func() { m.handlers = map[string]func(context.Context, id.Node, []byte) ([]byte, error){} })
 	booted := m.booted
 	q := New(Config{
-		FS: m.disk, Dir: "queue", Peers: m, Service: c.currentService, Deliver: m.deliver,
+		FS: m.disk, Dir: "queue", Peers: m, Service: m.service, Deliver: m.deliver,
 		Boot: m.machine, Clock: func() time.Duration { return time.Since(booted) },
 		Nodes: func() (nodes []Node) {
 			c.change(func() {
@@ -192,6 +197,11 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	if c.change(func() { before = c.beforeDelivery }); before != nil {
 		before(m.name)
 	}
+	givenUp := exchange.GivenUp.In(req.Header)
+	var undoes func(string) bool
+	if c.change(func() { undoes = c.undoes }); undoes != nil && !givenUp && undoes(req.Key) {
+		return 0, &exchange.Refused{Code: exchange.Undone}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.primaryUp || !m.up {
@@ -207,6 +217,9 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	switch known = known && time.Since(r.at) < keep; {
 	case !known && req.Queued && age >= keep && req.AcceptedAt <= age-keep+keys:
 		return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: age}
+	case !known && givenUp:
+		c.ledger[req.Key] = ledgerRecord{at: time.Now(), inDoubt: true}
+		return 0, &exchange.Final{Code: exchange.InDoubt}
 	case !known:
 		if r = (ledgerRecord{request: ID(sum[:]), at: time.Now()}); c.app != nil {
 			r.answer = c.app()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // No node has heard the ledger's age for an hour, and the machines' clocks are far apart.
@@ -59,6 +60,23 @@ func TestARetryOfAWriteThatHasLongWaitedBeginsANewLifetime(t *testing.T) {
 		c.expect(202, "a", "one", "x")
 		time.Sleep(time.Hour)
 		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// The holders have not heard the ledger's age for an hour, and lose the clocks by which they could make up for that.
+func TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines(t *testing.T) {
+	if testkit.KnownBug(t, "the write one ran 0 times") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		c.crash("b")
+		c.boot("a")
+		c.boot("b")
 		c.heal()
 		c.expectRuns("one", 1)
 	})

@@ -122,7 +122,7 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 	case isFinal:
 		failed = b.end(e, State(final.Code)) != nil
 	case isRefusal && refused.Code == exchange.Undone:
-		e.undone = true
+		e.undone, e.suspect = b.schedule.wasAlone(e), true
 	case errors.Is(err, errTooLate) && e.origin != dated:
 	case errors.Is(err, errTooLate) && e.outlived(began):
 		b.expire(e)

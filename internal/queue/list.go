@@ -68,6 +68,13 @@ type Listing struct {
 	Next ID `json:"next,omitzero"`
 }
 
+// holdersPage is one node's part of a [Listing].
+type holdersPage struct {
+	Listing
+	// Tenant is whose the node takes the name to be, which it may have been once. An earlier version does not say.
+	Tenant *id.Tenant `json:"tenant"`
+}
+
 // askAll calls every node, and returns the replies of those that can hold requests.
 func (q *Queue) askAll(ctx context.Context, method string, m *message) (replies map[Node]string, unreachable []id.Node) {
 	nodes := q.cfg.Nodes()
@@ -123,6 +130,7 @@ func (q *Queue) state(_ context.Context, _ id.Node, m *message) (string, error) 
 
 // List returns a page of what all nodes hold for a service. The first page is that after the zero ID.
 func (q *Queue) List(ctx context.Context, name string, after ID) (Listing, error) {
+	tenant := q.cfg.Service(name).Tenant
 	if err := q.listing.Acquire(ctx, 1); err != nil {
 		return Listing{}, err
 	}
@@ -131,9 +139,10 @@ func (q *Queue) List(ctx context.Context, name string, after ID) (Listing, error
 	all := Listing{Holders: []Depth{}, Unreachable: unreachable, Waiting: []Listed{}, Ended: []Listed{}}
 	requests := map[ID]Listed{}
 	for _, node := range slices.SortedFunc(maps.Keys(replies), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) }) {
-		var page Listing
-		if json.Unmarshal([]byte(replies[node]), &page) != nil {
+		var page holdersPage
+		if json.Unmarshal([]byte(replies[node]), &page) != nil || page.Tenant != nil && *page.Tenant != tenant {
 			all.Unreachable = append(all.Unreachable, node.Name)
+			continue
 		}
 		for _, d := range page.Holders {
 			d.Node, d.Site = node.Name, node.Site
@@ -175,11 +184,15 @@ type held struct {
 
 // list returns this node's part of a page.
 func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
-	var page Listing
+	svc := q.cfg.Service(m.service.Name)
+	page := holdersPage{Tenant: &svc.Tenant}
 	var waiting, ended []held
 	var depth Depth
 	after := cmp.Or(m.ids...)
 	for _, b := range q.named(m.service.Name) {
+		if !b.mayShow(svc) {
+			continue
+		}
 		b.mu.Lock()
 		for e := range b.inOrder {
 			if e.state == Waiting && after == (ID{}) && len(waiting) < maxListedWaiting {

@@ -36,6 +36,8 @@ type message struct {
 	fresh     bool
 	ids       []ID
 	ledgerAge time.Duration
+	// tenant is whose an orphaned request is. No other message has it.
+	tenant id.Tenant
 }
 
 func (m *message) code(c wire.Codec) {
@@ -45,6 +47,9 @@ func (m *message) code(c wire.Codec) {
 	c.Flags(&m.fresh)
 	wire.List(c, &m.ids, func(i *ID) { i.code(c) })
 	wire.Signed(c, &m.ledgerAge)
+	if m.record.state == Orphaned {
+		wire.Text(c, &m.tenant)
+	}
 }
 
 type handler func(q *Queue, ctx context.Context, from id.Node, m *message) (reply string, err error)

@@ -678,3 +678,67 @@ func TestWritesThatAnAppAlwaysTurnsAwayHoldUpNoOthersForLong(t *testing.T) {
 		c.expectRuns("last", 1)
 	})
 }
+
+// A name passes to another tenant while one holder is cut off from the catalog.
+func TestAHolderThatIsBehindShowsNoWriteToAnotherTenant(t *testing.T) {
+	for name, restored := range map[string]bool{"it lists its own": false, "it sends on an orphan": true} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abc", nil, func(c *cluster) {
+				redeploy := func(tenant id.Tenant) {
+					c.change(func() {
+						old := c.service.ID.Incarnation
+						c.service.ShowsDeleted = func(s id.Service) bool { return s.Incarnation <= old }
+						c.service.Tenant, c.service.ID.Incarnation = tenant, old+1
+					})
+					c.settle()
+				}
+				c.expect(202, "a", "one", "secret")
+				if restored {
+					redeploy("")
+				}
+				c.change(func() { c.machines["a"].mirror = new(c.service) })
+				redeploy("another")
+				c.destroy("b")
+				c.settle()
+				if restored {
+					c.destroy("a")
+				}
+				if shown := testkit.Must(c.machines["c"].queue.List(c.t.Context(), "shop", ID{})); len(shown.Waiting)+len(shown.Ended)+len(shown.Holders) > 0 {
+					c.t.Errorf("another tenant is shown %+v", shown)
+				}
+			})
+		})
+	}
+}
+
+// One write ends the primary, which undoes all that were running with it.
+func TestOnlyTheWriteThatEndsThePrimaryIsGivenUp(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		const writes = 200
+		for i := range writes {
+			c.expect(202, "a", fmt.Sprint(i), fmt.Sprint(i))
+		}
+		c.crash("b")
+		c.change(func() { c.primaryUp = true })
+		var endings atomic.Int32
+		c.change(func() {
+			c.undoes = func(key string) bool {
+				before := endings.Load()
+				if time.Sleep(5 * time.Millisecond); key == "100" {
+					endings.Add(1)
+				}
+				time.Sleep(5 * time.Millisecond)
+				return endings.Load() != before
+			}
+		})
+		c.settle()
+		if ended := c.ended("a"); len(ended) != 1 || ended[0].Key != "100" || endings.Load() > 2 {
+			c.t.Fatalf("%d writes were given up, and the primary ended %d times", len(ended), endings.Load())
+		}
+		c.change(func() {
+			if len(c.runs) != writes-1 {
+				c.t.Errorf("%d of the other %d have run", len(c.runs), writes-1)
+			}
+		})
+	})
+}

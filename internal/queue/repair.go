@@ -70,7 +70,19 @@ func (b *backlog) noteTenant(svc Service) {
 	}
 }
 
-func tenantMark(svc Service) []byte { return []byte("tenant " + svc.Tenant) }
+const tenantPrefix = "tenant "
+
+func tenantMark(svc Service) []byte { return []byte(tenantPrefix + svc.Tenant) }
+
+// tenant returns the one that [backlog.noteTenant] has recorded.
+func (b *backlog) tenant() id.Tenant {
+	return id.Tenant(bytes.TrimPrefix(b.log.State(), []byte(tenantPrefix)))
+}
+
+// mayShow reports whether the requests are not known to be those of another tenant than a service's.
+func (b *backlog) mayShow(svc Service) bool {
+	return b.log.State() == nil && !svc.ShowsDeleted(b.service) || bytes.Equal(b.log.State(), tenantMark(svc))
+}
 
 // outlive deals with the deletion of the backlog's service, and reports whether all that is left is to be erased.
 // A site that is cut off goes on accepting writes for a service that has been deleted and restored. So those
@@ -229,7 +241,7 @@ func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
 	}
 	r.holders = union(r.holders, to.chosen)
 	others := slices.DeleteFunc(slices.Clone(to.chosen), func(node id.Node) bool { return node == b.q.self })
-	result := b.q.offer(b.q.ctx, others, b.service, r, false)
+	result := b.q.offer(b.q.ctx, others, message{service: b.service, record: r, tenant: b.tenant()})
 
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -34,8 +34,11 @@ type schedule struct {
 
 	sending      int
 	sendingBytes int64
-	window       float64
-	longWait     time.Duration
+	// turns counts the deliveries, and solo is set while that of a suspect is under way.
+	turns    uint64
+	solo     bool
+	window   float64
+	longWait time.Duration
 	// lag is the age of the request that was delivered at laggedAt.
 	lag, laggedAt time.Duration
 	backoff       notify.Backoff
@@ -78,19 +81,30 @@ func (s *schedule) heard(from id.Node, e *entry, now time.Duration) {
 
 // next returns a request to deliver now, if there is one. The caller must report to finished.
 func (s *schedule) next(now time.Duration) *entry {
-	mayBegin := s.sending < int(s.window) && s.sendingBytes < maxSendingBytes && now >= s.resumeAt
+	mayBegin := s.sending < int(s.window) && s.sendingBytes < maxSendingBytes && now >= s.resumeAt && !s.solo
+	var chosen *line
 	for first, l := range s.lines {
 		for len(l.entries) > 0 && !l.entries[0].needsPrimary() {
 			l.pop().scheduled = false
 		}
-		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) {
-			e := l.pop()
-			s.sending, s.sendingBytes, e.sending = s.sending+1, s.sendingBytes+e.bytes, true
-			return e
+		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) && (chosen == nil || l.entries[0].suspect) {
+			chosen = l
 		}
 	}
-	return nil
+	if chosen == nil || chosen.entries[0].suspect && s.sending > 0 {
+		return nil
+	}
+	e := chosen.pop()
+	s.turns, s.solo, e.turn = s.turns+1, e.suspect, 0
+	if s.sending == 0 {
+		e.turn = s.turns
+	}
+	s.sending, s.sendingBytes, e.sending = s.sending+1, s.sendingBytes+e.bytes, true
+	return e
 }
+
+// wasAlone reports whether no other delivery has overlapped with that of e, which is under way.
+func (s *schedule) wasAlone(e *entry) bool { return e.turn == s.turns }
 
 func (l *line) pop() *entry {
 	e := l.entries[0]
@@ -113,7 +127,7 @@ func (l *line) due(own bool, now time.Duration) bool {
 func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed bool) {
 	used := float64(s.sending) >= s.window/2
 	s.sending, s.sendingBytes, e.scheduled, e.sending = s.sending-1, s.sendingBytes-e.bytes, false, false
-	if e.needsPrimary() {
+	if s.solo = false; e.needsPrimary() {
 		s.add(e)
 	}
 	switch {

@@ -92,15 +92,16 @@ func asLeader[Reply any](h *Host, service id.Service, f func(*member.Lead) (Repl
 }
 
 func (h *Host) report(_ context.Context, service id.Service) (r status.Report, err error) {
+	record, _ := h.Catalog.Service(service.Name)
 	if m := h.member(service); m != nil {
 		r = m.Report()
+		r.MissesImage = m.Sandbox.Misses(record.ImageDigest)
 	} else {
 		r.LastVoters, r.Declines = h.Inquiries.LastVoters(service), h.declines(service)
 	}
 	if r.Site = h.Site; h.DiskIsSlow.Load() {
 		r.Unfit, r.Declines = cmp.Or(r.Unfit, status.SlowDisk), !r.Running
 	}
-	record, _ := h.Catalog.Service(service.Name)
 	if record.ID == service {
 		r.Recorded = record.Voting
 	}

@@ -83,3 +83,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A witness's log was erased with acknowledged writes in it](a-witness-log-was-erased-with-acknowledged-writes.md)
 - [`recover` dropped entries that its plan had counted on](recover-dropped-entries-that-it-had-promised.md)
 - [A recovered service took writes on one copy after its founder restarted](a-recovered-service-took-writes-on-one-copy-after-a-restart.md)
+- [A disk that could not be read for a while lost its log](a-disk-that-was-away-lost-its-log.md)
+- [Queued writes were shown to the next tenant of a name](queued-writes-were-shown-to-the-next-tenant.md)

@@ -11,3 +11,5 @@
 **Cost.** After a loss the other holders send all that they share with that node again.
 
 **Tests.** `TestAQueuedWriteIsCopiedAgainAfterDamage`, `TestDamageToAWriteThatHasEndedIsFoundAndRepaired`, `TestAHolderWhoseDiskHasFailedIsReplaced`, `TestAHolderSurvivesRotThatReclaimingFinds`, `TestAQueuedWriteThatIsRefusedNeverRuns`, `TestANodeHoldsQueuedWritesOnceItsDiskHasRoomAgain`.
+
+**Review.** An independent review found that a holder [dropped its writes while its disk could not be read](a-disk-that-was-away-lost-its-log.md).

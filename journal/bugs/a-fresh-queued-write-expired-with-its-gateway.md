@@ -9,3 +9,9 @@
 **Cost.** One call between each two nodes every five minutes, and one more round trip for an offer to a node that has only just started. The record's format is the same.
 
 **Tests.** `TestAQueuedWriteOutlivesTheNodeThatAcceptedIt`, `TestEveryHolderDatesAWrite`, `TestAnOfferThatArrivesLateDoesNotRunAWriteAgain`, `TestARetryOfAWriteThatHasLongWaitedBeginsANewLifetime`.
+
+**Review.** An independent review read each way in which a date passes between nodes, and found none that makes it too late, as long as boot clocks keep running.
+
+**What remains.** A fresh write still expires if all its holders' machines restart, after over eight hours without the catalog (`TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`).
+They then know an old age of the ledger, and not for how long they were off. Either the ledger aged before the write was accepted, and it is safe. Or it aged while they were off, after one of them had delivered the write,
+and its key is forgotten. Only a clock that ran throughout tells those apart, and if every machine has restarted there is none.

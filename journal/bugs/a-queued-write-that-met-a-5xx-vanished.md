@@ -9,3 +9,5 @@
 **Cost.** A holder that was away for longer than answers are kept may list writes that ran well.
 
 **Tests.** `TestAQueuedWriteThatMeetsA5xxIsSavedOrListed`, `TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait`, `TestWritesThatAnAppAlwaysTurnsAwayHoldUpNoOthersForLong`, `TestAWriteWhoseAnswerNoHolderSawIsListed`.
+
+**Review.** An independent review ran `queue-refused` of the check, which holds. By reading, a holder of 5eba9b2 still drops such a write, and has the others drop it, until it is upgraded.

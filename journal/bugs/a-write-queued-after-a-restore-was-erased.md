@@ -9,3 +9,5 @@
 **Cost.** A deleted service's queue is erased 3 s later. The log has one more kind of entry.
 
 **Tests.** `TestAWriteThatIsAcceptedAfterARestoreRunsOrIsListed`, `TestWritesThatOutliveTheirServiceAreKeptOnlyForItsTenant`.
+
+**Review.** An independent review tried holders whose mirrors are behind, and found [two ways to another tenant](queued-writes-were-shown-to-the-next-tenant.md).

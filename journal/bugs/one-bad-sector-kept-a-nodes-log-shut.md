@@ -9,3 +9,5 @@
 **Cost.** Such a node's members start 20 s late.
 
 **Tests.** `TestAnUnreadableSectorDoesNotKeepTheLogShut`, `TestASectorIsGivenUpOnlyOnceItHasLongFailed`, `TestAMemberReturnsThoughItsLogHasABadSector`.
+
+**Review.** An independent review tried a disk that fails every read for minutes, which [erased the log](a-disk-that-was-away-lost-its-log.md), and bad sectors at random in logs that share many segments, which are all reported (`TestABadSectorIsReportedOrHarmless`).

@@ -9,3 +9,6 @@
 **Cost.** One more small file in each image's directory.
 
 **Tests.** `TestAServiceOutlivesOneBitOfItsImage`, `TestAnImageWhosePackIsDamagedRunsAndIsMendedInPlace`.
+
+**Review.** An independent review damaged both halves, and the service could be neither exported nor deployed. Nor did a deploy of the same image mend a pack, since it sent nothing.
+The only copy at f = 0 now opens without its image, `status` warns, and a deploy then sends the image. That costs a deploy of an unchanged image one status (`TestDeployingAnImageAgainMendsIt`).

@@ -6,6 +6,8 @@
 
 **Fix.** They are told `undone`. The next delivery only has the ledger record the write as in doubt, so it is listed, and no holder can run it again.
 
-**Cost.** Other queued writes that were running at that moment are listed too. Each holder may still end the primary once.
+**Cost.** Each holder may still end the primary twice. A queued write that was its holder's only delivery is listed too if another write, or a full disk, ended the primary.
 
 **Test.** `TestOneQueuedWriteCannotKeepEndingThePrimary`.
+
+**Review.** An independent review put one such write into a backlog of 200, and 23 others were given up with it. Writes that were undone together are now tried again one at a time (`TestOnlyTheWriteThatEndsThePrimaryIsGivenUp`).

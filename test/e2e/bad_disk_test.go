@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -215,4 +216,50 @@ func slowDisk(c *rig.Cluster, node string) {
 		}
 	}()
 	c.T.Cleanup(func() { stop(); <-ended })
+}
+
+// No node has a sound image, but the state is sound, and the owner still has the image.
+func TestDeployingAnImageAgainMendsIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		damaged []string
+		at      string
+	}{
+		"its pack":              {[]string{"pack"}, "london-1"},
+		"both halves":           {[]string{"pack", "config.json"}, "london-1"},
+		"both, by a non-member": {[]string{"pack", "config.json"}, "paris-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris"))
+			declared := opsSpec(rig.Spec{"f": 0, "sites": []string{"london"}})
+			s := c.Deploy(declared, "--primary", "london")
+			opsNote(s, "london-1", "saved")
+			c.Must(c.Stop(t.Context(), "london-1"))
+			for _, node := range c.Nodes() {
+				for _, file := range test.damaged {
+					paths, _ := filepath.Glob(filepath.Join(node.Dir, "images", "*", file))
+					for _, path := range paths {
+						data, err := os.ReadFile(path)
+						c.Must(err)
+						data[len(data)/2] ^= 1
+						c.Must(os.WriteFile(path, data, 0o600))
+					}
+				}
+			}
+			c.Must(c.Start(t.Context(), "london-1"))
+			at := c.At(test.at)
+			c.Eventually("an export", func() error {
+				_, err := at.Try("export", s.Name, filepath.Join(t.TempDir(), "state"))
+				return err
+			})
+			s.Await("a warning", func(reported status.Service) bool { return reported.ImageDamaged })
+			at.Run("deploy", c.WriteSpec(declared))
+			if notes := opsNotes(s, "london-1"); !slices.Contains(notes, "saved") {
+				t.Errorf("the notes are %q", notes)
+			}
+			at.Run("backup", s.Name, filepath.Join(t.TempDir(), "backup"))
+			s.Await("the warning's end", func(reported status.Service) bool { return !reported.ImageDamaged })
+		})
+	}
 }

@@ -2,12 +2,14 @@ package inprocess
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -121,4 +123,89 @@ func TestTheScrubReportsALogThatCannotBeRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every read fails for some minutes, though writes succeed. No sector is bad, so the only log must not be given up.
+func TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				a, b := c.machines[0], c.machines[1]
+				c.create(specWith("never", "f: 0\n"))
+				saved := c.bookMany(b, "saved", 5)
+				if restarts {
+					c.powerOff(a)
+				}
+				a.disk.SetFault(func(op crashdisk.Op, path string) error {
+					if op == crashdisk.Read && strings.HasPrefix(path, "log/") {
+						return syscall.EIO
+					}
+					return nil
+				})
+				if restarts {
+					c.boot(a)
+				}
+				time.Sleep(10 * time.Minute)
+				a.disk.SetFault(nil)
+				if s, ok := c.becomesRedundant(b); !ok {
+					t.Fatalf("the disk is back, and %s", s.Problem)
+				}
+				if lost := c.missing(b, saved); len(lost) > 0 {
+					t.Errorf("%q are lost", lost)
+				}
+			})
+		})
+	}
+}
+
+func TestTheUnfitMemberOfASleepingServiceIsReplaced(t *testing.T) {
+	for _, role := range []status.Role{status.RolePrimary, status.RoleBackup, status.RoleWitness} {
+		t.Run(string(role), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 4)
+				c.create(specWith("5s", ""))
+				saved := c.bookMany(c.machines[0], "saved", 5)
+				members := c.awaitRedundantAt(c.machines[0]).Members
+				unfit := members[slices.IndexFunc(members, func(m status.MemberStatus) bool { return m.Role == role })].Node
+				time.Sleep(time.Minute)
+				c.machines[unfit[0]-'a'].host.DiskIsSlow.Store(true)
+				time.Sleep(15 * time.Minute)
+				s := c.awaitRedundantAt(c.machines[3])
+				if !s.Asleep || slices.ContainsFunc(s.Members, func(m status.MemberStatus) bool { return m.Node == unfit }) {
+					t.Errorf("%s is unfit. Asleep: %t, with the members %+v", unfit, s.Asleep, s.Members)
+				}
+				if removals := c.count("removed"); removals > 2 { // The leader and the member each record it.
+					t.Errorf("there are %d events of removals", removals)
+				}
+				if lost := c.missing(c.machines[3], saved); len(lost) > 0 {
+					t.Errorf("%q are lost", lost)
+				}
+			})
+		})
+	}
+}
+
+// Nothing is gained by moving, so the service must go on where it is.
+func TestAServiceStaysWhereItIsWhileEveryDiskIsSlow(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		c.create(awakeSpec(""))
+		c.awaitRedundantAt(c.machines[0])
+		changes := func() int {
+			return c.count("copy-started") + c.count("witness-added") + c.count("removed") + c.count("demoted")
+		}
+		before := changes()
+		for _, m := range c.machines {
+			m.host.DiskIsSlow.Store(true)
+		}
+		var saved []string
+		for i := range 20 {
+			time.Sleep(30 * time.Second)
+			saved = append(saved, c.bookMany(c.machines[0], fmt.Sprint("saved", i), 1)...)
+		}
+		if changes() != before || len(saved) < 20 {
+			t.Errorf("the group has changed %d times, and %d of 20 writes were saved", changes()-before, len(saved))
+		}
+	})
 }

@@ -37,8 +37,12 @@ func (w *WAL) recover() error {
 		if content, holes, err = readFile(s.file, content); err != nil {
 			return err
 		}
-		if holes != nil && w.options.patient {
-			return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
+		if holes != nil {
+			if err := w.probe(); err != nil {
+				return fmt.Errorf("%s cannot be read, and nor can a new file: %w", s.name(), err)
+			} else if w.options.patient {
+				return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
+			}
 		}
 		if i+1 == len(w.segments) && holes != nil && hidesEnd(holes, findFrames(s, content)) {
 			r.lastLoss = s.start + position(len(content)) // That must not pass for a tear.

@@ -16,6 +16,7 @@ const (
 	segmentPattern = "%016x-%08x.wal"
 	spareName      = "spare"
 	ballastName    = "ballast"
+	probeName      = "probe"
 )
 
 // segment is a file that holds the stream from start up to the next segment.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"syscall"
@@ -30,7 +31,7 @@ func (o *Opener) Open(now time.Duration, fs disk.FS, dir string, options Options
 	return w, err
 }
 
-// read returns an entry. If the disk fails, the error wraps [ErrUnreadable] at first, and later [ErrDamaged].
+// read returns an entry. If the disk fails, the error wraps [ErrUnreadable] at first, and later [ErrDamaged] if only that sector does.
 func (w *WAL) read(e extent) (Entry, error) {
 	entry, err := e.read()
 	failed := errors.Is(err, syscall.EIO)
@@ -38,6 +39,7 @@ func (w *WAL) read(e extent) (Entry, error) {
 		return entry, err
 	}
 	w.readFailed.Store(true)
+	away := failed && w.probe() != nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	since, known := w.unreadable[e.at]
@@ -45,10 +47,34 @@ func (w *WAL) read(e extent) (Entry, error) {
 	case !failed:
 		delete(w.unreadable, e.at)
 		return entry, err
+	case away:
+		clear(w.unreadable)
 	case !known:
 		w.unreadable[e.at] = w.reclaims
 	case w.reclaims-since >= patienceSeconds:
 		return entry, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return entry, fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
+
+// probe returns nil if the disk can read what it has just written. Otherwise a failed read
+// says nothing of its sector, however long that lasts: the disk is away, or fails at random.
+func (w *WAL) probe() error {
+	const pages, pageBytes = 16, 4 << 10
+	w.probing.Lock()
+	defer w.probing.Unlock()
+	f, err := w.fs.Create(w.path(probeName))
+	if err != nil {
+		return err
+	}
+	content := make([]byte, pages*pageBytes)
+	_, _ = rand.Read(content) // A disk need not store zeros.
+	if _, err = f.WriteAt(content, 0); err == nil {
+		err = f.Sync()
+	}
+	for at := int64(0); at < pages*pageBytes && err == nil; at += pageBytes {
+		f.Uncache(0, pages*pageBytes)
+		_, err = f.ReadAt(content[:pageBytes], at)
+	}
+	return errors.Join(err, f.Close(), w.fs.Remove(w.path(probeName)))
 }

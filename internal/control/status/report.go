@@ -96,6 +96,8 @@ type Report struct {
 	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app.
 	Unfit      string
 	LacksImage bool
+	// MissesImage is set if the node has no whole image of the current release, and no other has sent it one.
+	MissesImage bool `json:",omitempty"`
 	// Declines is set if the node is at its limit of open files or memory, or has a slow disk, and so takes no new members.
 	Declines bool
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.

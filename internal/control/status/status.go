@@ -65,6 +65,8 @@ type Service struct {
 	// UnreplicatedFiles names some files outside `state` that writes have changed, while they
 	// changed nothing in it. The service is then not redundant, and its primary stays where it is.
 	UnreplicatedFiles []string `json:"unreplicated_files,omitempty"`
+	// ImageDamaged is set while the primary, or for want of one some member, has found no whole image on any node. A deploy then sends it again.
+	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
@@ -140,11 +142,15 @@ func (c *Reports) Status() Service {
 	for _, r := range c.Reports {
 		status.Version, status.StateBytes = max(status.Version, r.Version), max(status.StateBytes, r.StateBytes)
 		status.Release = max(status.Release, r.Release)
+		status.ImageDamaged = status.ImageDamaged || r.MissesImage && (r.Role == RolePrimary || best.Role != RolePrimary)
 	}
 	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
 		status.Warnings = append(status.Warnings, c.Reports[node].SetAside...)
 	}
 	status.Warnings = append(status.Warnings, c.readerWarnings()...)
+	if status.ImageDamaged {
+		status.Warnings = append(status.Warnings, "The app's image is damaged, and no node has sent a sound one. Deploy it again.")
+	}
 	voterSites, copySites := map[id.Site]bool{}, map[id.Site]bool{} // What is at one site may be lost together.
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)

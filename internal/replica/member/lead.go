@@ -31,7 +31,7 @@ type Lead struct {
 
 func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	if r.term != term {
-		r.term, r.downSince = term, map[id.Node]time.Time{}
+		r.term, r.downSince, r.avoidUntil = term, map[id.Node]time.Time{}, map[id.Node]time.Time{}
 	}
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
@@ -47,7 +47,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l.Rollout = rollout.New(ctx, rollout.Config{Parts: parts, Leader: l.Leader, Catalog: n.Catalog, Engage: m.Engage, Busy: l.successors.Busy})
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
 		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: n.Catalog, Peers: n.Peers,
-		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, Warm: l.successors.Ready,
+		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Warm: l.successors.Ready,
 		Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false

@@ -56,9 +56,9 @@ type run struct {
 	diskFullAt atomic.Int64
 
 	// Only the action that starts a leader uses these. imported is set until the first leader of a new group.
-	imported  bool
-	term      id.Term
-	downSince map[id.Node]time.Time
+	imported              bool
+	term                  id.Term
+	downSince, avoidUntil map[id.Node]time.Time
 	// Only Tick uses these.
 	retainedBytes  int64
 	keepsLittleLog bool

@@ -79,10 +79,15 @@ func (m *Member) Scrub(ctx context.Context) (rest time.Duration) {
 		return time.Since(began) // its store scrubs itself
 	}
 	defer m.release(lifecycle.Inspection)
-	if s := m.hold(lifecycle.Inspection).store; s != nil {
-		s.Scrub(ctx)
+	v := m.hold(lifecycle.Inspection)
+	if v.store != nil {
+		v.store.Scrub(ctx)
 	}
-	return restPerSleepingScrub * time.Since(began)
+	rest = restPerSleepingScrub * time.Since(began)
+	if v.lead != nil {
+		v.lead.Reconciler.AskMembers()
+	}
+	return rest
 }
 
 // scrubLog finds damage in entries that the group would otherwise count on until the very crash after which they are needed.

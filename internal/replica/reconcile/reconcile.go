@@ -74,8 +74,8 @@ type Config struct {
 	Peers    *peer.Mesh
 	Topology func(context.Context) telemetry.Topology
 	Demand   *Demand
-	// DownSince is [Surveyor.DownSince].
-	DownSince map[id.Node]time.Time
+	// DownSince and AvoidUntil are the [Surveyor]'s.
+	DownSince, AvoidUntil map[id.Node]time.Time
 	// Warm is [Facts.Warm].
 	Warm func(id.Node) bool
 
@@ -110,7 +110,7 @@ type Reconciler struct {
 
 // New returns a Reconciler that lasts until ctx ends or the service is deleted. It must then be run.
 func New(ctx context.Context, cfg Config) *Reconciler {
-	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince}}
+	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince, AvoidUntil: cfg.AvoidUntil}}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
 	r.unfit.Store(new(map[id.Node]string))
@@ -131,7 +131,9 @@ func (r *Reconciler) Run() {
 }
 
 // AtRest reports whether the group may be left alone until it changes.
-func (r *Reconciler) AtRest() bool { return r.settled.Load() && r.published.Load() }
+func (r *Reconciler) AtRest() bool {
+	return r.settled.Load() && r.published.Load() && len(*r.unfit.Load()) == 0
+}
 
 // Unfit reports whether a member has said that it should be replaced.
 func (r *Reconciler) Unfit(node id.Node) bool { return (*r.unfit.Load())[node] != "" }
@@ -164,30 +166,35 @@ func (r *Reconciler) keepStepping() {
 	}
 }
 
-// keepAskingMembers finds those that are up, and so pass for sound in the group, but know that they are not.
 func (r *Reconciler) keepAskingMembers() {
 	for notify.Sleep(r.ctx, fitnessPoll) {
-		before, unfit := *r.unfit.Load(), map[id.Node]string{}
-		ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
-		replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
-		cancel()
-		for _, reply := range replies {
-			node, why := reply.Node, reply.Value.Unfit
-			// A copy that is arriving may be what makes its disk slow.
-			if reply.Err != nil || why == status.SlowDisk && reply.Value.Role == status.RoleCopying {
-				why = before[node]
-			}
-			if why == "" {
-				continue
-			}
-			if unfit[node] = why; before[node] == "" {
-				r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
-			}
+		r.AskMembers()
+	}
+}
+
+// AskMembers finds those that are up, and so pass for sound in the group, but know that they are not.
+// A Reconciler does so by itself, but that of a sleeping service does not last for long enough.
+func (r *Reconciler) AskMembers() {
+	before, unfit := *r.unfit.Load(), map[id.Node]string{}
+	ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
+	replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
+	cancel()
+	for _, reply := range replies {
+		node, why := reply.Node, reply.Value.Unfit
+		// A copy that is arriving may be what makes its disk slow.
+		if reply.Err != nil || why == status.SlowDisk && reply.Value.Role == status.RoleCopying {
+			why = before[node]
 		}
-		if !maps.Equal(before, unfit) {
-			r.unfit.Store(&unfit)
-			r.cfg.Changed.Broadcast()
+		if why == "" {
+			continue
 		}
+		if unfit[node] = why; before[node] == "" {
+			r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
+		}
+	}
+	if !maps.Equal(before, unfit) {
+		r.unfit.Store(&unfit)
+		r.cfg.Changed.Broadcast()
 	}
 }
 

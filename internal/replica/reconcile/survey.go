@@ -59,8 +59,9 @@ type Facts struct {
 type Surveyor struct {
 	// DownSince must be set, and should last for a whole term, even if the leader sleeps.
 	DownSince map[id.Node]time.Time
+	// AvoidUntil should last as long, or else a node whose member was unfit would be given another at the next waking.
+	AvoidUntil map[id.Node]time.Time
 
-	avoidUntil      map[id.Node]time.Time
 	laggingSince    map[id.Node]time.Time
 	crashes         map[id.Node]crashes
 	failures        []failure
@@ -146,7 +147,7 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 		if i >= 0 {
 			nodes[i].Draining = n.Draining || !f.Spec.AllowsSite(n.Site)
 		} else if f.Spec.AllowsSite(n.Site) {
-			up := f.Peers.Alive(n.Name) && !now.Before(s.avoidUntil[n.Name])
+			up := f.Peers.Alive(n.Name) && !now.Before(s.AvoidUntil[n.Name])
 			nodes = append(nodes, mover.Node{
 				Name: n.Name, Site: n.Site, Down: s.downFor(now, n.Name, up), Draining: n.Draining, Rank: mover.Rank(f.Spec.Name, n.Name, n.Weight()),
 			})
@@ -248,7 +249,7 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 	transferee, handingOver := g.Transferee()
 	for _, n := range g.Nodes {
 		r := s.reports[n.Name]
-		_, avoidedBefore := s.avoidUntil[n.Name]
+		_, avoidedBefore := s.AvoidUntil[n.Name]
 		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
 			step.Action == mover.Wait && n.Full && !n.HasCopy ||
 			handingOver && n.Name == transferee.Name && (!r.answered || r.Indexing)
@@ -280,10 +281,10 @@ func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
 }
 
 func (s *Surveyor) avoid(node id.Node, until time.Time) {
-	if s.avoidUntil == nil {
-		s.avoidUntil = map[id.Node]time.Time{}
+	if s.AvoidUntil == nil {
+		s.AvoidUntil = map[id.Node]time.Time{}
 	}
-	s.avoidUntil[node] = until
+	s.AvoidUntil[node] = until
 }
 
 // Failed has a step passed over for as long as it took to fail, so that other steps get at least half of the time.
@@ -295,4 +296,7 @@ func (s *Surveyor) Failed(now time.Time, step mover.Step, took time.Duration) {
 }
 
 // Forget drops all that nodes have said, and all that is held against them.
-func (s *Surveyor) Forget() { s.reports, s.avoidUntil = nil, nil }
+func (s *Surveyor) Forget() {
+	s.reports = nil
+	clear(s.AvoidUntil)
+}

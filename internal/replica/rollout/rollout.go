@@ -109,6 +109,9 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	}
 	now, history := time.Now(), r.history()
 	intended, next, err := history.Begin(request, now)
+	if digest := history.Current().ImageDigest; err == nil && r.cfg.Sandbox.Misses(digest) {
+		_, _ = r.cfg.Sandbox.Image(r.ctx, digest, imageAt) // The deploy may have brought it. Status goes on saying so if not.
+	}
 	if err != nil || len(intended) == len(history) {
 		return next, err
 	}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -117,6 +118,8 @@ type Sandbox struct {
 	Output app.Output
 
 	fetchedBytes atomic.Int64
+	// missed has the digests of the images that were not whole here, and that no node sent, when they were last needed.
+	missed sync.Map
 }
 
 // Mount mounts a view for a kind of container.
@@ -147,6 +150,7 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (*image.Image, error) {
 	img, err := s.Images.Get(digest)
 	if !errors.Is(err, image.ErrNotFound) {
+		s.missed.Delete(digest)
 		return img, err
 	}
 	sources := append(likely, s.ImageSources()...)
@@ -155,13 +159,23 @@ func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (
 			continue
 		}
 		if err = s.fetchImage(ctx, source, digest); err == nil {
+			s.missed.Delete(digest)
 			return s.Images.Get(digest)
 		}
+	}
+	if ctx.Err() == nil {
+		s.missed.Store(digest, true)
 	}
 	if img := s.Images.Unpacked(digest); img != nil {
 		return img, nil
 	}
 	return nil, fmt.Errorf("fetch the image from another node: %w", err)
+}
+
+// Misses reports whether [Sandbox.Image] last found no whole image of that digest on any node. It does not block.
+func (s *Sandbox) Misses(digest string) bool {
+	_, missed := s.missed.Load(digest)
+	return missed
 }
 
 func (s *Sandbox) fetchImage(ctx context.Context, source id.Node, digest string) error {

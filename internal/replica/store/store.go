@@ -60,6 +60,8 @@ type Config struct {
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
 	StandbyMemory *standby.Memory
+	// Sole says that no other copy can lead. It then opens even if no node has its image, so that it can be exported and deployed to.
+	Sole bool
 	// OnPrepared is told why the current release's image or secrets cannot be had, or nil once they are here.
 	OnPrepared func(error)
 	// Fail is told why the copy cannot go on. It must not block.
@@ -117,7 +119,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	// The image of a release that the copy is about to leave behind may be gone for good.
 	var prepared id.Release
 	if cfg.PublishedRelease <= s.Releases().Current.Number {
-		if prepared, err = s.prepareReader(ctx); err != nil {
+		if prepared, err = s.prepareReader(ctx); err != nil && !(cfg.Sole && cfg.Sandbox.Misses(s.Releases().Current.ImageDigest)) {
 			return nil, errors.Join(err, s.Close(false))
 		}
 	}
