@@ -162,5 +162,10 @@ func (s *Server) clearDeploy(r *http.Request) (summary Summary, err error) {
 		summary = s.summarize(service)
 		return err
 	})
+	if err == nil { // The founder may not have told all nodes yet.
+		if record, err := s.Catalog.Fetch(r.Context(), r.PathValue("name")); err == nil {
+			s.announce(r.Context(), record)
+		}
+	}
 	return summary, err
 }
