@@ -57,8 +57,10 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
-- A wrong `state` goes unnoticed if the app keeps its data in a directory named like `tmp`, `cache` or `log`, and its writes also change
-  something under `state`. Every app that keeps a log or a cache looks like that (`TestDataThatIsNamedLikeLitterIsNoticedBesideTheState`). `driftwell check` finds it. The alarm is the running primary's, so after a failover it returns with the next write.
+- The alarm about a wrong `state` is the running primary's, so after a failover it returns with the next write. It passes over empty files, `/run`, locks and pid files.
+- **PostgreSQL can fail to start again once it has reached its quota** (`TestRoomThatWasWrittenWithZerosCanBeFilled`). It makes room for pages by writing zeros, which are not stored and so not charged. If it has
+  made more such room than the 64 MiB of overdraft, it cannot write the pages. Nothing is lost, and a deploy with a larger `resources.disk` brings it back. To try: charge for zeros that were written, which needs a block that is a hole and yet counted.
+- `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. `backup` has no such limit.
 
 ## Security
 

@@ -24,7 +24,7 @@ Only the last was built.
 - A move and a sleep ask for a fresh verdict, so neither can slip between a write and the next look.
 
 A false alarm costs a warning, and moves and sleep until the first write that reaches `state`. A miss costs the data. Where the two
-conflict, the rule raises the alarm.
+conflict, the rule raises the alarm. Any other changed file makes [a doubt](bugs/a-wrong-state-lost-data-in-silence.md), which holds back only sleep and the planner.
 
 ## A new release
 

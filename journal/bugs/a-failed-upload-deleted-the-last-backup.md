@@ -7,3 +7,5 @@
 **Fix.** Driftwell takes the steps of the upload itself, and stops if it gets no ID. **Cost.** None.
 
 **Tests.** `TestAnUploadThatNeverBeganSparesTheLastBackup`.
+
+**Review.** An independent review read the steps of the upload, and found nothing.

@@ -14,3 +14,6 @@ A rehearsal has a quota of its own. A write that is refused for want of disk let
 is left, after some 15 starts, with only what it frees, as on a disk of its own. A deploy with a larger `resources.disk` always helps.
 
 **Tests.** `TestAFullStateLetsAnAppStartAndGrowsNoFurther`, `TestAMigrationThatADiskCannotTakeFailsWithoutARehearsalToo`, and all of `test/e2e/full_test.go`.
+
+**Review.** An independent review took PostgreSQL past its quota. A full app had no room for what it saves during `stop_grace`, and now gets the same 4 MiB (`TestKioskPastItsQuotaSavesWhatItWritesAsItStops`).
+After a move PostgreSQL did not start until a deploy raised the quota, and then had every row. That [is open](../open.md#nodes-and-apps).

@@ -9,3 +9,5 @@
 **Cost.** A deploy that needed all nodes takes one more commit. The marks are two fields that 5eba9b2 ignores. After an upgrade, a service that has changed its routes in its last ten releases needs all nodes for one deploy.
 
 **Tests.** `TestALevelThatADeployHasRaisedHoldsEverywhere`, `TestADeployWaitsForNoNodeOnceAllHaveHeardOfTheRaisedLevel`, `TestASiteMayGoByAnyReleaseSinceAllHaveHeard`.
+
+**Review.** An independent review read the marks against rollbacks, unchanged deploys and forgotten releases, and found nothing.

@@ -17,3 +17,5 @@ could be made. A restore or import reset the group of the state directory, so th
 is refused by `--check` too, and is restored with a larger `resources.disk` in `--spec`.
 
 **Tests.** `TestEveryStateComesBackFromABackupAndFromAnExport`, `TestARestoreIsBounded`, `TestASecretOfSeveralLinesCanBeGiven`, and all of `test/e2e/backup_states_test.go`.
+
+**Review.** An independent review read the numbered names for a way out of the root, and the bounds of a restore for a state that could commit beyond them. It found neither.

@@ -7,7 +7,11 @@
 **Fix.** Where `state` has moved, or the release before found its files as it started, the new one must find a file that it did not make. To widen or narrow a `state` that holds data needs `--force`.
 Changed files that may be data make a *doubt* (`statecheck/doubt.go`): `status` warns, and the service neither sleeps nor is moved by the planner. They are listed afresh before each sleep.
 
-**Cost.** An app that writes harmless files outside `state`, under names that do not say so, loses sleep and automatic placement until they are in `scratch`. The container's own files are listed once more at each start,
-and up to every 10 s under writes. Data that is both named like litter and written beside changes to `state` [is still missed](../open.md#nodes-and-apps).
+**Cost.** An app that writes harmless files outside `state`, even logs, loses sleep and automatic placement until they are in `scratch`. The container's own files are listed once more at each start,
+and up to every 10 s under writes.
 
 **Tests.** `TestKioskIsNotReleasedOnAnEmptyStoreWhenStateIsWidened`, `TestKioskIsNotReleasedOnAnEmptyStoreWhenItLooksInTheWrongPlace`, `TestDataOutsideTheStateIsNoticed`, `TestWhichFilesAreInDoubt`, `TestWhichStartsIgnoreTheState`.
+
+**Review.** The first fix still excused names like `tmp` and `log` beside changes to `state`, and sleep erased three acknowledged writes of three. Two apps can make the same calls and differ only in what they do
+once a file is gone, so no rule can tell litter from data. An independent review removed the excuse, and ran the six example apps under load: none has a warning. It also found that the advice named a spec that is refused,
+since `scratch` must lie inside a `state` directory (`TestDataThatIsNamedLikeLitterIsNoticedBesideTheState`, `TestAnAppThatLittersSleepsOnceItsSpecSaysSo`).

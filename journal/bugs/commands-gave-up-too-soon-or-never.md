@@ -11,3 +11,6 @@ The group goes on with the change, and the message says so.
 **Cost.** A new member takes the disk and the traffic for up to ten more images. They come after the copy, so they delay no repair, but `status` waits for them before it says that the service is redundant.
 
 **Tests.** `TestAFirstDeployWaitsForAnImageThatIsOnItsWay`, `TestRollbackOutlivesTheDisksThatTheImageWasSentTo`, `TestKioskMoveEndsThoughTheAppCannotStart`, `TestACopyThatKeepsStartingOverIsNoProgress`.
+
+**Review.** An independent review found that `exec` waited for ever if no primary could start, and it now waits 30 s for one (`TestExecEndsThoughNoPrimaryCanStart`). By reading, the waits of `verify`, `export` and `backup` for a version are bounded.
+An interrupted deploy could return before all nodes had heard that it was undone, which made `TestAnInterruptedDeployLeavesNothing` fail on a busy machine. The node that settles it now tells them too.

@@ -3,10 +3,14 @@ package e2e_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -52,5 +56,28 @@ func TestKioskMoveEndsThoughTheAppCannotStart(t *testing.T) {
 		t.Errorf("move has not ended after 60 s, and has said only:\n%.200s", out)
 	} else if !strings.Contains(string(out), "the app does not start there") {
 		t.Errorf("move has said:\n%s", out)
+	}
+}
+
+func TestExecEndsThoughNoPrimaryCanStart(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"f": 0}), "--primary", "london")
+	c.Must(c.Stop(t.Context(), "london-1"))
+	for _, node := range c.Nodes() {
+		services, err := filepath.Glob(filepath.Join(node.Dir, "services", "*"))
+		c.Must(err)
+		for _, service := range services {
+			mounts := filepath.Join(node.Dir, "mounts", filepath.Base(service))
+			c.Must(errors.Join(os.RemoveAll(mounts), os.MkdirAll(mounts, 0o700), os.WriteFile(filepath.Join(mounts, "primary"), nil, 0o600)))
+		}
+	}
+	c.Must(c.Start(t.Context(), "london-1"))
+	s.Await("a leader", func(seen status.Service) bool { return seen.Primary.Node == "london-1" })
+
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	if out, err := c.Command(ctx, "exec", s.Name, "--", "/kiosk").CombinedOutput(); err == nil || !strings.Contains(string(out), "the app is not running") {
+		t.Errorf("it ended with %v, and said: %s", err, out)
 	}
 }

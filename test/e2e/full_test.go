@@ -114,3 +114,11 @@ func TestAQuotaIsNotLoweredBelowAStateThatHasGrownMeanwhile(t *testing.T) {
 	expectFailure(c, deployArgs(c, next, "--skip-rehearsal"), "release 1 goes on")
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
 }
+
+func TestKioskPastItsQuotaSavesWhatItWritesAsItStops(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := kioskPastQuota(c, rig.Spec{"stop_grace": "20s"})
+	c.Run("move", s.Name, "--primary", "paris")
+	s.Expect("200", "london-1", "GET /files/farewell", "")
+}

@@ -204,6 +204,7 @@ func TestDataOutsideTheStateIsNoticed(t *testing.T) {
 		"control":                         {"NOTES", "/srv/notes"},
 		"in a directory named tmp":        {"NOTES", "/tmp/notes"},
 		"beside one file under the state": {"NOTES", "/srv/notes", "AUDIT", "/data/last-write"},
+		"in tmp and beside such a file":   {"NOTES", "/tmp/notes", "AUDIT", "/data/last-write"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,4 +233,21 @@ func TestKioskIsNotReleasedOnAnEmptyStoreWhenItLooksInTheWrongPlace(t *testing.T
 	s = c.Deploy(moved.WithEnv("KIOSK_DIR", "/srv"))
 	expectRefusal(c, deployArgs(c, moved.WithEnv("KIOSK_DIR", "/srv/new")), "without looking at the existing data")
 	s.Expect("200", "london-1", "GET /files/note", "")
+}
+
+func TestAnAppThatLittersSleepsOnceItsSpecSaysSo(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("journal").With(drowsy).WithEnv(apps.EnvLitter, "/tmp/upload:/var/log/app/access"), "--primary", "london")
+	s.Expect("201", "london-1", "POST /stalls/1/bookings", aBooking)
+	s.Await("a warning", func(seen status.Service) bool {
+		return len(seen.Warnings) == 1 && strings.Contains(seen.Warnings[0], "/tmp/upload")
+	})
+
+	s = c.Deploy(s.Spec.With(rig.Spec{"state": []string{"/data", "/tmp", "/var/log"}, "scratch": []string{"/var/log/app"}}))
+	s.Expect("201", "london-1", "POST /stalls/1/bookings", aBooking)
+	s.Await("sleep", func(seen status.Service) bool { return seen.Asleep && len(seen.Warnings) == 0 })
+	if count := countBookings(s, "london-1", 1); count != 2 {
+		t.Errorf("there are %d bookings", count)
+	}
 }

@@ -174,10 +174,10 @@ func (l *Leader) WindDown(ctx context.Context) error {
 			return nil
 		}
 		_, resume, err := l.drainStreamed(ctx, p, longestDrain)
-		if err != nil {
-			resume()
-		} else if p.HasStopGrace() {
+		if p.HasStopGrace() { // The node stops in any case, so a write that is still running must not cost the app its grace.
 			_, err = l.finish(p, resume)
+		} else if err != nil {
+			resume()
 		}
 		return err
 	})

@@ -71,6 +71,7 @@ const (
 	// HandOverToStop asks a running leader to pass the lead on, or else to stop its app in order, because the node is stopping.
 	HandOverToStop Kind = "hand over to stop"
 	// Leave stops the member's part in the group. With Clean, it may keep its ID.
+	// With WindDown, it first lets the app of a leader that is falling asleep stop in order.
 	Leave Kind = "leave"
 	// EndRun forgets the run. Err is why it failed, or nil if it was stopped.
 	EndRun Kind = "end run"
@@ -98,10 +99,10 @@ const (
 
 // Action is something for the caller to do. Its Kind says which other fields it uses.
 type Action struct {
-	Kind                         Kind
-	Term                         id.Term
-	Found, Clean, Removed, Trial bool
-	Err                          error
+	Kind                                   Kind
+	Term                                   id.Term
+	Found, Clean, Removed, Trial, WindDown bool
+	Err                                    error
 }
 
 // Standing is what the group last said of this member.
@@ -189,7 +190,7 @@ func (m *Member) nextForRun(now time.Duration) Action {
 		m.handedOver = true // nobody is waiting for the election of a service that sleeps
 		return Action{Kind: HandOverToStop}
 	case m.phase == running && m.cause != nil:
-		return Action{Kind: Leave, Clean: m.clean}
+		return Action{Kind: Leave, Clean: m.clean, WindDown: m.clean && m.leaderTerm != 0 && !m.handedOver}
 	case m.phase == left && m.copy == absent && m.copyAction == "" && errors.Is(m.cause, errStopped):
 		return Action{Kind: EndRun}
 	case m.phase == left && m.copy == absent && m.copyAction == "":

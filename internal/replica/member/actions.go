@@ -41,6 +41,9 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 	case lifecycle.HandOverToStop:
 		m.StepDownForGood()
 	case lifecycle.Leave:
+		if action.WindDown {
+			m.windDown()
+		}
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:
 		if m.recordFailure(action.Err); action.Err != nil && v.run != nil {

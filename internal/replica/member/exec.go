@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -13,7 +14,14 @@ func (m *Member) Exec(ctx context.Context, caller string, transport io.ReadWrite
 	m.Use(1)
 	defer m.Engage()()
 	var p *primary.Primary
-	if err := m.WithLead(func(l *Lead) (err error) { p, err = l.AwaitPrimary(ctx); return err }); err != nil {
+	if err := m.WithLead(func(l *Lead) (err error) {
+		waiting, cancel := context.WithTimeout(ctx, primary.CommandWait)
+		defer cancel()
+		if p, err = l.AwaitPrimary(waiting); err != nil {
+			return fmt.Errorf("the app is not running: %w", err)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	if r := m.view.Load().run; r != nil {

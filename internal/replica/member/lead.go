@@ -98,11 +98,15 @@ func (m *Member) StepDown() (handedOver bool) {
 
 // StepDownForGood is [Member.StepDown] for the last moment before the member stops. An app that has no successor still gets its stop_grace.
 func (m *Member) StepDownForGood() {
-	if m.StepDown() {
-		return
+	if !m.StepDown() {
+		m.windDown()
 	}
+}
+
+// windDown also waits for a grace that is under way, for the sake of sleep, a move or a deploy.
+func (m *Member) windDown() {
 	if lead := m.view.Load().lead; lead != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout+2*m.Spec().StopGrace)
 		defer cancel()
 		if err := lead.WindDown(ctx); err != nil {
 			m.logger.Warn("stopping the app abruptly", "error", err)

@@ -14,8 +14,8 @@ import (
 const (
 	// MaxCommands is how many commands may run in one service at once.
 	MaxCommands = 8
-	// commandWait is how long a command waits for a healthy app and a confirmed primary.
-	commandWait = 30 * time.Second
+	// CommandWait is how long a command waits for a healthy app and a confirmed primary.
+	CommandWait = 30 * time.Second
 )
 
 // Exec serves one command of package execution. It calls ready once it can take one, and until then nothing
@@ -71,7 +71,7 @@ func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
 func (p *Primary) confirmedApp(ctx context.Context) (current *run, err error) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, commandWait)
+	ctx, cancel := context.WithTimeout(ctx, CommandWait)
 	defer cancel()
 	if err := p.app.changed.Until(ctx, func() bool { current = p.app.current(); return current != nil }); err != nil {
 		return nil, fmt.Errorf("the app is not running: %w", err)

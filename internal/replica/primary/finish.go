@@ -17,6 +17,7 @@ func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.StopGrace > 0 }
 // restart, and then resume, for the Primary to go on.
 func (p *Primary) Finish() (restart func(), err error) {
 	grace := p.cfg.Spec.StopGrace
+	p.cfg.Mount.MakeRoom() // for what a full app saves as it stops
 	// However many sidecars there are, they have one more grace between them.
 	stopping, cancel := context.WithTimeout(p.ctx, 2*grace)
 	defer cancel()

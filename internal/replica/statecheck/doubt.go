@@ -8,8 +8,8 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 )
 
-// Doubt names files outside `state` that have changed since the app started, and may or may not be data. Either
-// they are named like litter while writes change nothing under `state`, or they are not, and writes do. The zero Doubt is none.
+// Doubt names files outside `state` that have changed since the app started, and may or may not be data. A name
+// like tmp or log excuses none, since apps keep data under such names too. The zero Doubt is none.
 type Doubt struct{ Files []string }
 
 // Found reports whether there are any such files.
@@ -26,7 +26,7 @@ func (d Doubt) String() string {
 // Warning also says what follows from that, and what to do.
 func (d Doubt) Warning() string {
 	return d.String() + ". Those files are not replicated: a restart, a failover, a move or a deploy erases them. " +
-		"Sleep and automatic moves are held off. If they are data, add their directory to `state`; if not, put them in `scratch`"
+		"Sleep and automatic moves are held off. Add their directory to `state`; or, if they may be lost, have the app keep them in a `scratch` directory inside it"
 }
 
 type lister func(skip func(path string) bool) (map[string]container.Stamp, error)
@@ -63,12 +63,14 @@ func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 	if maxAge > 0 && (writes == d.writes && !d.last.Found() || time.Since(d.listedAt) < maxAge) {
 		return d.last
 	}
-	skip, excused := transient.MatchString, func(string) bool { return false }
-	if w.trusted || w.reached {
-		skip, excused = Disposable, NamedLikeLog
+	// A listing is bounded, so the first leaves out the caches that could crowd out the rest.
+	for _, skip := range []func(string) bool{Disposable, transient.MatchString} {
+		now, _ := d.written(skip)
+		if d.last = (Doubt{changed(d.atStart, now, func(string) bool { return false })}); d.last.Found() {
+			break
+		}
 	}
-	now, _ := d.written(skip)
-	d.last, d.writes, d.listedAt = Doubt{changed(d.atStart, now, excused)}, writes, time.Now()
+	d.writes, d.listedAt = writes, time.Now()
 	if d.last.Found() && !d.reported {
 		d.reported = true
 		w.cfg.Report(EventDoubt, d.last.Warning())

@@ -87,10 +87,8 @@ type Watcher struct {
 	// settled is set once a change to `state` can no longer be the late flush of the app's start.
 	settled bool
 	// trusted is set for good once writes have changed `state`.
-	trusted bool
-	finding Finding
-	// reached is set if the writes that were last judged may have changed `state`.
-	reached  bool
+	trusted  bool
+	finding  Finding
 	doubting doubting
 }
 
@@ -189,7 +187,7 @@ func (w *Watcher) look() {
 		return
 	}
 	reachedState := changes != w.changes
-	w.writes, w.changes, w.reached = writes, changes, reachedState
+	w.writes, w.changes = writes, changes
 	switch {
 	case reachedState && w.settled:
 		if w.finding.Found() {

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fake is a primary's app and mount.
@@ -102,8 +101,10 @@ func TestWhichFilesAreInDoubt(t *testing.T) {
 		{"tick state write tick /db write", true},
 		{"/db tick", false},
 		{"/run/lock /app.pid write", false},
-		{"tick state /tmp/upload /var/log/access /access.log write", false},
-		{"/tmp/upload write tick state write", false},
+		{"tick state /run/lock /app.pid write", false},
+		{"tick state /var/log/segment write", true},
+		{"tick state /000003.log write", true},
+		{"/tmp/upload write tick state write", true},
 	} {
 		f, _, _ := play(tc.script, true)
 		if doubt := f.watcher.Doubt(0); doubt.Found() != tc.doubt {
@@ -113,9 +114,6 @@ func TestWhichFilesAreInDoubt(t *testing.T) {
 }
 
 func TestDataThatIsNamedLikeLitterIsNoticedBesideTheState(t *testing.T) {
-	if testkit.KnownBug(t, "nothing was noticed") {
-		return
-	}
 	if f, found, _ := play("tick state /tmp/notes/notes write", true); !found.Found() && !f.watcher.Doubt(0).Found() {
 		t.Error("nothing was noticed")
 	}

@@ -51,7 +51,7 @@ type room struct {
 	grantedBytes, flushedBytes atomic.Int64
 }
 
-// MakeRoom gives the app a little room if its state is full, for the sake of a start, or of a request that may free some.
+// MakeRoom gives the app a little room if its state is full, for the sake of a start, a stop, or a request that may free some.
 // A new mount does so before its app runs. If it did not know that it is full, it would let in a new overdraft.
 func (m *Mount) MakeRoom() {
 	fs := m.fs

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
@@ -96,6 +97,26 @@ func TestWhatIsFreedPastTheOverdraftIsNotRoom(t *testing.T) {
 	p.mustFail(syscall.ENOSPC, call{Op: "write", Offset: 2 << 20, Len: 2 << 20, Seed: 1})
 	p.must(call{Op: "write", Offset: 2 << 20, Len: 1 << 19, Seed: 1})
 	p.commit()
+}
+
+// PostgreSQL makes room for a table's pages by writing zeros, and cannot start again if it is then refused that room.
+func TestRoomThatWasWrittenWithZerosCanBeFilled(t *testing.T) {
+	if testkit.KnownBug(t, "the room was not there") {
+		return
+	}
+	const quotaBytes, pieceBytes = 1 << 20, 64 << 10
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: 2 << 20})
+	p.must(create(0, "table"))
+	write := call{Op: "write", Text: string(make([]byte, pieceBytes))}
+	for ; write.Offset < 8*quotaBytes && p.try(write).Errno == 0; write.Offset += pieceBytes {
+		p.commit()
+	}
+	for fill := (call{Op: "write", Len: pieceBytes, Seed: 1}); fill.Offset < write.Offset; fill.Offset += pieceBytes {
+		if errno := p.try(fill).Errno; errno != 0 {
+			t.Fatalf("the room was not there at byte %d of %d: %v", fill.Offset, write.Offset, errno)
+		}
+		p.commit()
+	}
 }
 
 func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
