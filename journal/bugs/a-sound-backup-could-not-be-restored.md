@@ -18,4 +18,4 @@ is refused by `--check` too, and is restored with a larger `resources.disk` in `
 
 **Tests.** `TestEveryStateComesBackFromABackupAndFromAnExport`, `TestARestoreIsBounded`, `TestASecretOfSeveralLinesCanBeGiven`, and all of `test/e2e/backup_states_test.go`.
 
-**Review.** An independent review read the numbered names for a way out of the root, and the bounds of a restore for a state that could commit beyond them. It found neither.
+**Review.** An independent review unpacked 60,000 random streams of numbered names and links, and none left the root. No test failed without the bound on block lists, so it added `TestARestoreBoundsTheMemoryOfScatteredBlocks`.
