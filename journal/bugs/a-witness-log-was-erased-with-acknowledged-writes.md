@@ -8,7 +8,7 @@ A copy whose directory could not be listed just then, as when the node is out of
 **Fix.** Every member sets its log aside as a file, and leaves its copy as it is. `salvage` applies the logs that it is given, by the rules of a recovery (`replica/tail`), and checkpoints nothing.
 An entry that cannot be read is waited for until the log gives it up, and only a directory that is known to be absent counts as absent.
 
-**Cost.** A file of a third more than the log at each member, and one more warning for each witness. If a member returns only after a recovery has gone on from the last copy,
+**Cost.** A file as large as the log at each member, and one more warning for each witness. If a member returns only after a recovery has gone on from the last copy,
 its log is kept but may have no copy to be applied to. That is the loss which the operator accepted.
 
 **Tests.** `TestWritesThatOnlyAWitnessHadCanBeSalvaged`, `TestACopyIsNotErasedBecauseItsDirectoryCouldNotBeListed`, `TestACopyThatIsSetAsideKeepsTheLogsTail`.

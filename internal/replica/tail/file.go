@@ -1,12 +1,12 @@
 package tail
 
-// A log that is set aside is a file of JSON values: its [operator.Remains], and then the entries of each stretch.
+// A log that is set aside is a stream of gobs: its [operator.Remains], and then the entries of each stretch.
 // It is not applied to the copy beside it until somebody asks. A deposed primary's log ends in entries that never
 // committed, and a copy that had taken those could no longer take the ones that did.
 
 import (
 	"bufio"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +48,7 @@ func write(file disk.File, log operator.Remains, read LegReader) error {
 		return err
 	}
 	w := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), bufferBytes)
-	values := json.NewEncoder(w)
+	values := gob.NewEncoder(w)
 	if err := values.Encode(log); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func scan(fsys disk.FS, path string, visit func(driver.Entry) (more bool, err er
 		return log, err
 	}
 	defer func() { _ = file.Close() }() // nothing was written
-	values := json.NewDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), bufferBytes))
+	values := gob.NewDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), bufferBytes))
 	if err := values.Decode(&log); err != nil {
 		return log, fmt.Errorf("read the log %s: %w", path, err)
 	}
