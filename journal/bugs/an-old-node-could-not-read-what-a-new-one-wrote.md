@@ -18,4 +18,7 @@ A node that could not reach the catalog ended the upgrade by the list on its dis
 (`TestAnUpgradeDoesNotFinishByTheListOnANodesDisk`). And gateways set [shared session cookies](sessions-logged-browsers-out.md) at once, which an old gateway takes for the version that set them last,
 so a session could go back. They now wait for the end of the upgrade, and until then a burst leaves as many cookies as it used to (`TestNoCookieIsSharedUntilEveryGatewayUnderstandsThat`).
 
-An old node drops the fields that it does not know from any record that it rewrites. So a service that is deployed or restored in mid-upgrade may lose its `keep_alive`, or what it knows of its backup's source.
+An old node drops the fields that it does not know from any record that it rewrites. So a service that is deployed in mid-upgrade may lose its `keep_alive`. What a restored service knows of its source
+[is put back](a-restored-service-forgot-its-source.md).
+
+Another review read the change to `TestAnUpgradeNodeByNodeFailsNoRequest`. It is as strict from ee1446f, and from 5eba9b2, which has no readers by default, it now forbids the notice that it used to demand in error.

@@ -231,6 +231,11 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		earlier := m.record(name)
 		known = earlier.service()
 		both, news := known.with(given)
+		if both.lacksSourcesOf(known) {
+			both.RestoredFrom = known.RestoredFrom
+		} else if both.lacksSourcesOf(given) && given.Revision >= both.Revision {
+			both.RestoredFrom, news = given.RestoredFrom, true
+		}
 		if !news {
 			return false, nil
 		}

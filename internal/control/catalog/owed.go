@@ -2,6 +2,7 @@ package catalog
 
 // Tenants and drains have no leader to write them back to an etcd that has lost them. Any mirror does, which is safe
 // because their records carry their own order: one on an old disk can add nothing to what a later one has written.
+// So too with the sources of a restored service, which an older node drops.
 
 import (
 	"context"
@@ -74,6 +75,13 @@ func (c *Catalog) amend(key string, stored []byte) ([]byte, error) {
 			return json.Marshal(known)
 		} else if amended := shown.withDrainOf(known); amended != shown {
 			return json.Marshal(amended)
+		}
+	} else if name, ok := strings.CutPrefix(key, serviceKind); ok {
+		var shown Service
+		// The revision stays, so this vouches for nothing else in the record.
+		if known := c.record(name); known != nil && known.restored && json.Unmarshal(stored, &shown) == nil && shown.lacksSourcesOf(known.service()) {
+			shown.RestoredFrom = known.service().RestoredFrom
+			return json.Marshal(shown)
 		}
 	}
 	return nil, nil

@@ -50,6 +50,7 @@ type packed struct {
 	Brief
 	revision  uint64
 	contested bool
+	restored  bool
 	data      []byte
 	// unstored is set if etcd was found to hold an earlier revision, or none.
 	unstored atomic.Bool
@@ -73,6 +74,7 @@ func pack(s Service) (*packed, error) {
 		return nil, err
 	}
 	p := &packed{Brief: s.Brief(), revision: s.Revision, contested: s.Contested(), data: slices.Clone(dictionary().Encode(nil, encoded))}
+	p.restored = len(s.RestoredFrom.Incarnations) > 0
 	_, err = p.unpack()
 	return p, err
 }
