@@ -85,3 +85,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A recovered service took writes on one copy after its founder restarted](a-recovered-service-took-writes-on-one-copy-after-a-restart.md)
 - [A disk that could not be read for a while lost its log](a-disk-that-was-away-lost-its-log.md)
 - [Queued writes were shown to the next tenant of a name](queued-writes-were-shown-to-the-next-tenant.md)
+- [A service that was restored in mid-upgrade forgot its source](a-restored-service-forgot-its-source.md)
+- [A clock that had been ahead left its mark for months](a-clock-that-was-ahead-left-its-mark.md)

@@ -196,3 +196,40 @@ func expectPeers(c *rig.Cluster, node string, want float64) error {
 	}
 	return nil
 }
+
+func TestANodeWhoseCertificateHasExpiredIsInvitedAgain(t *testing.T) {
+	t.Parallel()
+	c := rig.UpWith(t, devcluster.Options{
+		Topology: rig.Sites(10*time.Millisecond, "london", "paris", "dublin", "oslo"),
+		Extra:    devcluster.Extra{Flags: []string{"--certificate-lifetime", "15s"}},
+	})
+	oslo := machineOf(c, "oslo-1")
+	join := func() {
+		line := strings.Fields(string(c.Run("node", "invite", oslo.Name, "--site", oslo.Site)))
+		c.Run(append(line[1:], "--credentials", oslo.Credentials)...)
+		c.Must(c.Start(t.Context(), oslo.Name))
+		c.Run("nodes", "--wait")
+	}
+	c.Must(c.Stop(t.Context(), oslo.Name))
+	c.Must(os.RemoveAll(oslo.Credentials))
+	join()
+	service := c.Deploy(rig.Quaystall(), "--primary", "oslo")
+	clients := service.Load(load.Config{Rate: 100, Mix: balanced()})
+	clients.Writes(20)
+
+	c.Must(c.Stop(t.Context(), oslo.Name))
+	last, err := pki.Load(oslo.Credentials)
+	c.Must(err)
+	for time.Now().Before(last.Certificate().NotAfter.Add(time.Second)) {
+		clients.Writes(20)
+	}
+	// Nobody admits it now, and it must do no harm meanwhile.
+	c.Must(c.Start(t.Context(), oslo.Name))
+	clients.Writes(50)
+	c.Must(c.Stop(t.Context(), oslo.Name))
+	join()
+	c.Run("move", service.Name, "--primary", "oslo")
+	clients.Writes(20)
+	c.Must(clients.Finish())
+	service.Verify()
+}

@@ -47,6 +47,25 @@ type Memory struct {
 	Paid map[id.Site]time.Time `json:"paid,omitempty"`
 }
 
+// forgetFuture brings back the times that only a clock which was ahead of this one can have set.
+func (m *Memory) forgetFuture(now time.Time) {
+	limit := func(t *time.Time, latest time.Time) {
+		if t.After(latest) {
+			*t = latest
+		}
+	}
+	for _, t := range []*time.Time{&m.CentreSince, &m.Unsettled, &m.LastCopy, &m.LastMove, &m.Regretted} {
+		limit(t, now)
+	}
+	limit(&m.AvoidUntil, now.Add(firstAvoid<<maxBounces))
+	limit(&m.Orders.HeldUntil, now.Add(HoldFor))
+	for site, paid := range m.Paid {
+		if paid.After(now) {
+			m.Paid[site] = now
+		}
+	}
+}
+
 // Orders are an operator's, and outrank the planner.
 type Orders struct {
 	// Paused stops all planning, and so does HeldUntil until it has passed.

@@ -104,6 +104,7 @@ type refusal struct {
 // Look takes in the situation. Call it about as often as demand is reported, and
 // now and then when there is none. It may change the Memory.
 func (p *Planner) Look(situation Situation) Outlook {
+	p.Memory.forgetFuture(situation.Now)
 	s, ok := newSurvey(situation, p.Memory.Orders.Pin)
 	if !ok {
 		return Outlook{}

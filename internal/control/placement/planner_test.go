@@ -349,3 +349,24 @@ func TestTheNearestGatewayReportingFirstIsNoSwing(t *testing.T) {
 	w.node("b1").Holds = placement.Arriving
 	w.expect(demand, placement.AddCopy, "c1")
 }
+
+func TestAClockThatWasAheadHoldsUpNoLaterPlanner(t *testing.T) {
+	for name, remember := range map[string]func(*placement.Memory, time.Time){
+		"an operator's move": func(m *placement.Memory, then time.Time) { m.Orders = m.Orders.Moved(then, "a1") },
+		"an avoided site":    func(m *placement.Memory, then time.Time) { m.Avoided, m.AvoidUntil = "b1", then },
+	} {
+		w := newWorld(t, "a1", "b1")
+		w.node("b2").Usable = false
+		remember(&w.planner.Memory, w.Now.AddDate(0, 0, 200))
+		if step, outlook := w.run(strongCrowd, 2*time.Hour); step.Kind != placement.Move {
+			t.Errorf("after %s the steps are %+v", name, outlook.Steps)
+		}
+	}
+
+	w := newWorld(t, "a1", "a2", "b1")
+	ahead := w.Now.AddDate(0, 0, 200)
+	w.planner.Memory.Paid = map[id.Site]time.Time{"a2": ahead, "b1": ahead}
+	if step, _ := w.run(nil, time.Hour); step.Kind != placement.DropCopy {
+		t.Errorf("an idle copy is not given back: %v", step)
+	}
+}

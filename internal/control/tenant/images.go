@@ -33,7 +33,7 @@ func (t Terms) ImageRoom() int64 { return cmp.Or(t.AllImagesBytes, imagesPerTerm
 // countedImages returns the images that still count, and their size. named has the digests that the tenant's services keep.
 func (t Tenant) countedImages(named map[string]bool, now time.Time) (images []Image, bytes int64) {
 	for _, image := range t.Images {
-		if named[image.Digest] || now.Sub(image.Sent) < imageGrace {
+		if named[image.Digest] || now.Sub(image.Sent).Abs() < imageGrace { // the clock that dated it may have been far ahead
 			images, bytes = append(images, image), bytes+max(image.Bytes, minImageBytes)
 		}
 	}

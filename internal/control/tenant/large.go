@@ -39,13 +39,13 @@ func (t Terms) LargeRoom() int { return cmp.Or(t.LargeServices, defaultLargeServ
 
 // HasReserved reports whether a service's reservation is new enough for another deploy to rely on.
 func (t Tenant) HasReserved(service id.Service, now time.Time) bool {
-	return slices.ContainsFunc(t.Reservations, func(r Reservation) bool { return r.Service == service && now.Sub(r.Made) < reservationLife/10 })
+	return slices.ContainsFunc(t.Reservations, func(r Reservation) bool { return r.Service == service && now.Sub(r.Made).Abs() < reservationLife/10 })
 }
 
 // ReserveLarge counts a service as large, or returns an error if there is no room for it.
 // One that is large already stays so, whatever the terms have become.
 func (t *Tenant) ReserveLarge(service id.Service, holdings iter.Seq[Holding], now time.Time) error {
-	kept := slices.DeleteFunc(slices.Clone(t.Reservations), func(r Reservation) bool { return now.Sub(r.Made) >= reservationLife })
+	kept := slices.DeleteFunc(slices.Clone(t.Reservations), func(r Reservation) bool { return now.Sub(r.Made).Abs() >= reservationLife })
 	large := map[string]bool{}
 	for h := range holdings {
 		if h.Deleted {
