@@ -51,6 +51,8 @@ func (c *conversion) keeps(s *service, v types.ServiceVolumeConfig) bool {
 		c.notef(s, "The mount at %s is not carried over, because its type is %s.", v.Target, v.Type)
 	case bound && belongsToKernel(v.Source) || belongsToKernel(v.Target):
 		c.notef(s, "The mount at %s is not carried over. A container cannot reach its machine's devices, sockets or processes.", v.Target)
+	case bound && isFile(v.Source) && !v.ReadOnly:
+		c.notef(s, "The file mounted at %s is not carried over. If the app only reads it, put it in the image. What it writes there would be lost, so such a file must be in a `state` directory.", v.Target)
 	case bound && isFile(v.Source):
 		c.notef(s, "The file mounted at %s is not carried over. If the app needs it, put it in the image.", v.Target)
 	case v.ReadOnly:
