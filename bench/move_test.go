@@ -244,6 +244,16 @@ func (m moveRun) reportFault(fault span, record *load.Record) {
 	m.reportReads("the power loss", span{fault.from, fault.from + 4*time.Second})
 	printFailedAttempts(record, fault)
 	reportUnanswered(m.table, countUnanswered(record, span{fault.from - time.Second, fault.to}, []mark{{At: fault.from}}))
+	// Those rows only tell the causes apart. What was due after the fault has no excuse.
+	after := fault.spread(m.waits, load.Write).Unanswered + fault.spread(m.waits, load.Read).Unanswered
+	m.table.AtMost("requests after the power loss with no answer", "%.0f", float64(after), 0)
+	keyless := 0
+	for _, last := range unansweredIn(record) {
+		if whyUnanswered(last, []mark{{At: fault.from}}) == lostUnkeyed && record.Header.Gateways[last.Gateway].Site != "tokyo" {
+			keyless++
+		}
+	}
+	m.table.AtMost("writes lost at a gateway far from the power loss", "%.0f", float64(keyless), 0)
 	for continent, waits := range m.byContinent {
 		// The target allows for the app's restart as well, which this does not.
 		m.table.AtMost(continent+" writes resume after power loss", "%.0f ms", millis(fault.firstWrite(waits)), 1500)

@@ -164,6 +164,7 @@ The fixes for sidecars, deleted queues, the ledger's age, unread bodies, start-u
 
 **One test had become easier:** with 120 connections, the attack on socket buffers tested the bar and no longer the share. It now uses 75, and fails without the share. The bound on an unaccepted connection rose because a sender can no longer shrink its buffer,
 and that test still fails if `SO_RCVBUF` is let through. The other changes are warranted.
+A second review agreed: ten connections take 3.2 MB, and 37 MB with `SO_RCVBUF`. The bound of 5.2 MB is what their buffers may hold, and the earlier 3.9 MB would now rest on how a kernel tunes them.
 
 **A tenant could still [fill a disk with scratch](bugs.md#container-a-tenants-scratch-files-and-images-took-the-room-for-its-neighbours-writes).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,
 and a neighbour's writes got `503 full` for all of 70 s. It was the same when the tenant's members were shown the disk as one with 18 GiB there would be.

@@ -240,11 +240,9 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
-- `BenchmarkMove` became easier. It no longer requires an answer to every request that is due after a power loss, which 34 missed. It excuses writes in doubt, and writes without a key
-  whose connection broke at any gateway, if they were due within 1.5 s of the fault. Before, a write in doubt had to be due within 0.2 s, and the gateway had to be the lost one.
-- Three other checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
+- `BenchmarkMove` again requires an answer to every request that is due after a power loss, and has not been run since. Expect it to miss that row, as 34 requests once did:
+  a write with no key cannot be sent again, and its client may choose the dead gateway for 1.5 s.
+- Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
-- **Two fault tests excuse a little more than they need to.** For a spec without `reads`, `test/examples` repeats a `GET` that is in doubt at any time, and not only around a power loss. Next: excuse it only then.
-  The simulation excuses a member that gives way to another group and leaves its disk intact, which no seed has been seen to do.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

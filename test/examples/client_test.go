@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/test/rig"
@@ -23,6 +24,18 @@ const retryInterval = 20 * time.Millisecond
 
 // errInDoubt stands for a write that ran at most once, and whose answer is lost.
 var errInDoubt = errors.New("the write is in doubt")
+
+// power counts the beginnings and the ends of cutting a node's power, so it is odd during one.
+type power struct{ steps atomic.Int64 }
+
+// watch returns a function that reports whether power has been cut at any time since. A nil power never is.
+func (p *power) watch() (wasCut func() bool) {
+	if p == nil {
+		return func() bool { return false }
+	}
+	before := p.steps.Load()
+	return func() bool { return before%2 == 1 || p.steps.Load() != before }
+}
 
 // browser is one user. Like a real one it keeps cookies, Driftwell's among them,
 // and follows redirects. Each request goes to the next of its gateways.
@@ -36,9 +49,9 @@ type browser struct {
 	cookies map[string]string
 	// frozen keeps the cookies as they are.
 	frozen bool
-	// reloads is for a spec that lists no reads. Every GET is then a write, so a fault can leave
+	// reloads is for a spec that lists no reads. Every GET is then a write, so a power loss can leave
 	// one in doubt, and the browser makes a new request as its user would.
-	reloads bool
+	reloads *power
 
 	sent int
 	// servedBy counts the sites whose containers answered its GETs.
@@ -131,12 +144,16 @@ func (b *browser) insist(r request) (rig.Answer, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, rig.Patience)
 	defer cancel()
 	for key := rand.Text(); ; {
+		wasCut := b.reloads.watch()
 		answer, err := b.attempt(ctx, r, key)
 		switch code := answer.Header.Get("Driftwell-Error"); {
 		case err != nil:
 		case code == "":
 			return answer, nil
-		case code == "in-doubt" && b.reloads && strings.HasPrefix(r.line, "GET "):
+		case code == "in-doubt" && strings.HasPrefix(r.line, "GET "):
+			if !wasCut() {
+				return answer, unexpected(r, answer)
+			}
 			err = errInDoubt
 		case code == "in-doubt":
 			return answer, errInDoubt

@@ -105,6 +105,7 @@ type crowd struct {
 	users   []*user
 	written atomic.Int64
 	failure atomic.Pointer[error]
+	power   power
 	stop    func()
 }
 
@@ -119,7 +120,9 @@ func startCrowd(service *rig.Service, a app) *crowd {
 	cr := &crowd{service: service, app: a}
 	cr.users = signUp(c, a, func() *browser {
 		b := newBrowser(c.T.Context(), transport, service.Name, gateways...)
-		b.reloads = service.Spec["reads"] == nil
+		if service.Spec["reads"] == nil {
+			b.reloads = &cr.power
+		}
 		return b
 	})
 

@@ -48,7 +48,7 @@ func TestNodeREDsEditorStaysOpenThroughAPowerLossAndAMove(t *testing.T) {
 		}
 	}
 	work()
-	losePowerAndMove(service, work)
+	losePowerAndMove(service, new(power), work)
 	if e.Eval("window.neverReloaded") != "true" {
 		t.Error("the page was loaded again")
 	}

@@ -142,9 +142,11 @@ func deployInLondon(c *rig.Cluster, spec rig.Spec) *rig.Service {
 
 // losePowerAndMove cuts the power of the primary in London, and later moves the service back there, because that
 // node has the most to catch up on. It calls use after the power loss and after the move.
-func losePowerAndMove(service *rig.Service, use func()) {
+func losePowerAndMove(service *rig.Service, p *power, use func()) {
 	c, old := service.Cluster, service.Primary()
+	p.steps.Add(1)
 	c.Must(c.PowerOff(c.T.Context(), old))
+	p.steps.Add(1)
 	use()
 	c.Must(c.Start(c.T.Context(), old))
 	service.AwaitRedundant()
@@ -176,7 +178,7 @@ func (e example) try(t *testing.T, tr trial) {
 	// Webdis cannot parse this, nor anything after it on that connection. No user must suffer for it.
 	service.Send(service.Primary(), "PATCH /", "")
 	users.awaitNotes(crowdSize)
-	losePowerAndMove(service, func() { users.awaitNotes(e.notes) })
+	losePowerAndMove(service, &users.power, func() { users.awaitNotes(e.notes) })
 	users.stop()
 
 	users.readEverything(service.Primary(), "")

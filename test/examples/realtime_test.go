@@ -53,7 +53,7 @@ func TestPocketBasesSubscribersSeeOnlyWhatIsSaved(t *testing.T) {
 				}
 			}
 			use()
-			losePowerAndMove(service, use)
+			losePowerAndMove(service, &users.power, use)
 			users.stop()
 
 			users.readEverything(service.Primary(), "")
