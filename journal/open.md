@@ -33,6 +33,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run ([why](bugs/a-fresh-queued-write-expired-with-its-gateway.md)): `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
   To try, where some other machine has stayed up: date the write by its clock too.
+- By reading, a queued write that is its holder's only delivery is listed as in doubt, and never run, if another write or a full disk ends the primary under it. To try: let the primary say which writes were running.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second

@@ -12,4 +12,4 @@
 
 **Tests.** `TestAQueuedWriteIsCopiedAgainAfterDamage`, `TestDamageToAWriteThatHasEndedIsFoundAndRepaired`, `TestAHolderWhoseDiskHasFailedIsReplaced`, `TestAHolderSurvivesRotThatReclaimingFinds`, `TestAQueuedWriteThatIsRefusedNeverRuns`, `TestANodeHoldsQueuedWritesOnceItsDiskHasRoomAgain`.
 
-**Review.** An independent review found that a holder [dropped its writes while its disk could not be read](a-disk-that-was-away-lost-its-log.md).
+**Review.** An independent review found that a holder [dropped its writes while its disk could not be read](a-disk-that-was-away-lost-its-log.md). The test of damage to a write that has ended passed without the fix, and no longer does.

@@ -119,7 +119,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	// The image of a release that the copy is about to leave behind may be gone for good.
 	var prepared id.Release
 	if cfg.PublishedRelease <= s.Releases().Current.Number {
-		if prepared, err = s.prepareReader(ctx); err != nil && !(cfg.Sole && cfg.Sandbox.Misses(s.Releases().Current.ImageDigest)) {
+		if prepared, err = s.prepareReader(ctx); err != nil && (!cfg.Sole || !cfg.Sandbox.Misses(s.Releases().Current.ImageDigest)) {
 			return nil, errors.Join(err, s.Close(false))
 		}
 	}
