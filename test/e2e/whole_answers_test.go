@@ -64,8 +64,18 @@ func TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole(t *testing.T
 // nginx speaks HTTP/1.0 to what it proxies, unless it is told otherwise. Such an answer has no last chunk to withhold.
 func TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
 	t.Parallel()
+	moveDuringStreams(t, tillSpec())
+}
+
+// A move waits for a write until its deadline, so only here is the write cut short too.
+func TestAWriteThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
+	t.Parallel()
+	moveDuringStreams(t, tillSpec().With(rig.Spec{"limits": rig.Spec{"request_timeout": "4s"}}))
+}
+
+func moveDuringStreams(t *testing.T, spec rig.Spec) {
 	c := rig.Up(t, threeSites())
-	s := c.Deploy(tillSpec().With(rig.Spec{"limits": rig.Spec{"request_timeout": "4s"}}), "--primary", "london") // a move waits for a write until then
+	s := c.Deploy(spec, "--primary", "london")
 	answers := map[string]*http.Response{}
 	for _, request := range []string{"GET /export HTTP/1.1", "GET /export HTTP/1.0", "POST /progress?wait=25s&name=a HTTP/1.0"} {
 		answers[request] = tillOpen(s, "paris-1", request)
