@@ -3,6 +3,8 @@
 Each entry gives its evidence, and what to try next where we have an idea.
 An entry leaves this page when a test or a benchmark shows that it is gone.
 
+Bugs are under [Promises and availability](#promises-and-availability) and [Security](#security). The sections from [Overload](#overload) on are missed speeds, and notes on the code.
+
 ## Promises and availability
 
 ### Readers
