@@ -86,8 +86,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
 - By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
-- A tenant's `sendfile` relies on `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`. Some kernels before 6.17 are said to lose an answer that comes at the same moment as a signal, and the call would then send bytes twice.
-  `TestSignalsAndFreezesMakeSendfileRepeatNothing` has run only on a later one. The process that copies has not run with cgroup v2's controllers.
+- The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
 - **A tenant can still fill a disk until it is short,** by reading. Writes go on then, but [each tenant may add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused. That needs a disk

@@ -87,3 +87,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Queued writes were shown to the next tenant of a name](queued-writes-were-shown-to-the-next-tenant.md)
 - [A service that was restored in mid-upgrade forgot its source](a-restored-service-forgot-its-source.md)
 - [A clock that had been ahead left its mark for months](a-clock-that-was-ahead-left-its-mark.md)
+- [A signal could make a tenant's sendfile send bytes twice](a-signal-could-make-sendfile-send-bytes-twice.md)

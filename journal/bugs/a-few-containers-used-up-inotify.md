@@ -9,3 +9,5 @@
 **Cost.** One more short-lived process for each start. A node that has run a tenant's container leaves no core dump, since that process changes its user while it shares the node's memory.
 
 **Tests.** `TestATenantUsesUpNoOthersInotifyOrMessageQueues`, `TestATenantsProcessesHaveTheirLimitsAndNothingOfTheNodes`.
+
+**Review.** An independent review read the change and ran its tests under load. The owner has rights only from outside the namespace, where no process has its ID.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestNoStateDirectoryIsMountedThroughALink`, `TestAnAppFollowsItsOwnLinksInItsState`.
+
+**Review.** An independent review read the change and ran its tests under load, and found nothing.

@@ -13,3 +13,7 @@
 A program with no fallback for `splice`, or for `sendfile` to a file or a pipe, fails as a tenant. A closed socket gives `EPIPE` without `SIGPIPE`.
 
 **Tests.** `TestATenantCannotPinItsNeighboursPages` and the others in `internal/container/copier_test.go`; with Debian's nginx, `TestATenantsNginxSendsItsFiles`, which needs the tag `examples`.
+
+**Review.** An independent review ran the file copies of Java 17, Node, Python, PHP, libstdc++ and `cp` under these filters, and sent files from Java, Python and C, the last two under a stream of signals. Every byte was right.
+With 500 threads waiting in `sendfile`, a freeze took up to 50 ms, and up to 0.8 s for an app with a tenth of a CPU.
+The review found that [a signal could repeat a call on older kernels](a-signal-could-make-sendfile-send-bytes-twice.md). By reading, it found no way from the copying process to what is not the tenant's. The four attacks in the test succeed without the filters.

@@ -9,3 +9,5 @@
 **Cost.** Subscribers whose provider puts them in one /48 share a client's shares, as those behind one IPv4 address do.
 
 **Test.** `TestWhichAddressesAreOneClient`.
+
+**Review.** An independent review read where a client's name is used. It decides shares and is no part of a request's ID, so nodes that disagree about it during an upgrade repeat no write.

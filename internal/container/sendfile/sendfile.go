@@ -41,7 +41,7 @@ const (
 	anyThread = unix.O_EXCL
 )
 
-// notice and reply are the kernel's seccomp_notif and seccomp_notif_resp.
+// notice, reply and offer are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
 type (
 	notice struct {
 		id     uint64
@@ -54,6 +54,12 @@ type (
 		value int64
 		errno int32
 		_     uint32 // flags
+	}
+	offer struct {
+		id            uint64
+		flags         uint32
+		ours, callers uint32 // descriptors
+		_             uint32 // the new one's flags
 	}
 )
 
@@ -161,6 +167,11 @@ func (c *call) perform() (sent int64, err error) {
 		return 0, unix.EINVAL
 	}
 	count = min(count, maxBytes)
+	defer func() {
+		if sent > 0 {
+			c.hold()
+		}
+	}()
 
 	address := int64(c.args[2])
 	if address == 0 {
@@ -168,8 +179,9 @@ func (c *call) perform() (sent int64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		sent, err = c.send(offset, count)
-		_, _ = unix.Seek(c.file, offset+sent, io.SeekStart) // it has just been read up to there
+		if sent, err = c.send(offset, count); sent > 0 {
+			_, _ = unix.Seek(c.file, offset+sent, io.SeekStart) // it has just been read up to there
+		}
 		return sent, err
 	}
 	word := make([]byte, 8)
@@ -251,6 +263,16 @@ func (c *call) awaitRoom() error {
 			return nil
 		}
 	}
+}
+
+// hold returns once no signal can make the caller miss its answer. A caller begins in a wait that a signal ends, and moves to
+// one that only death ends when it is next woken. In older kernels, if the answer comes between the signal and that move,
+// the call is made again. So this wakes it, with the offer of a descriptor under a number that no process can have.
+func (c *call) hold() {
+	buffer := <-c.free // for the thread that this takes
+	defer func() { c.free <- buffer }()
+	refused := offer{id: c.id, flags: unix.SECCOMP_ADDFD_FLAG_SETFD, ours: uint32(c.socket), callers: math.MaxInt32}
+	_ = ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_ADDFD, &refused) // the caller has refused it, or is dead
 }
 
 func (c *call) waits() bool {
