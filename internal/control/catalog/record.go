@@ -24,7 +24,9 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -95,6 +97,41 @@ type Voting struct {
 	Restarts lineage.Restarts `json:"restarts,omitzero"`
 	// Forked is set for good by a mirror that has seen records of two histories.
 	Forked bool `json:"forked,omitempty"`
+}
+
+// withheldTerm is what earlier versions are shown as the term of a [Voting] that lists restarts. They drop the restarts from
+// what they save or write back, and an entry without its restarts would seem to be of another history, which stops the service.
+const withheldTerm = math.MaxUint64
+
+// storedVoting is the form of a [Voting] in JSON.
+type storedVoting struct {
+	votingFields
+	TermAfterRestart id.Term `json:"term_after_restart,omitempty"`
+}
+
+type votingFields Voting
+
+// MarshalJSON implements [json.Marshaler].
+func (v Voting) MarshalJSON() ([]byte, error) {
+	stored := storedVoting{votingFields: votingFields(v)}
+	if v.Restarts.Count > 0 {
+		stored.Term, stored.TermAfterRestart = withheldTerm, v.Term
+	}
+	return json.Marshal(stored)
+}
+
+// UnmarshalJSON implements [json.Unmarshaler]. What has lost its restarts names no entry, and so precedes all that do.
+func (v *Voting) UnmarshalJSON(data []byte) error {
+	var stored storedVoting
+	err := json.Unmarshal(data, &stored)
+	switch *v = Voting(stored.votingFields); {
+	case v.Term != withheldTerm:
+	case v.Restarts.Count > 0:
+		v.Term = stored.TermAfterRestart
+	default:
+		v.Index, v.Term = 0, 0
+	}
+	return err
 }
 
 // Lineage returns the entry's place in its history.
