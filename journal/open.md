@@ -16,9 +16,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes. A machine that is restored with its memory asks nobody.
-- **A second group that restarts 32 times before the two meet takes the service.** The present group's copies are set aside, with a warning: `TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne`.
+- **A second group that restarts 32 times takes the service, if the present one has no leader with a quorum when they meet.** The present group's copies are set aside, with a warning: `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`.
   Its configuration is then too old to place, like that of any member which has been away for as long, and to stop for all of those would let one old disk stop a service. To try: keep every restart, outside the configuration.
-- By reading, a node that votes in both groups under one ID could take entries from the wrong leader, in the moment between their connecting and the leader's first ping. The other members' copies are not affected.
+- By reading, a node that votes in both groups under one ID could take entries from the wrong leader, if that too has one ID in both, in the moment between their connecting and the leader's first ping. The other members' copies are not affected.
+- By reading, `recover --from` after a fork takes only that node's own log if the node stands before the fork. The copies that it passes over are set aside.
 - Until every node has been upgraded from 5eba9b2 no restart is listed, so a second group that forms then may be taken for the present one's past or future.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
   A node of ee1446f also drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice.

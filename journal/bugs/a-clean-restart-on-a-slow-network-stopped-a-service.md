@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
+**Review.** An independent review found that the claim was still given up for a leader that had answered once and was then lost. It is now given up only while that leader is up (`TestAClaimOutlastsALeaderThatWasSeenOnce`).
+
 **Tests.** `TestACleanRestartSurvivesASlowNetworkWhileOneSiteIsDown`, `TestACleanRestartOutlastsAShortOutageWhileOneSiteIsDown`.

@@ -12,4 +12,6 @@ The simulation then found a third. If f voters were lost while another's removal
 
 **Cost.** None.
 
+**Review.** An independent review read the fix of the first case, and found that its seed still fails without it.
+
 **Tests.** `TestARecoveryIgnoresAChangeThatCanNeverCommit`, `TestTheSeedsThatOnceFailed`, `TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered`, `TestAnElectionThatCannotSucceedIsCalledStuck`.

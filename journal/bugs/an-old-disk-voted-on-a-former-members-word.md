@@ -9,4 +9,6 @@ holder that has left may be on any disk. The voter took its old ID without compa
 
 **Cost.** Such a member rejoins under a new ID.
 
+**Review.** An independent review undid the fix. The first test below failed, but the seed no longer did, so it now has a script beside it.
+
 **Tests.** `TestAFormerMembersProofDoesNotLetAnOldDiskVote`, `TestTheSeedsThatOnceFailed`.

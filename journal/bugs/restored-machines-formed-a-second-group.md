@@ -20,5 +20,12 @@ are mirror images that differ only in wall-clock time (I9).
 A leader commits one more entry before it serves, and writes to the catalog, if it has taken its old ID back and no restart has been committed since. That adds up to two round trips to that election,
 which after a rolling restart may be a later failover. A configuration that lists restarts has a new form, which is written only once all nodes are upgraded.
 
+**Review.** An independent review looked for ways to serve without a restart, and found none beyond [the open ones](../open.md#former-members). It fixed three things.
+
+- [A false fork](an-older-nodes-mirror-looked-like-a-fork.md).
+- A second group that had restarted 32 times displaced a working one. A member with a leader now stands still for up to 3 s before it gives way to a configuration that far ahead. If a quorum confirms the leader
+  in that time, there are two histories and both stop. That takes one new message (`TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne`, `TestAGroupThatStillHasItsQuorumIsNobodysPast`).
+- A member took entries from a leader that its configuration lacked, before the ping that would have shown the fork. It now waits for that ping, which can cost a lagging member a round trip (`TestAMemberHeedsNoLeaderThatItsConfigurationLacks`).
+
 **Tests.** `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`, `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup`,
 `TestAWholeGroupRestartsWithTheCatalogAndMostNodes`, `TestTwoGroupsBothStopAndKeepTheirWrites`, `TestTwoGroupsBothStopUntilAnOperatorChooses`, `TestACopyThatIsTooOldToPlaceIsSetAside`, `TestMachinesAreRestoredAsTheGuideSays`.

@@ -164,34 +164,79 @@ func TestACopyThatIsTooOldToPlaceIsSetAside(t *testing.T) {
 
 // The second group restarts so often that its configurations no longer show where it left the present one's history.
 func TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		former, present := c.restartASecondGroupOften()
+		c.book(former[0], "second")
+		c.book(present[0], "present")
+		chosen := c.awaitRedundantAt(present[0]).Primary.Node
+		c.expectNoneToTakeOver(former)
+		c.expectAllStopped()
+
+		for _, m := range former {
+			c.powerOff(m)
+			m.restored = nil
+			c.boot(m)
+		}
+		time.Sleep(time.Minute)
+		at := present[0]
+		testkit.Check(t, at.operator.Recover(t.Context(), serviceName, testkit.Must(at.operator.PlanRecoveryFrom(t.Context(), serviceName, chosen))))
+		c.awaitRedundantAt(at)
+		if customers := c.customers(at); !slices.Equal(customers, []string{"present"}) {
+			t.Errorf("the bookings are %q", customers)
+		}
+	})
+}
+
+// The present group has no leader when they meet, so its members look like old disks of the second's own past.
+func TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown(t *testing.T) {
 	if testkit.KnownBug(t, "the second group has taken the service") {
 		return
 	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 6)
-		c.leaveOldDisksBehind()
-		former, present := c.machines[:3], c.machines[3:]
-		c.restoreWithTheCatalog(former, present)
-		c.awaitRedundantAt(former[0])
-		for range 100 { // or the present group's position alone would give the fork away
-			testkit.Must(former[0].operator.Verify(t.Context(), serviceName))
-		}
-		for range lineage.MaxRestarts + 3 {
-			c.awaitRedundantAt(former[0])
-			for _, m := range former {
-				c.powerOff(m)
-				c.boot(m)
-			}
-			time.Sleep(3 * time.Second)
+		former, present := c.restartASecondGroupOften()
+		for _, m := range present {
+			c.powerOff(m)
 		}
 		c.mendLinks()
-		time.Sleep(time.Minute)
-		for _, m := range c.machines {
-			if s := testkit.Must(m.operator.Status(t.Context(), serviceName)); slices.ContainsFunc(former, func(f *machine) bool { return f.Name == s.Primary.Node }) {
-				t.Fatalf("the second group has taken the service: %s sees the primary %s", m.Name, s.Primary.Node)
-			}
+		for _, m := range present {
+			c.boot(m)
+			time.Sleep(10 * time.Second)
 		}
+		c.expectNoneToTakeOver(former)
 	})
+}
+
+func (c *cluster) restartASecondGroupOften() (former, present []*machine) {
+	c.leaveOldDisksBehind()
+	former, present = c.machines[:3], c.machines[3:]
+	c.restoreWithTheCatalog(former, present)
+	c.awaitRedundantAt(former[0])
+	for range 100 { // or the present group's position alone would give the fork away
+		testkit.Must(former[0].operator.Verify(c.t.Context(), serviceName))
+	}
+	for range lineage.MaxRestarts + 3 {
+		c.awaitRedundantAt(former[0])
+		for _, m := range former {
+			c.powerOff(m)
+			c.boot(m)
+		}
+		time.Sleep(3 * time.Second)
+	}
+	return former, present
+}
+
+// expectNoneToTakeOver lets two groups meet.
+func (c *cluster) expectNoneToTakeOver(former []*machine) {
+	c.t.Helper()
+	c.mendLinks()
+	time.Sleep(time.Minute)
+	for _, m := range c.machines {
+		if s := testkit.Must(m.operator.Status(c.t.Context(), serviceName)); slices.ContainsFunc(former, func(f *machine) bool { return f.Name == s.Primary.Node }) {
+			c.t.Fatalf("the second group has taken the service: %s sees the primary %s", m.Name, s.Primary.Node)
+		}
+	}
 }
 
 // Most nodes are gone for good, so a group that restarts can never be sure that it has not moved.

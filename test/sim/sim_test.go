@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -200,9 +201,50 @@ func TestForgedMembershipIsFound(t *testing.T) {
 	}
 }
 
+// claimOutlivesItsVoters scripts what one seed did. A voter returns on the disk that it had at a clean stop, and
+// so does the holder of its proof, which has left the group since. The checker objects if the voter resumes.
+func claimOutlivesItsVoters(t *testing.T) {
+	s := newScene(t, 1)
+	voter, holder, spare := s.backup, s.witness, s.nodes[3]
+	s.setDelays(5 * time.Millisecond)
+	s.network.link(voter, holder).delay, s.network.link(holder, voter).delay = time.Millisecond, time.Millisecond
+	s.wait(time.Second)
+	s.checker.leaving(voter)
+	voter.whenLeft = voter.powerOff
+	voter.step(func(g *group.Group) { g.Leave(voter.now()) })
+	s.wait(time.Second)
+	voterDisk, holderDisk := voter.disk.clone(), holder.disk.clone()
+	voter.boot()
+	s.wait(3 * time.Second)
+	s.expect("resumed", 1)
+
+	s.change(group.Change{Op: group.Add, Node: spare.name, Site: spare.site, Kind: group.Full})
+	s.change(group.Change{Op: group.Promote, Node: spare.name})
+	s.change(group.Change{Op: group.Remove, Node: holder.name})
+	s.wait(time.Second)
+	voter.powerOff()
+	holder.powerOff()
+	voter.disk, holder.disk, voter.harmed = voterDisk, holderDisk, true
+	for _, n := range s.nodes {
+		if n != voter && n != holder {
+			s.network.setCut(n, holder, true)
+			s.network.setCut(holder, n, true)
+		}
+	}
+	// The holder vouches before it can learn that it has left, and the voter hears it after learning so.
+	s.wait(time.Second)
+	s.stall(holder, voter, 3*time.Second)
+	s.stall(s.primary, voter, time.Minute)
+	holder.boot()
+	voter.boot()
+	s.wait(10 * time.Second)
+	s.expect("resumed", 1)
+}
+
 // These seeds replay only for as long as the group sends the same messages. The tests
 // of their causes, in package group and in test/inprocess, do not depend on that.
 func TestTheSeedsThatOnceFailed(t *testing.T) {
+	t.Run("a claim outlives its voters, by script", claimOutlivesItsVoters)
 	for name, config := range map[string]Config{
 		"a claim outlives its voters":    {Seed: 562018327075, GroupOnly: true, Migrates: true},
 		"a change that can never commit": {Seed: 39121659469},

@@ -49,7 +49,7 @@ func (p *Position) code(c wire.Codec) {
 const listsRestarts = maxMembers
 
 func codeRestarts(c wire.Codec, r *lineage.Restarts) {
-	if wire.Number(c, &r.Count); r.Count == 0 {
+	if wire.Number(c, &r.Count); c.R != nil && r.Count == 0 {
 		c.R.Fail()
 	}
 	wire.List(c, &r.Last, func(restart *lineage.Restart) {

@@ -28,12 +28,53 @@ func (r *Configuration) Lineage() lineage.Lineage {
 }
 
 // isLater reports whether a committed configuration has come from this member's. If it is of another history, the member stops.
+// If it is too far ahead to tell, a member that has a leader stands still until it knows: see [doubt].
 func (g *Group) isLater(other lineage.Lineage) bool {
 	order := lineage.Compare(other, g.configuration.Lineage())
 	if order == lineage.Forked {
 		g.stopForFork()
 	}
-	return order == lineage.Later && !g.forked
+	if order == lineage.Later && g.doubt == nil && g.leader.id != 0 && lineage.TooOld(g.configuration.Lineage(), other) {
+		g.doubt = &doubt{of: other, since: g.now}
+	}
+	return order == lineage.Later && !g.forked && g.doubt == nil
+}
+
+// doubtTimeout is how long a leader has to show that it still is one.
+const doubtTimeout = 3 * time.Second
+
+// A doubt is about a configuration that is too many restarts ahead to show whether it came from this member's.
+// If it did, this member's leader was deposed long ago. So a leader that a quorum confirms after it has heard of that
+// configuration has proved that there are two histories, as it would prove a read (I9). Meanwhile a member takes part
+// in nothing but leases. The doubt ends with that proof, or with [ErrTooOld].
+type doubt struct {
+	of     lineage.Lineage
+	since  time.Duration
+	resend retry
+}
+
+func (g *Group) advanceDoubt() {
+	switch d := g.doubt; {
+	case g.Lease().Term != 0 && g.Lease().Asked > d.since:
+		g.stopForFork()
+	case g.due(d.since + doubtTimeout):
+		g.fail(ErrTooOld)
+	case g.lead != nil:
+		g.lead.lease.wanted, g.lead.lease.waiting = g.now, true
+		g.advanceLease()
+		g.due(g.now + renewInterval)
+	case g.leader.id != 0 && g.retryDue(&d.resend, 0):
+		g.send(g.leader, &doubtNotice{d.of})
+	}
+}
+
+// heeds reports whether a message may be acted on.
+func (g *Group) heeds(m *message) bool {
+	switch m.body.(type) {
+	case *leaseAsk, *leaseGrant:
+		return true
+	}
+	return g.doubt == nil
 }
 
 // Forked tells the Group that somebody has seen two histories of it.

@@ -1,9 +1,12 @@
 package group
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -61,5 +64,55 @@ func TestAConfigurationWithoutRestartsKeepsItsForm(t *testing.T) {
 	r := &Configuration{At: Position{9, 2}, F: 1, Floor: Origin, NextID: 2, Members: []Member{{ID: 1, Node: "a", Site: "s", Kind: Full, Voter: true, Boot: 3}}}
 	if got, want := string(encode(r)), "\x09\x02\x01\x01\x01\x02\x01\x01\x01a\x01s\x01\x03\x01\x00\x00"; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// The present group's leader is a stranger to a member of a second group, which has the same ID in both. Its
+// entries may arrive before the ping that would show the fork.
+func TestAMemberHeedsNoLeaderThatItsConfigurationLacks(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, []id.Node{"d"})
+	g := c.node("c").group
+	last, term := g.last(), g.term
+	for _, from := range []id.Member{g.configuration.NextID, g.configuration.On("b").ID} {
+		for _, b := range []body{&appendEntries{prev: last, commit: last.Index + 1, entries: []wal.Entry{{Term: term + 1, Data: []byte("other")}}}, &leaseAsk{}} {
+			c.deliver([]envelope{{"d", Packet{"c", encode(&message{from: from, to: g.self, term: term + 1, body: b})}}})
+			c.node("c").sync()
+			if g.last() != last || len(c.take(func(e envelope) bool { return e.To == "d" })) > 0 {
+				t.Fatalf("it has taken or answered a %T from member %d on d: %s", b, from, c.node("c").describe())
+			}
+		}
+	}
+}
+
+// A configuration is so many restarts ahead that it could have come from any other.
+func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
+	far := lineage.Lineage{Index: 1000, Term: 100}
+	for i := range id.Term(2 * lineage.MaxRestarts) {
+		far.Restarts = far.Restarts.With(lineage.Restart{Nonce: 1, Term: 10 + i, FromIndex: 500 + id.Index(i), FromTerm: 9 + i})
+	}
+	for _, hearer := range []id.Node{"a", "b"} {
+		c := &cluster{t: t}
+		c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+		c.node(hearer).step(func(g *Group) { g.Heard(c.now, far, nil) })
+		c.runFor(time.Minute, c.settle)
+		for _, n := range c.nodes {
+			if !n.group.forked || !n.group.copy.present {
+				t.Errorf("%s has heard of it, and %s", hearer, n.describe())
+			}
+		}
+	}
+
+	// A leader that has been paused all that while may not stop its successors, whatever lease it had.
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	g := c.node("a").group
+	c.node("a").step(func(g *Group) { g.WantLease(c.now) })
+	c.settle()
+	for g.Heard(c.now, far, nil); g.Deadline() < c.now+time.Minute; {
+		g.Tick(g.Deadline())
+	}
+	if g.forked || !errors.Is(g.Err(), ErrTooOld) {
+		t.Errorf("without a quorum's answer, forked is %v and the error %v", g.forked, g.Err())
 	}
 }

@@ -100,6 +100,7 @@ type Group struct {
 
 	// restartAfter, unless it is zero, is a term after which a restart must commit before this member serves. See fork.go.
 	restartAfter id.Term
+	doubt        *doubt
 }
 
 type contact struct {
@@ -194,6 +195,10 @@ func (g *Group) run(now time.Duration, input func()) {
 		return
 	}
 	if g.forked {
+		return
+	}
+	if g.doubt != nil {
+		g.advanceDoubt()
 		return
 	}
 	g.advanceRejoin()

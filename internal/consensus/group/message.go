@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -47,6 +48,7 @@ const (
 	tagAbsence
 	tagRemovalNotice
 	tagForkNotice
+	tagDoubtNotice
 )
 
 var bodies = [...]func() body{
@@ -69,6 +71,7 @@ var bodies = [...]func() body{
 	tagAbsence:             func() body { return new(absence) },
 	tagRemovalNotice:       func() body { return new(removalNotice) },
 	tagForkNotice:          func() body { return new(forkNotice) },
+	tagDoubtNotice:         func() body { return new(doubtNotice) },
 }
 
 // tags is the reverse of bodies.
@@ -321,6 +324,17 @@ func (b *stopAck) code(c wire.Codec) { wire.Number(c, &b.boot) }
 type forkNotice struct{}
 
 func (*forkNotice) code(wire.Codec) {}
+
+// doubtNotice passes a follower's [doubt] on to its leader.
+type doubtNotice struct{ of lineage.Lineage }
+
+func (b *doubtNotice) code(c wire.Codec) {
+	wire.Number(c, &b.of.Index)
+	wire.Number(c, &b.of.Term)
+	if codeRestarts(c, &b.of.Restarts); c.R != nil && !b.of.Restarts.Valid() {
+		c.R.Fail()
+	}
+}
 
 // absence says that no member runs on the sending node.
 type absence struct{}

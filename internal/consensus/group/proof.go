@@ -185,7 +185,7 @@ func (g *Group) advanceClaim() {
 	denied := anyHolder(func(r *report) bool { return r != nil && !r.vouches })
 	// With a leader about, a new ID is quicker than a silent holder or a slow inquiry. Without one
 	// there is nothing to gain by giving up, since a recovery would need the holders too.
-	overdue := g.due(s.began+claimTimeout) && s.leaderSeen > s.began
+	overdue := g.due(s.began+claimTimeout) && s.leader != "" && g.alive(s.leader)
 	switch {
 	case m == nil || m.ID != s.claim.member || denied || overdue:
 		s.claim = claim{}

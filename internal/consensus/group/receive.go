@@ -33,7 +33,7 @@ func (g *Group) receive(node id.Node, m *message) {
 		g.onAbsence()
 		return
 	}
-	if !g.forked {
+	if !g.forked && g.heeds(m) {
 		g.route(m)
 	}
 	if g.forked {
@@ -61,12 +61,15 @@ func (g *Group) route(m *message) {
 	case *configurationNotice:
 		g.adopt(b.configuration)
 		return
+	case *doubtNotice:
+		g.isLater(b.of)
+		return
 	case *ping:
 		g.adopt(b.configuration)
 	case *preVote:
 		g.adopt(b.configuration)
 	}
-	if g.err == nil && !g.forked && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
+	if g.err == nil && !g.forked && g.heeds(m) && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
@@ -75,6 +78,12 @@ func (g *Group) route(m *message) {
 // If the sender is out of date, it is sent the configuration.
 func (g *Group) checkAddress(m *message) bool {
 	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.configuration.retired(m.from)
+	switch m.body.(type) {
+	case *appendEntries, *commitNotice, *leaseAsk:
+		// A leader that the configuration lacks may be of another history. Its ping will tell.
+		sender := g.configuration.On(g.sender.node)
+		return valid && sender != nil && sender.ID == m.from
+	}
 	c, isPreVote := m.body.(*preVote)
 	_, isPing := m.body.(*ping)
 	_, isProgress := m.body.(*progress)

@@ -44,6 +44,7 @@ type rejoin struct {
 	previous   map[id.Node]*report // of the last, if it was complete
 	resend     retry
 	leaderSeen time.Duration
+	leader     id.Node // that was seen then, unless it has since said that it no longer leads
 	problem    string
 
 	claim        claim  // until it is proved or given up
@@ -111,8 +112,11 @@ func (g *Group) onReport(r *report) {
 	if g.err != nil || !g.rejoining() || r.answers.boot != g.options.Boot {
 		return
 	}
+	if g.rejoin.leader == g.sender.node {
+		g.rejoin.leader = ""
+	}
 	if r.leads && r.configuration != nil {
-		g.rejoin.leaderSeen = g.now
+		g.rejoin.leaderSeen, g.rejoin.leader = g.now, g.sender.node
 		if g.configuration.On(g.options.Self) == nil && r.configuration.At == g.configuration.At {
 			g.acceptRemoval()
 			return

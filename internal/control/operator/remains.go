@@ -134,9 +134,12 @@ func (r Remains) refutes(other Remains) bool {
 	})
 }
 
-// forked reports whether two nodes' logs of one incarnation are known to be of two histories.
+// forked reports whether two nodes' logs of one incarnation are known to be of two histories,
+// or there are known to be two and the logs are too many restarts apart to tell.
 func forked(a, b Remains) bool {
-	return a.Source == b.Source && lineage.Compare(a.Configuration.Lineage(), b.Configuration.Lineage()) == lineage.Forked
+	x, y := a.Configuration.Lineage(), b.Configuration.Lineage()
+	unplaced := a.Configuration != nil && b.Configuration != nil && (lineage.TooOld(x, y) || lineage.TooOld(y, x))
+	return a.Source == b.Source && (lineage.Compare(x, y) == lineage.Forked || (a.Forked || b.Forked) && unplaced)
 }
 
 // anyForked reports whether any two of them are.
