@@ -79,11 +79,17 @@ func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []
 	return askAll[id.Node](context.WithoutCancel(ctx), s, peerTimeout, methodLearn, record)
 }
 
-// compareTenant learns what the live nodes know of a tenant, until most nodes have once said. This
-// node may have missed a revocation, and a catalog that has been restored would not tell it.
+// compareTenant learns what the live nodes know of a tenant, until most nodes have said since the catalog last returned.
+// This node may have missed a revocation, and a catalog that has been restored would not tell it.
 func (s *Server) compareTenant(ctx context.Context, name id.Tenant) {
 	isOld := func(n catalog.Node) bool { return !s.Peers.Upgraded() && n.Protocol == 0 } // it would never answer
-	if _, done := s.compared.Load(name); done || slices.ContainsFunc(s.Catalog.Nodes(), isOld) {
+	began := time.Now()
+	stored, _ := s.compared.Load(name)
+	last, done := stored.(time.Time)
+	if connected := s.Catalog.ConnectedFor(); connected > 0 && time.Since(last) > connected {
+		done = false
+	}
+	if done || slices.ContainsFunc(s.Catalog.Nodes(), isOld) {
 		return
 	}
 	records := askAll[tenant.Tenant](context.WithoutCancel(ctx), s, peerTimeout, methodTenant, name)
@@ -93,7 +99,7 @@ func (s *Server) compareTenant(ctx context.Context, name id.Tenant) {
 		}
 	}
 	if 2*len(records) > len(s.Catalog.Nodes()) {
-		s.compared.Store(name, true)
+		s.compared.Store(name, began)
 	}
 }
 

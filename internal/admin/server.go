@@ -89,7 +89,7 @@ type Server struct {
 
 	// deploying has the name of each first deploy that this node is running.
 	deploying sync.Map
-	// compared has the tenants whose records have been compared with most nodes'.
+	// compared has, for each tenant, when its record was last compared with most nodes'.
 	compared sync.Map
 
 	mu sync.Mutex

@@ -150,17 +150,38 @@ func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
 // revokeBehindTheCatalog leaves the cluster as a restore does, if only the first node remembers the revocation and it cannot reach the catalog.
 func (f fixture) revokeBehindTheCatalog() (secret string) {
 	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	f.revokeAtFirstNode()
+	return token.Secret
+}
+
+func (f fixture) revokeAtFirstNode() {
 	f.Nodes["a"].LoseCatalog()
 	before, _ := f.Nodes["a"].Catalog.Tenant("alice")
 	after := before
 	after.Tokens = nil
 	check(f.t, f.Nodes["a"].Catalog.LearnTenant(after.Succeeding(before)))
-	return token.Secret
 }
 
 func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
 	f := start(t)
 	if got, _ := f.call(1, f.revokeBehindTheCatalog(), "GET /v1/services"); got != http.StatusUnauthorized {
+		t.Errorf("a revoked token got %d", got)
+	}
+}
+
+func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
+		t.Fatalf("a valid token got %d", got)
+	}
+	asked := f.Nodes["b"].Catalog
+	f.Etcd.Stop(0)
+	testkit.Await(t, "the catalog is lost", func() bool { return !asked.Connected() })
+	f.revokeAtFirstNode()
+	f.Etcd.Start(0)
+	testkit.Await(t, "the catalog is back", asked.Connected)
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusUnauthorized {
 		t.Errorf("a revoked token got %d", got)
 	}
 }

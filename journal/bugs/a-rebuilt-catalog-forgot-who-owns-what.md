@@ -16,3 +16,6 @@ A host that a mirror knows to be held is not given away, and one that two tenant
 (`TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog`). That costs the call one round trip, and is not done during an upgrade from 5eba9b2.
 If no node that knows can be reached, nothing differs from a cluster in which those nodes are down and the token is valid. That includes the moment before a starting node has connected to its peers.
 To wait for most nodes would not be enough, since a revocation needs only the catalog, and the list of nodes is restored too. So that case [stays open](../open.md#recoveries-and-the-catalog).
+
+A second review found that a node asked only once in its life, so one that had served the tenant before it missed the revocation still believed the restored catalog. It now asks again
+after each new connection to the catalog (`TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog`), at the cost of one more round trip for each tenant.
