@@ -31,6 +31,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **A revoked token works after the catalog is restored, at a node that missed the revocation, while no node that knows of it can be reached:** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`.
   [That node sees just what it would see had the token never been revoked](bugs/a-rebuilt-catalog-forgot-who-owns-what.md), so it could only refuse all tenants whenever any node is down.
+- By reading, **a restore that a node of 5eba9b2 carries out records no sources,** and no later upgrade supplies them ([more](bugs/a-restored-service-forgot-its-source.md)). The source's session tokens then count as forged,
+  and a write that is retried with the key which a 504 named can run twice. That node runs the old code, and the other nodes never see the backup. Restore through an upgraded node, or once the upgrade has finished.
 
 ### Queued writes
 

@@ -12,3 +12,5 @@ An unused image or a reservation that such a node had dated counted against its 
 **Tests.** `TestAClockThatWasAheadHoldsUpNoLaterPlanner`, `TestAClockThatWasAheadUsesUpNoTerms`.
 
 The same review let a node's certificate really expire, under load, and found nothing: `TestANodeWhoseCertificateHasExpiredIsInvitedAgain`.
+
+**Review.** An independent review read the fix and found nothing.

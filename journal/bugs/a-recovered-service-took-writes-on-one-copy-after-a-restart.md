@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestARecoveredServiceAcknowledgesNothingOnOneCopyAfterARestart`.
+
+**Review.** An independent review read the fix and found nothing.

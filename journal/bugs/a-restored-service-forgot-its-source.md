@@ -9,3 +9,5 @@
 **Cost.** One more write to the catalog for each change by an older node. A restore that an older node carries out still records no sources.
 
 **Test.** `TestARestoredServiceKeepsItsSourcesThoughAnOlderNodeDropsThem`.
+
+**Review.** An independent review read it and found nothing. A mirror writes only to a stored record that lacks sources, so it cannot loop, and never to a tombstone or a missing record, so it revives nothing.

@@ -12,3 +12,6 @@ An entry that cannot be read is waited for until the log gives it up, and only a
 its log is kept but may have no copy to be applied to. That is the loss which the operator accepted.
 
 **Tests.** `TestWritesThatOnlyAWitnessHadCanBeSalvaged`, `TestACopyIsNotErasedBecauseItsDirectoryCouldNotBeListed`, `TestACopyThatIsSetAsideKeepsTheLogsTail`.
+
+**Review.** An independent review read how a log is saved and moved, and failed each disk operation of setting a copy aside in turn, in four ways. Nothing was lost.
+Most of the failing reads in `TestACopyThatIsSetAsideKeepsTheLogsTail` came after the last read and never happened, so it now fails each read in turn.

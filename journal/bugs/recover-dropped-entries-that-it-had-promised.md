@@ -11,3 +11,5 @@ A log that has left a copy's history before a configuration which is known to be
 **Cost.** The command must be run twice.
 
 **Tests.** `TestRecoverSaysBeforehandThatAnEntryDoesNotFit`, `TestARouteDoesNotLeaveWhatIsKnownToBeCommitted`.
+
+**Review.** An independent review read the fix and found nothing.

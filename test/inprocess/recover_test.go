@@ -160,7 +160,7 @@ func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
 		"many reads of the log fail": failSome(crashdisk.Read, ".wal", 0, 30),
 		"the log cannot be saved":    failSome(crashdisk.Write, "/"+tail.LogName, 0, 1),
 	}
-	for i := 0; i < 40; i += 3 {
+	for i := range 14 { // there are about ten
 		faults[fmt.Sprint("read ", i, " of the log fails")] = failSome(crashdisk.Read, ".wal", i, 1)
 	}
 	for name, fault := range faults {
