@@ -14,6 +14,6 @@
 
 **Cost.** CI runs 15 new seeds of each kind, and `make soak` 10,000.
 
-**Review.** An independent review ran about 10,000 new seeds, and none failed. It also traced the seed for which `addsToLoss` holds the random operator back. That operator took away a third vote of five with none in its place, which the real mover never does.
+**Review.** An independent review ran about 12,000 new seeds, and [one failed](a-forgiven-node-still-counted-as-crashing.md). It also traced the seed for which `addsToLoss` holds the random operator back. That operator took away a third vote of five with none in its place, which the real mover never does.
 
 **Tests.** `TestASecondGroupNeedsTheCatalogAndMostNodesRestored`, `TestTwoGroupsBothStopAndKeepTheirCopies`, `TestGroupGoesOnWhileMembersAreLostForGood`, `TestServiceKeepsItsPromisesWhileReadsFail`, `TestPlantedBugsAreFound`.

@@ -248,6 +248,7 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 	for name, config := range map[string]Config{
 		"a claim outlives its voters":    {Seed: 562018327075, GroupOnly: true, Migrates: true},
 		"a change that can never commit": {Seed: 39121659469},
+		"a witness that is always unfit": {Seed: 545910528459, FailsReads: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if _, err := Run(config); err != nil {

@@ -297,6 +297,6 @@ func (s *Surveyor) Failed(now time.Time, step mover.Step, took time.Duration) {
 
 // Forget drops all that nodes have said, and all that is held against them.
 func (s *Surveyor) Forget() {
-	s.reports = nil
+	s.reports, s.crashes = nil, nil
 	clear(s.AvoidUntil)
 }

@@ -1,0 +1,12 @@
+# A forgiven node still counted as crashing
+
+**How it showed.** In the simulation's seed 545910528459, a leader added a witness and removed it again, for ever.
+
+**Cause.** An operator's request makes the leader forget what it holds against nodes, but it kept their counts of crashes. A node that is added again has a new ID, which counted as one more crash, so it was
+unfit at once. A real leader would then avoid it for ten minutes. The simulation's forgets at every step.
+
+**Fix.** The counts are forgotten too.
+
+**Cost.** After such a request, a member that keeps crashing has five more crashes before it is replaced.
+
+**Tests.** `TestTheSeedsThatOnceFailed`.
