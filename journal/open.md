@@ -38,7 +38,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run ([why](bugs/a-fresh-queued-write-expired-with-its-gateway.md)): `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
   To try, where some other machine has stayed up: date the write by its clock too.
-- By reading, a queued write that is its holder's only delivery is listed as in doubt, and never run, if another write or a full disk ends the primary under it. To try: let the primary say which writes were running.
+- A queued write that is its holder's only delivery is listed as in doubt, and never run, if another write or a full disk ends the primary under it: `TestAWriteIsNotGivenUpForWhatAnotherDid`.
+  A second try for all would double the restarts that a guilty one causes. To try: let the primary run such a write again with no other beside it.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
@@ -54,6 +55,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Disks
 
+- **With f = 0, log files that cannot be read for 20 s are given up for good, if the disk can read a new file meanwhile.** A start then cuts off the only log, so `recover` loses the writes since the last checkpoint,
+  and a holder drops its queued writes: `TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile`, `TestAHolderKeepsItsWritesWhileTheirFilesCannotBeRead` ([more](bugs/a-disk-that-was-away-lost-its-log.md)).
+  To try: set such a file aside, and let `recover` and the queue read it once it is back.
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`

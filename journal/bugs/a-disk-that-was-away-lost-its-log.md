@@ -9,3 +9,6 @@
 **Cost.** A write and a sync of 64 KiB at each failed read. A bad sector on a disk that is also full is not given up until there is room.
 
 **Tests.** `TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile`, `TestAHolderKeepsItsWritesWhileItsDiskCannotBeRead`.
+
+**Review.** A second review failed every read, every call, and only the volume's, at f = 0, awake and asleep, with and without a restart. Nothing was lost. It then failed only the log's own files, and that [still loses the log](../open.md#disks).
+To wait for a file whose first pages all fail mends that, and was undone: a file that never comes back then keeps all of the node's members from being rebuilt (`TestAMemberReturnsThoughItsLogHasABadSector`).

@@ -12,3 +12,4 @@
 
 **Review.** An independent review found two more ways to lose the grace, and closed them (`TestKioskGetsItsGraceWhateverAShutdownInterrupts`). A shutdown killed an app that was in its grace for the sake of sleep, and would have waited
 only seconds for the grace of a move or a deploy. It now waits for as long as that may take. And one write that would not finish cost the app its grace, which it now gets with that write still running.
+A second review read those changes, and ran their tests repeatedly on a busy machine. It found nothing.

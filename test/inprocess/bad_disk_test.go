@@ -159,6 +159,35 @@ func TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile(t *testing.T) {
 	}
 }
 
+// The part of the disk that has the log is away as the node starts, and new files go to another part.
+func TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile(t *testing.T) {
+	if testkit.KnownBug(t, "are lost") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b := c.machines[0], c.machines[1]
+		c.create(specWith("never", "f: 0\n"))
+		saved := c.bookMany(b, "saved", 5)
+		c.powerOff(a)
+		a.disk.SetFault(func(op crashdisk.Op, path string) error {
+			if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.boot(a)
+		time.Sleep(2 * time.Minute)
+		a.disk.SetFault(nil)
+		if _, ok := c.becomesRedundant(b); !ok {
+			t.Log("recover:", c.recoverNow(b))
+		}
+		if lost := c.missing(b, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
+		}
+	})
+}
+
 func TestTheUnfitMemberOfASleepingServiceIsReplaced(t *testing.T) {
 	for _, role := range []status.Role{status.RolePrimary, status.RoleBackup, status.RoleWitness} {
 		t.Run(string(role), func(t *testing.T) {
