@@ -3,6 +3,7 @@ package container
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -17,22 +18,28 @@ type crashes struct {
 	mu sync.Mutex
 	// watched has a descriptor for each process's ID, by which its status outlives it.
 	watched map[int]int
-	count   uint64
-	closed  bool
+	// dying have been counted, and are still in the control group.
+	dying  []int
+	count  uint64
+	closed bool
 }
 
 // Crashes returns how many processes have died of a fault such as SIGSEGV, of those that were alive at an earlier call.
 // It counts each before its connections close. Before Linux 6.15 it misses one whose parent has already waited for it.
 func (c *Container) Crashes() uint64 {
 	pids, _ := c.cgroup.Pids() // Without them, those that are known are still watched.
-	w := &c.crashes
+	return c.crashes.look(pids)
+}
+
+func (w *crashes) look(pids []int) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.watched == nil {
 		w.watched = map[int]int{}
 	}
+	w.dying = slices.DeleteFunc(w.dying, func(pid int) bool { return !slices.Contains(pids, pid) })
 	for _, pid := range pids {
-		if _, known := w.watched[pid]; !known && !w.closed && len(w.watched) < maxWatched {
+		if _, known := w.watched[pid]; !known && !w.closed && len(w.watched) < maxWatched && !slices.Contains(w.dying, pid) {
 			if fd, err := unix.PidfdOpen(pid, 0); err == nil {
 				w.watched[pid] = fd
 			}
@@ -41,7 +48,7 @@ func (c *Container) Crashes() uint64 {
 	for pid, fd := range w.watched {
 		status, gone := exitStatus(pid, fd)
 		if isFault(status) {
-			w.count++
+			w.count, w.dying = w.count+1, append(w.dying, pid)
 		} else if !gone {
 			continue
 		}

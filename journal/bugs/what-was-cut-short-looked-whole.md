@@ -22,3 +22,4 @@ A crash is also missed in a process that is not watched, because it was started 
 `TestAStreamDoesNotLookWholeWhenItsPrimaryLosesTheFlusher`, `TestAStreamIsInterruptedWhateverEndsItsPrimary`, `TestADumpThatAMoveCutsShortDoesNotSucceed`.
 
 **Review.** An independent review added the watch on crashes (`TestAnAnswerWhoseWorkerCrashesIsNotWhole`), and a test of what remains, which is expected to fail: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`.
+A second review found that a process which was slow to die was counted at every look, and so could spoil later answers too: `TestAProcessThatIsSlowToDieIsOneCrash`.
