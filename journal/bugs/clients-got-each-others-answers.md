@@ -8,7 +8,7 @@ behind Nagle's algorithm until the next request, so no look at the socket finds 
 
 **Fix.** A connection carries one request, unless the spec says `keep_alive: true`. Even then none follows HEAD, 204 or 304. The guesses are gone.
 
-- `Connection: close` is sent only with a body which a server might otherwise run as a request: one that holds `GET` or `HTTP/`, is over 32 KiB, or comes with a method that expects none. Otherwise Driftwell just hangs up, because some servers
+- `Connection: close` is sent only with a body which a server might otherwise run as a request: one that holds `GET`, `HTTP/`, a method before a blank or a `/` after one, is over 32 KiB, or comes with a method that expects none. Otherwise Driftwell just hangs up, because some servers
   answer that header by leaving out the chunks, which alone show that an answer is whole.
 - Whichever end closes first, its socket would keep a port for a minute. A container's network now remembers 4,096 such sockets.
 - A node that is not upgraded ignores the key in a stored spec. If it rewrites the release history, the key is dropped, which is safe.
@@ -23,3 +23,4 @@ With the tag `examples`, `TestOrdinaryServersGiveEachClientItsOwnAnswer` takes D
 
 **Review.** An independent review found no way left to share a connection. But every body was sent with `Connection: close`, so such a server's broken answer passed for whole more often than before.
 An ordinary form no longer is: `TestAServerThatSendsNoChunksOnALastRequestKeepsThemForAnOrdinaryBody`. Each small body is searched once.
+A second review found that the search expected a protocol after any method but GET. NanoHTTPD, by its source, needs none: `TestABodyWithARequestThatNamesNoProtocolAsksForAClose`.

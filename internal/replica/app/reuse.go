@@ -3,6 +3,7 @@ package app
 import (
 	"bytes"
 	"net/http"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 )
@@ -25,11 +26,26 @@ func (c *client) announcesClose(req *exchange.Request) bool {
 	return err != nil || mayHoldRequest(body)
 }
 
-// mayHoldRequest reports whether a lenient parser could find a request line in a body, of which the
-// app may have read any part. Each names its protocol, except in HTTP/0.9, whose only method is GET.
+// mayHoldRequest reports whether a lenient parser could find a request line in a body, of which the app may have
+// read any part. Some parsers need no protocol, so a path after a blank is enough, and so is a method before one.
 func mayHoldRequest(body []byte) bool {
-	return bytes.Contains(body, []byte(http.MethodGet)) || bytes.Contains(bytes.ToUpper(body), []byte("HTTP/"))
+	upper := bytes.ToUpper(body)
+	if bytes.Contains(body, []byte(http.MethodGet)) || bytes.Contains(upper, []byte("HTTP/")) {
+		return true
+	}
+	for i, b := range upper {
+		if b != ' ' && b != '\t' && b != '\f' {
+			continue
+		}
+		endsIn := func(method string) bool { return bytes.HasSuffix(upper[:i], []byte(method)) }
+		if bytes.HasPrefix(upper[i+1:], []byte("/")) || slices.ContainsFunc(commonMethods, endsIn) {
+			return true
+		}
+	}
+	return false
 }
+
+var commonMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
 
 // mayReuse reports whether another request may follow a whole exchange on its connection.
 func (c *client) mayReuse(req *exchange.Request, answer *exchange.Answer) bool {

@@ -152,3 +152,18 @@ func TestAServerThatSendsNoChunksOnALastRequestKeepsThemForAnOrdinaryBody(t *tes
 		}
 	}
 }
+
+// NanoHTTPD leaves a body unread, and takes a request line that names no protocol for HTTP/1.1, whatever its method.
+func TestABodyWithARequestThatNamesNoProtocolAsksForAClose(t *testing.T) {
+	c := serve(t, func(r *http.Request) (string, bool) {
+		if !r.Close {
+			return "HTTP/1.1 500 Would Run It\r\nContent-Length: 0\r\n\r\n", true
+		}
+		return ok, true
+	})
+	for _, body := range []string{"DELETE /orders/1\r\n\r\n", "readPOST\t%2Forders", "put orders\n\n", "MKCOL /new\n\n"} {
+		if got, err := post(c, []byte(body)); got != "200 ok" {
+			t.Errorf("with the body %q: %q, %v", body, got, err)
+		}
+	}
+}
