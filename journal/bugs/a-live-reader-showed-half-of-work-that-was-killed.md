@@ -6,8 +6,11 @@
 
 **Fix.** A command that is killed bars live readers until the app's next start, as a write with no answer does. When a write lock that was held with no write running has gone, nothing more is shown until `health` has succeeded.
 
-**What remains.** A job that dies before any cut has seen it hold its lock with no write running, or in a spec with no `health`, is [the tenant's word](../../docs/consistency.md#readers). Only a probe at every cut would find the first.
+**What remains.** A job that begins and dies between two cuts, during a write or a check of `health` or just after one, or that dies in a spec with no `health`, is [the tenant's word](../../docs/consistency.md#readers). Only a probe at every cut would find the first.
 
-**Cost.** Interrupting a command, even a harmless one, leaves snapshots in place of live readers until the app next starts. A job's work is shown one health check later.
+**Cost.** Interrupting a command, even a harmless one, leaves snapshots in place of live readers until the app next starts. A job's work is shown one health check later, and so is a read that changes a file under a lock. An app that does so after each answer to `health` is checked again and again.
 
 **Tests.** `TestAReaderShowsNoHalfOfACommandThatWasKilled`, `TestAReaderShowsNoHalfOfALockedJobWhoseServerDiedBehindASupervisor`.
+
+**Review.** An independent review let the job die at once, so that no cut saw its lock held, and half of all reads then showed 90 coins. A file that changes unasked, with a lock taken since the last cut, now counts as a job too:
+`TestAJobWhoseLockComesAndGoesBetweenTwoCutsIsShownOnlyAfterHealth`.

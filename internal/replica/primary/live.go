@@ -51,7 +51,7 @@ type work struct {
 	unasked bool
 	// locked says that the last report had a write lock, held or taken. What is written under it may come in the next cut.
 	locked bool
-	// jobHasLock says that a write lock has been held since a cut at which no write or command was running.
+	// jobHasLock says that a write lock is held, and was so at a time when no write or command was running.
 	jobHasLock bool
 	// background is set for good once the release has been seen to work unasked without a lock.
 	background bool
@@ -172,11 +172,11 @@ func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) 
 	w := &p.work
 	w.mu.Lock()
 	c.quiet = c.quiet && w.begun == c.begun
-	if moment != nil && w.jobLetGo(moment.Locks, c.quiet) && p.app.isServing(c.run) && p.cfg.Spec.Health != "" {
+	unasked := c.sound && (w.unasked || w.idle == c.run && changes != w.changesAtCut)
+	if moment != nil && w.jobLetGo(moment.Locks, c.quiet, unasked) && p.app.isServing(c.run) && p.cfg.Spec.Health != "" {
 		p.doubt(c.run, http.StatusInternalServerError) // It may have died behind a supervisor, with no write to show that.
 		c.sound = false
 	}
-	unasked := c.sound && (w.unasked || w.idle == c.run && changes != w.changesAtCut)
 	if w.idle, w.changesAtCut, w.unasked = nil, changes, false; c.quiet && c.sound && c.run.doubts.lasting.Load() == nil {
 		w.idle = c.run
 	}
@@ -192,10 +192,11 @@ func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) 
 	}
 }
 
-// jobLetGo takes each report, and says whether a job's write lock has gone since the last. The caller holds w.mu.
-func (w *work) jobLetGo(lockReport []byte, quiet bool) bool {
+// jobLetGo takes each report, and says whether a job's write lock has gone since the last. It may also have come since
+// then, which only an unasked change shows. The caller holds w.mu.
+func (w *work) jobLetGo(lockReport []byte, quiet, unasked bool) bool {
 	report, _ := locks.ParseReport(lockReport) // without live readers there is none
-	had, held := w.jobHasLock, report.WriteHeld()
+	had, held := w.jobHasLock || unasked && !report.Taken.Empty(), report.WriteHeld()
 	w.jobHasLock = held && (had || quiet)
 	return had && !held
 }

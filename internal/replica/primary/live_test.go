@@ -141,3 +141,20 @@ func TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease(t *testing.T) {
 		r.expectShown(toAll)
 	})
 }
+
+// A job that crashes at once holds its lock at no cut.
+func TestAJobWhoseLockComesAndGoesBetweenTwoCutsIsShownOnlyAfterHealth(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		for _, name := range []string{"half", "half again"} {
+			r.expectShown(toAll)
+			r.tookLock.Store(true)
+			r.changeUnasked(name)
+			r.expectShown(toNone)
+			<-time.After(slowStart)
+		}
+		r.tookLock.Store(true)
+		r.expect(r.post("b", "/"), "4")
+		r.expectShown(toAll) // A write's own lock asks for no check.
+	})
+}

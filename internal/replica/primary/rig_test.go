@@ -61,6 +61,7 @@ type rig struct {
 
 	full       atomic.Bool
 	locked     atomic.Bool
+	tookLock   atomic.Bool // since the last report
 	deposed    atomic.Bool
 	launches   atomic.Int32
 	inApp      atomic.Int32
@@ -308,6 +309,9 @@ func (c *counter) Exec(container.Command) (*container.Process, error) {
 func (r *rig) Locks() []byte {
 	if r.locked.Load() {
 		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode()
+	}
+	if r.tookLock.Swap(false) {
+		return locks.Report{Taken: locks.Everything()}.Encode()
 	}
 	return locks.Report{}.Encode()
 }
