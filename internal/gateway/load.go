@@ -54,13 +54,14 @@ func (l *load) admit(c charge, maxRequests, maxBytes int64) bool {
 	return true
 }
 
+// release gives back the node's room and the service's in one step, as admit takes them.
 func (l *load) release(c charge) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.node.requests.Give(c.holder, 1)
 	if c.headBytes > 0 {
 		l.node.headBytes.Give(c.holder, c.headBytes)
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.all = l.all.plus(-1, c.amount)
 	if own := l.byClient[c.client].plus(-1, c.amount); own.requests > 0 {
 		l.byClient[c.client] = own
