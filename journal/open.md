@@ -11,6 +11,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
+- **A locked job that begins and dies between two cuts while a write is running is shown half done by live readers:** `TestALockedJobThatDiesDuringAWriteIsNotShown` ([more](bugs/a-live-reader-showed-half-of-work-that-was-killed.md)).
+  Its lock and its changes pass for the write's, so `health` is not asked. To try: ask after every cut in which a lock was taken, which would delay the readers of most apps.
 
 ### Former members
 
@@ -18,9 +20,12 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Both groups serve until they meet, and nothing merges their writes. A machine that is restored with its memory asks nobody.
 - **A second group that restarts 32 times takes the service, if the present one has no leader with a quorum when they meet.** The present group's copies are set aside, with a warning: `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`.
   Its configuration is then too old to place, like that of any member which has been away for as long, and to stop for all of those would let one old disk stop a service. To try: keep every restart, outside the configuration.
-- By reading, a node that votes in both groups under one ID could take entries from the wrong leader, if that too has one ID in both, in the moment between their connecting and the leader's first ping. The other members' copies are not affected.
-- By reading, `recover --from` after a fork takes only that node's own log if the node stands before the fork. The copies that it passes over are set aside.
-- Until every node has been upgraded from 5eba9b2 no restart is listed, so a second group that forms then may be taken for the present one's past or future.
+- **A node that votes in both groups under one ID can take entries from the wrong leader,** if that too has one ID in both and its term is no lower: `TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories`.
+  That lasts from their connecting until the leader's first ping. The node's log then mixes two histories, so choose another for `recover --from`. To try: name the latest restart in each append.
+- **`recover --from` after a fork takes only that node's own log if the node stands before the fork,** and so drops writes that both histories have: `TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree`.
+  The plan warns that other nodes have later entries, and their copies are set aside. To try: follow any log as far as the configuration from which the histories restarted.
+- Until every node has been upgraded from 5eba9b2 no restart is listed, so a second group that forms then may be taken for the present one's past or future: `TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne`.
+  A node of 5eba9b2 could not read a configuration that lists one.
 - Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
   A node of ee1446f also drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
@@ -33,6 +38,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [That node sees just what it would see had the token never been revoked](bugs/a-rebuilt-catalog-forgot-who-owns-what.md), so it could only refuse all tenants whenever any node is down.
 - By reading, **a restore that a node of 5eba9b2 carries out records no sources,** and no later upgrade supplies them ([more](bugs/a-restored-service-forgot-its-source.md)). The source's session tokens then count as forged,
   and a write that is retried with the key which a 504 named can run twice. That node runs the old code, and the other nodes never see the backup. Restore through an upgraded node, or once the upgrade has finished.
+  It has no test, since the fault is in the old program alone.
 
 ### Queued writes
 
@@ -94,6 +100,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
 - By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
 - The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
+- **One app's threads can make a neighbour's lookups fail with `ENFILE`:** `TestOneAppsThreadsAndLinksFailNoNeighboursLookup`. The flusher keeps a file with several names open for each thread that last looked one up.
+  Once three quarters of its descriptors are in use, no mount gets more than 32 of those. With the packaged unit's limit that takes over 100,000 threads. To try: give each mount a share.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
 - **A tenant can still fill a disk until it is short,** by reading. Writes go on then, but [each tenant may add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused. That needs a disk

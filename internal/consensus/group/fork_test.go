@@ -2,12 +2,14 @@ package group
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func passAll(envelope) bool { return true }
@@ -114,5 +116,58 @@ func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
 	}
 	if g.forked || !errors.Is(g.Err(), ErrTooOld) {
 		t.Errorf("without a quorum's answer, forked is %v and the error %v", g.forked, g.Err())
+	}
+}
+
+// Two histories have a leader each in one term, and all members have kept their IDs. Nothing in an append says which it is of.
+func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
+	if testkit.KnownBug(t, "has taken an entry of the other history") {
+		return
+	}
+	nodes := []id.Node{"a", "b", "c"}
+	present, second := &cluster{t: t}, &cluster{t: t}
+	present.form(1, nodes, nil, nil)
+	present.crash(nodes[:1])
+	present.runFor(10*time.Second, present.settle)
+	leader := present.node(present.node("b").group.leader.node)
+
+	// The other two go on from the disks of a clean stop, out of that leader's reach.
+	restored := slices.DeleteFunc(slices.Clone(nodes), func(n id.Node) bool { return n == leader.name })
+	second.form(1, nodes, nil, nil)
+	recorded := second.node("a").group.configuration
+	second.crash([]id.Node{leader.name})
+	second.stop(restored)
+	second.start(restored, "")
+	second.runWithCatalog(10*time.Second, recorded, passAll)
+	member := second.node(restored[1])
+	if member.group.leader.id == 0 || member.group.lead != nil || member.group.configuration.Restarts.Count == 0 || member.group.term != leader.group.term {
+		t.Fatalf("want a follower in the term of %s: %s", leader.describe(), member.describe())
+	}
+
+	last := member.group.last()
+	for leader.group.last().Index <= last.Index {
+		leader.step(func(g *Group) { testkit.Check(t, g.Propose(present.now, g.term, []byte("present"))) })
+		leader.sync()
+	}
+	second.deliver(present.take(func(e envelope) bool { return e.To == member.name }))
+	if member.sync(); member.group.last() != last {
+		t.Errorf("after %s, it has taken an entry of the other history: %s", at(last), member.describe())
+	}
+}
+
+// While some node runs an earlier version, nothing marks where a second group has left the present one's history.
+func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
+	if testkit.KnownBug(t, "the second group passes for the present one's history") {
+		return
+	}
+	nodes := []id.Node{"a", "b", "c"}
+	present, second := &cluster{t: t, mixed: true}, &cluster{t: t, mixed: true}
+	present.form(1, nodes, nil, []id.Node{"d"})
+	present.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	present.runFor(time.Second, present.settle)
+	second.form(1, nodes, nil, nil)
+	leader := second.cutPower(nodes)
+	if leader.copy.led != 0 && lineage.Compare(leader.configuration.Lineage(), present.node("a").group.configuration.Lineage()) != lineage.Forked {
+		t.Error("the second group passes for the present one's history, though it has had a primary")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func at(term id.Term, index id.Index) group.Position { return group.Position{Index: index, Term: term} }
@@ -78,5 +79,24 @@ func TestARouteDoesNotLeaveWhatIsKnownToBeCommitted(t *testing.T) {
 	successor := logOf("successor", at(1, 1), at(2, 50), at(3, 60))
 	if _, reach := chosen.Route([]Remains{chosen, successor}); reach != successor.LogEnd {
 		t.Errorf("a later primary of its own history takes the copy to %v", reach)
+	}
+}
+
+// Both histories have restarted from one configuration, so all before it is committed in both.
+func TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree(t *testing.T) {
+	if testkit.KnownBug(t, "the copy stops short of the fork") {
+		return
+	}
+	fork, chosen := at(1, 20), logOf("chosen", at(1, 1), at(1, 10))
+	chosen.Copy, chosen.Configuration = at(1, 5), &group.Configuration{At: at(1, 1)}
+	side := func(node id.Node, nonce uint64) Remains {
+		r, restart := logOf(node, at(1, 1), fork, at(2, 30)), lineage.Restart{Nonce: nonce, Term: 2, FromIndex: fork.Index, FromTerm: fork.Term}
+		r.Configuration = &group.Configuration{At: at(2, 22), Restarts: lineage.Restarts{}.With(restart)}
+		return r
+	}
+	if _, reach := chosen.Route([]Remains{chosen, side("one", 1), side("other", 2)}); reach.Index < fork.Index {
+		t.Errorf("the copy stops short of the fork, at %v", reach)
+	} else if reach != fork {
+		t.Errorf("the copy is taken into a history that nobody chose, to %v", reach)
 	}
 }

@@ -158,3 +158,21 @@ func TestAJobWhoseLockComesAndGoesBetweenTwoCutsIsShownOnlyAfterHealth(t *testin
 		r.expectShown(toAll) // A write's own lock asks for no check.
 	})
 }
+
+// The job's lock and its change pass for the write's, so nobody asks for `health`, which would fail.
+func TestALockedJobThatDiesDuringAWriteIsNotShown(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for all readers, want no reader") {
+		return
+	}
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		write := r.post("a", "/slow")
+		<-time.After(aMoment)
+		r.primary.app.current().App.(*counter).unhealthy.Store(true)
+		r.tookLock.Store(true)
+		r.changeUnasked("half")
+		close(r.finishSlow)
+		r.expect(write, "1")
+		<-time.After(2 * slowStart)
+		r.expectShown(toNone)
+	})
+}

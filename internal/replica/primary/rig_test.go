@@ -197,6 +197,7 @@ type counter struct {
 	appEnds     chan<- net.Conn
 	startTime   time.Duration
 	lostSidecar atomic.Bool
+	unhealthy   atomic.Bool
 	turn        chan struct{}
 	mu          sync.Mutex
 	stopping    chan struct{}
@@ -288,6 +289,9 @@ func (c *counter) count(req *exchange.Request) (string, error) {
 func (c *counter) WaitHealthy(ctx context.Context) error {
 	if c.startTime > 0 {
 		notify.Sleep(ctx, c.startTime)
+	}
+	if c.unhealthy.Load() {
+		return errors.New("unhealthy")
 	}
 	return nil
 }

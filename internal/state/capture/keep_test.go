@@ -199,3 +199,45 @@ func TestAKeptFileIsLetGo(t *testing.T) {
 	p.must(call{Op: "unlink", Path: "f0"}, call{Op: "unlink", Path: "second"})
 	eventually(t, "the file is freed", func() bool { _, err := p.head.GetAttr(file); return err != nil })
 }
+
+// mountLinkedFiles mounts files with two names. lookUp has each looked up by a thread of its own, which then stays. It stops at the first error.
+func mountLinkedFiles(t *testing.T, files int) (p *primary, lookUp func() error) {
+	p = startPrimary(t, volumeOfSmallFiles(t, files), Options{})
+	for i := range files {
+		p.must(call{Op: "link", Path: fmt.Sprint("f", i), To: fmt.Sprint("second", i)})
+	}
+	p.commit()
+	p.stop()
+	p = startPrimary(t, p.volume, Options{})
+	return p, func() (err error) {
+		found := make(chan error)
+		for i := 0; i < files && err == nil; i++ {
+			go func() {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				_, err := os.Lstat(filepath.Join(p.Dir(), fmt.Sprint("second", i)))
+				found <- err
+				<-t.Context().Done()
+			}()
+			err = <-found
+		}
+		return err
+	}
+}
+
+func TestOneAppsThreadsAndLinksFailNoNeighboursLookup(t *testing.T) {
+	if testkit.KnownBug(t, "the neighbour's lookup failed: .*too many open files in system") {
+		return
+	}
+	const limit = 200
+	p, crowd := mountLinkedFiles(t, limit)
+	_, neighbour := mountLinkedFiles(t, limit/5)
+	var usual unix.Rlimit
+	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, nil, &usual))
+	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: usual.Max}, nil))
+	defer func() { check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, &usual, nil)) }()
+	t.Log("the crowd ended with:", crowd())
+	if err := neighbour(); err != nil {
+		t.Errorf("the neighbour's lookup failed: %v", err)
+	}
+}
