@@ -58,6 +58,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A browser can still lose the app's cookies** if some 180 overlapping answers reach it in reverse order, or each from another gateway: `TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies` ([more](bugs/sessions-logged-browsers-out.md)).
   To try, for streams: one name for the latest mark, and one for the latest that was dropped.
 - **The answers of writes that are running as a ledger fills are not saved** once they have taken an eighth more than `limits.ledger`, so a retry gets `answer-gone`: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer` ([why](bugs/a-full-ledger-dropped-answers-early.md)).
+- The search for a request hidden in a body also matches prose such as "input " or "post ". Those requests get `Connection: close`, after which some servers send no chunks, so more answers have neither a length nor chunks.
+- By reading, a worker's crash can rarely be counted twice, and a good answer is then taken for one that was cut short.
 
 ### Disks
 
@@ -263,3 +265,4 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.
+- By reading, the simulation's leader forgets at every step how often a member has crashed, so it no longer replaces one that keeps crashing.

@@ -1,0 +1,19 @@
+# What the fixes cost
+
+[Each bug's file](bugs/README.md) has its own cost. This page has their sum on the ordinary path: 5eba9b2 against 6da94be, in turn, three runs each, on an idle machine of 32 cores.
+Nothing was tuned. Quaystall has `keep_alive: true` at 6da94be, and [the default is slower](bugs/clients-got-each-others-answers.md).
+
+```sh
+go test -tags seccomp ./bench -run '^$' -benchtime 1x -bench 'Capacity$|Peak$' -state-mib 256 -bare=false -length 20s
+```
+
+| Median, and range | 5eba9b2 | 6da94be |
+|---|---|---|
+| The highest rate of writes, a second | 3,357 (3,352-3,444) | 3,601 (3,368-3,642) |
+| At 6,000 requests/s: a write's p99 wait beyond the network's, in ms | 23.9 (23.9-25.9) | 25.4 (24.6-26.7) |
+| A read's p99 wait, in ms | 6.1 (5.7-6.6) | 5.4 (5.2-5.7) |
+| Driftwell's CPU, as a multiple of the app's | 1.63 (1.61-1.64) | 1.71 (1.71-1.75) |
+
+So Driftwell takes about 5% more CPU beside the app's. The other ranges meet. Both commits miss the benchmark's aim of 1.0 for that CPU.
+
+Moves, failovers and a state of 8 GB have not been timed since the fixes.
