@@ -157,6 +157,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Failovers and moves
 
+- Between sites that are equally far, a repair can add and remove a new witness several times before one gets its vote, which cost one drain about 2 s. Only a voter is preferred to a site that is a little nearer.
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
   warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.

@@ -277,6 +277,8 @@ func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
 		s.avoid(n.Name, now.Add(avoidUnfitFor))
 	} else if alive && n.Down >= mover.ReplaceLearnerAfter {
 		s.avoid(n.Name, now.Add(avoidFor))
+	} else if n.Down == 0 || n.Joining {
+		delete(s.crashes, n.Name) // It is only not needed, so the new ID that it may be given later is no crash.
 	}
 }
 

@@ -73,3 +73,19 @@ func TestAMemberWhoseNodeKeepsCrashingIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+// Between sites that are equally far, a group may change its mind about a new witness several times.
+func TestAWitnessThatIsRemovedAndAddedAgainHasNotCrashed(t *testing.T) {
+	f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
+	f.Nodes = []catalog.Node{{Name: "b", Site: "b"}}
+	f.Members = []driver.MemberStatus{{Member: group.Member{Node: "b", Site: "b", Kind: driver.Witness}, Up: true}}
+	s, now := Surveyor{DownSince: map[id.Node]time.Time{}}, time.Now()
+	for round := range 2 * maxCrashes {
+		f.Members[0].ID, f.Members[0].Up, now = f.Members[0].ID+1, round%2 == 0, now.Add(time.Second)
+		witness := s.Survey(now, f).Nodes[0]
+		if witness.Unfit != "" {
+			t.Fatalf("after %d removals it is unfit, because %s", round, witness.Unfit)
+		}
+		s.Removing(now, witness, true)
+	}
+}
