@@ -59,8 +59,10 @@ lint: setup $(LINT)
 	$(LINT) run
 
 ## unit: every package but the cluster tests, under the race detector
+# The slowest package goes first. Two of its tests take minutes each under that detector, and are left to e2e, which runs them without it.
 unit: can-test
-	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 15m $$(go list ./... | grep -Ev "/test/(e2e|soak)")
+	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip TestASecondGroupThatKeepsRestarting \
+		./test/inprocess $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
 e2e: can-test
