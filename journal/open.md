@@ -63,9 +63,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Disks
 
-- **With f = 0, log files that cannot be read for 20 s are given up for good, if the disk can read a new file meanwhile.** A start then cuts off the only log, so `recover` loses the writes since the last checkpoint,
-  and a holder drops its queued writes: `TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile`, `TestAHolderKeepsItsWritesWhileTheirFilesCannotBeRead` ([more](bugs/a-disk-that-was-away-lost-its-log.md)).
-  To try: set such a file aside, and let `recover` and the queue read it once it is back.
+- **A log that was [set aside as unreadable](bugs/a-disk-that-was-away-lost-its-log.md) is not shown by `status`, `recover`'s plan or `node drain`.** `log.unread` stays until an operator removes it, with the entries of services that are deleted later.
+  No command reads it once a recovery has gone on without it. The queue takes back nothing from `queue.unread` while any sector of it still fails.
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`

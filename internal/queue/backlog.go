@@ -90,9 +90,9 @@ type backlog struct {
 }
 
 // loadBacklog reads a service's log. The other holders make up for any record that is damaged.
-func loadBacklog(q *Queue, service id.Service) *backlog {
+func loadBacklog(q *Queue, logs *wal.WAL, service id.Service) *backlog {
 	b := &backlog{
-		q: q, service: service, wal: q.wal, log: q.wal.Log(service.String()),
+		q: q, service: service, wal: logs, log: logs.Log(service.String()),
 		owner:   q.cfg.Service(service.Name).owner(service.Name),
 		entries: map[ID]*entry{}, clientBytes: map[string]int64{}, schedule: newSchedule(q.self), unreported: map[id.Node]*report{},
 	}

@@ -129,6 +129,9 @@ type Queue struct {
 	losses   atomic.Uint64
 	handlers map[string]handler
 
+	// asideTicks counts the calls of readSetAside since no log was set aside, and asideDue is the one that will next try to read them.
+	asideTicks, asideDue int
+
 	heardMu sync.Mutex
 	heard   map[string]heardAge // by service
 
@@ -222,6 +225,7 @@ func (q *Queue) maintainLog() {
 		}
 		q.measureDisk()
 		q.forgetIdle()
+		q.readSetAside()
 	}
 }
 
@@ -242,7 +246,8 @@ func (q *Queue) measureDisk() {
 func (q *Queue) reopen() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if _, err := q.cfg.FS.List(q.cfg.Dir); errors.Is(err, fs.ErrNotExist) {
+	aside, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
+	if _, missing := q.cfg.FS.List(q.cfg.Dir); errors.Is(missing, fs.ErrNotExist) && len(aside) == 0 && err == nil {
 		q.backlogs = nil // The next offer tries to make it.
 	} else if err := q.open(); err != nil {
 		q.cfg.Logger.Error("this node can hold no queued writes", "error", err)
@@ -260,7 +265,7 @@ func (q *Queue) open() error {
 	q.measureDisk()
 	for _, name := range log.Names() {
 		if service, err := id.ParseService(name); err == nil {
-			q.backlogs[service] = loadBacklog(q, service)
+			q.backlogs[service] = loadBacklog(q, q.wal, service)
 			if err := q.backlogs[service].unread; err != nil {
 				q.closeLogLocked()
 				return fmt.Errorf("read the log of queued writes: %w", err)
@@ -320,7 +325,7 @@ func (q *Queue) ensure(service id.Service) (*backlog, error) {
 		return nil, errNoLog
 	}
 	if q.backlogs[service] == nil {
-		q.backlogs[service] = loadBacklog(q, service)
+		q.backlogs[service] = loadBacklog(q, q.wal, service)
 	}
 	return q.backlogs[service], nil
 }

@@ -161,9 +161,6 @@ func TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile(t *testing.T) {
 
 // The part of the disk that has the log is away as the node starts, and new files go to another part.
 func TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile(t *testing.T) {
-	if testkit.KnownBug(t, "are lost") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
 		a, b := c.machines[0], c.machines[1]

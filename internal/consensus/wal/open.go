@@ -12,70 +12,109 @@ import (
 )
 
 // Open reads the logs in dir, which it creates if need be, and makes all that it
-// finds durable. Damage does not make it fail: see [Log.Damaged].
+// finds durable. Damage does not make it fail: see [Log.Damaged] and [SetAside].
 func Open(fs disk.FS, dir string, options Options) (*WAL, error) {
+	return open(fs, dir, options, (*WAL).recover)
+}
+
+func open(fs disk.FS, dir string, options Options, load func(*WAL) error) (*WAL, error) {
 	if options.SegmentBytes <= 0 {
 		options.SegmentBytes = defaultSegmentBytes
 	}
 	w := &WAL{fs: fs, dir: dir, options: options, logs: map[string]*Log{}, unreadable: map[position]int64{}}
 	w.flushed.L = &w.mu
-	if err := w.recover(); err != nil {
+	if err := load(w); err != nil {
 		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.closeSegments()))
 	}
 	return w, nil
 }
 
 func (w *WAL) recover() error {
+	if err := w.finishSettingAside(); err != nil {
+		return err
+	}
+	if err := w.prepareDir(); err != nil {
+		return err
+	}
 	if err := w.openSegments(); err != nil {
 		return err
 	}
-	r := replay{logs: map[position]*history{}}
-	var content []byte
-	for i, s := range w.segments {
-		var holes []span
-		var err error
-		if content, holes, err = readFile(s.file, content); err != nil {
-			return err
+	unread := false
+	found, err := w.scan(func(s *segment) error {
+		if err := w.probe(); err != nil {
+			return fmt.Errorf("%s cannot be read, and nor can a new file: %w", s.name(), err)
+		} else if w.options.patient {
+			return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
 		}
-		if holes != nil {
-			if err := w.probe(); err != nil {
-				return fmt.Errorf("%s cannot be read, and nor can a new file: %w", s.name(), err)
-			} else if w.options.patient {
-				return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
-			}
-		}
-		if i+1 == len(w.segments) && holes != nil && hidesEnd(holes, findFrames(s, content)) {
-			r.lastLoss = s.start + position(len(content)) // That must not pass for a tear.
-		}
-		if i+1 < len(w.segments) {
-			r.fullSegment(s, content, w.segments[i+1].start)
-		} else if err := w.repairTail(s, content, r.lastSegment(s, content)); err != nil {
-			return err
-		}
+		unread = true
+		return nil
+	})
+	if err != nil {
+		return err
+	} else if unread {
+		return w.setAside(found)
 	}
+	return w.resume(found)
+}
+
+// resume makes the stream ready to go on, and what was found in it durable.
+func (w *WAL) resume(found *findings) error {
 	if len(w.segments) == 0 {
 		w.segments = []*segment{w.newSegment(0)}
 		w.sealed = true
+	} else if err := w.repairTail(w.segments[len(w.segments)-1], found.tail, found.last); err != nil {
+		return err
 	}
 	if err := w.holdBallast(); err != nil {
 		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r.restore(w)
+	found.restore(w)
 	return w.sync()
 }
 
-func (w *WAL) openSegments() error {
+// findings are the replayed stream, with the content of its last segment and the last frame that counts.
+type findings struct {
+	replay
+	tail []byte
+	last span
+}
+
+// scan replays the segments, and changes none. It goes on past one that has unreadable pages if tolerate returns nil.
+func (w *WAL) scan(tolerate func(*segment) error) (*findings, error) {
+	f := &findings{replay: replay{logs: map[position]*history{}}}
+	for i, s := range w.segments {
+		content, holes, err := readFile(s.file, f.tail)
+		if err == nil && holes != nil {
+			err = tolerate(s)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if f.tail = content; i+1 < len(w.segments) {
+			f.fullSegment(s, content, w.segments[i+1].start)
+			continue
+		}
+		if holes != nil && hidesEnd(holes, findFrames(s, content)) {
+			f.lastLoss = s.start + position(len(content)) // That must not pass for a tear.
+		}
+		f.last = f.lastSegment(s, content)
+	}
+	return f, nil
+}
+
+func (w *WAL) prepareDir() error {
 	if err := w.fs.MkdirAll(w.dir); err != nil {
 		return err
 	}
 	if err := errors.Join(w.fs.RemoveAll(w.path(spareName)), w.fs.RemoveAll(w.path(ballastName))); err != nil {
 		return err
 	}
-	if err := syncPath(w.fs, w.dir); err != nil {
-		return err
-	}
+	return syncPath(w.fs, w.dir)
+}
+
+func (w *WAL) openSegments() error {
 	names, err := w.fs.List(w.dir)
 	if err != nil {
 		return err

@@ -18,12 +18,17 @@ const patienceSeconds = 20
 type Opener struct {
 	failing bool
 	since   time.Duration
+	last    *WAL
 }
 
 // Open is like [Open]. now is a reading of any steady clock.
 func (o *Opener) Open(now time.Duration, fs disk.FS, dir string, options Options) (*WAL, error) {
 	options.patient = !o.failing || now-o.since < patienceSeconds*time.Second
+	if o.last != nil && o.last.lostPatience.Load() {
+		options.patient = false
+	}
 	w, err := Open(fs, dir, options)
+	o.last = w
 	// A disk that fails in other ways too has not lost a sector. It is away.
 	if unreadable := errors.Is(err, ErrUnreadable); unreadable != o.failing {
 		o.failing, o.since = unreadable, now
@@ -32,6 +37,7 @@ func (o *Opener) Open(now time.Duration, fs disk.FS, dir string, options Options
 }
 
 // read returns an entry. If the disk fails, the error wraps [ErrUnreadable] at first, and later [ErrDamaged] if only that sector does.
+// The WAL then fails, so that nothing drops the entry before Open has set its file aside.
 func (w *WAL) read(e extent) (Entry, error) {
 	entry, err := e.read()
 	failed := errors.Is(err, syscall.EIO)
@@ -52,6 +58,13 @@ func (w *WAL) read(e extent) (Entry, error) {
 	case !known:
 		w.unreadable[e.at] = w.reclaims
 	case w.reclaims-since >= patienceSeconds:
+		for w.writing != nil && w.err == nil {
+			w.flushed.Wait()
+		}
+		if w.err == nil {
+			w.fail(err)
+			w.lostPatience.Store(true)
+		}
 		return entry, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return entry, fmt.Errorf("%w: %w", ErrUnreadable, err)

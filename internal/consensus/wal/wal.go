@@ -14,7 +14,8 @@
 // last frame before a crash, and rot in every record that names a log.
 //
 // A read that fails may succeed once the disk is back, so it is damage only when it
-// has been failing for a while, on a disk that reads other things. See [Opener] and [ErrUnreadable].
+// has been failing for a while, on a disk that reads other things. Even then its file is
+// kept. See [Opener], [ErrUnreadable] and [SetAside].
 //
 // A WAL and its logs are safe for concurrent use. They start no goroutines and
 // read no clock: the owner calls [WAL.Reclaim] about once a second.
@@ -71,6 +72,8 @@ type WAL struct {
 	// readFailed spares reads the lock until one has failed.
 	readFailed atomic.Bool
 	probing    sync.Mutex
+	// lostPatience is set if the WAL has failed for a sector that has long been unreadable.
+	lostPatience atomic.Bool
 
 	// The locks are taken in this order.
 	reclaiming sync.Mutex   // held throughout Reclaim and Close

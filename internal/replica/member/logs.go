@@ -1,12 +1,16 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 )
 
@@ -38,6 +42,51 @@ func (k *Logs) Get() (*wal.WAL, error) {
 		k.current = w
 	}
 	return k.current, nil
+}
+
+// furthest returns the log of that name that has most to give to a recovery, or nil if there is none. If the current
+// one has lost entries, that may be one that was set aside. The caller must call done, which reports any failure of the node's log.
+func (k *Logs) furthest(name string) (best *wal.Log, done func() error, _ error) {
+	current, err := k.Get()
+	if err != nil {
+		return nil, nil, err
+	}
+	if slices.Contains(current.Names(), name) {
+		if best = current.Log(name); best.Damaged() == nil && best.Last() > 0 {
+			return best, current.Err, nil
+		}
+	}
+	var opened []*wal.WAL
+	done = func() error {
+		for _, w := range opened {
+			_ = w.Close() // it has only been read
+		}
+		return current.Err()
+	}
+	dirs, err := wal.SetAside(k.disk, k.dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, dir := range dirs {
+		w, err := wal.Inspect(k.disk, dir, false)
+		if err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), done())
+		}
+		if opened = append(opened, w); slices.Contains(w.Names(), name) && (best == nil || hasMore(w.Log(name), best)) {
+			best = w.Log(name)
+		}
+	}
+	return best, done, nil
+}
+
+// hasMore reports whether a ends later than b, or else begins earlier.
+func hasMore(a, b *wal.Log) bool {
+	end := func(log *wal.Log) group.Position {
+		last := log.Last()
+		term, _ := log.Term(last) // A log that has just been cut back ranks last.
+		return group.Position{Index: last, Term: term}
+	}
+	return cmp.Or(operator.CompareEnds(end(a), end(b)), cmp.Compare(b.First(), a.First())) > 0
 }
 
 // Reclaim gives back the space of entries that have been dropped.

@@ -37,12 +37,16 @@ func (n *Node) SurveyLog(service id.Service) (operator.Remains, error) {
 // surveyLog also reports whether it has left out an entry that a later read may yet return.
 func (n *Node) surveyLog(service id.Service) (r operator.Remains, unsure bool, _ error) {
 	r = operator.Remains{Node: n.Self, Source: service, DeadEnd: n.deadEnd(service)}
-	logs, err := n.Logs.Get()
-	if err != nil || !slices.Contains(logs.Names(), service.String()) {
+	log, done, err := n.Logs.furthest(service.String())
+	if err != nil {
 		return r, false, err
+	} else if log == nil {
+		return r, false, done()
 	}
-	log := logs.Log(service.String())
 	r.Configuration, r.Forked = group.Saved(log.State())
+	if logs, err := n.Logs.Get(); err == nil && !r.Forked { // The node may have heard of it since a log was set aside.
+		_, r.Forked = group.Saved(logs.State(service.String()))
+	}
 	var open *operator.Stretch
 	for next, end := log.First(), log.Last()+1; next < end; {
 		entries, err := readOn(log, next, end)
@@ -66,7 +70,7 @@ func (n *Node) surveyLog(service id.Service) (r operator.Remains, unsure bool, _
 	}
 	r.LogEnd.Index = log.Last()
 	r.LogEnd.Term, err = log.Term(r.LogEnd.Index)
-	return r, unsure, errors.Join(err, logs.Err())
+	return r, unsure, errors.Join(err, done())
 }
 
 func (n *Node) deadEnd(service id.Service) group.Position {
@@ -99,11 +103,15 @@ func (n *Node) SurveyCopy(r *operator.Remains) error {
 
 // ReadLeg is the [tail.LegReader] for the node's own log.
 func (n *Node) ReadLeg(leg operator.Leg, visit func(driver.Entry) error) error {
-	logs, err := n.Logs.Get()
+	log, done, err := n.Logs.furthest(leg.Source.String())
 	if err != nil {
 		return err
 	}
-	return driver.Replay(logs.Log(leg.Source.String()), leg.After.Mark(), leg.Through.Index, visit)
+	defer func() { _ = done() }() // What has been read is sound.
+	if log == nil {
+		return fmt.Errorf("%s has no log of %s", n.Self, leg.Source)
+	}
+	return driver.Replay(log, leg.After.Mark(), leg.Through.Index, visit)
 }
 
 // Salvage makes the node's copy of an earlier incarnation this member's, with all that
