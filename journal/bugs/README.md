@@ -91,3 +91,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A signal could make a tenant's sendfile send bytes twice](a-signal-could-make-sendfile-send-bytes-twice.md)
 - [An older node's mirror looked like a fork](an-older-nodes-mirror-looked-like-a-fork.md)
 - [A forgiven node still counted as crashing](a-forgiven-node-still-counted-as-crashing.md)
+- [A truncated file kept its old mtime](a-truncated-file-kept-its-old-mtime.md)

@@ -44,6 +44,7 @@ type fileSystem struct {
 	gate      sync.RWMutex  // shared by each change to the view; a seal excludes them
 	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done
 	cutting   atomic.Bool   // a cut will cover them, so they are no news
+	timesMu   sync.Mutex    // see applyAttrs
 	activity  signal
 	writeGate writeGate
 	failure   atomic.Pointer[error]
@@ -241,7 +242,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		if fs.opts.Follow {
 			fs.noteUpdate(inode, &update)
 		}
-		attr, err := fs.view.SetAttr(inode, update)
+		attr, err := fs.applyAttrs(in, update)
 		out.Attr = fuseAttr(attr)
 		out.SetTimeout(fs.unguardedAttrTime())
 		return err

@@ -39,6 +39,7 @@ type node struct {
 	staleAttrs bool      // it has been closed since the kernel was last told them
 	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
+	timesSetAt int64     // the ctime of the last call that set its mtime, until times are next written back
 }
 
 // handle is an open file or directory.
