@@ -63,7 +63,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Disks
 
-- **A log that was [set aside as unreadable](bugs/a-disk-that-was-away-lost-its-log.md) is not shown by `status`, `recover`'s plan or `node drain`.** `log.unread` stays until an operator removes it, with the entries of services that are deleted later.
+- **A log that was [set aside as unreadable](bugs/a-disk-that-was-away-lost-its-log.md) is not shown by `status`, `recover`'s plan or `node drain`:** `TestStatusAndARecoverysPlanTellOfALogThatWasSetAside`.
+  `log.unread` stays until an operator removes it, with the entries of services that are deleted later: `TestADeletionErasesAServiceFromALogThatWasSetAside`. Nothing bounds how many a failing disk collects.
   No command reads it once a recovery has gone on without it. The queue takes back nothing from `queue.unread` while any sector of it still fails.
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** The probe misses a hang of single files or of reads alone, which is noticed only once the log fills. A node that has
   withdrawn forwards no requests, and `driftwell nodes` shows it as down without saying why. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).

@@ -47,7 +47,14 @@ func (q *Queue) takeBackBacklog(old *backlog) error {
 	if old.pooledBytes = 0; old.unread != nil {
 		return old.unread
 	}
+	mark := old.log.State()
+	if mark == nil && q.cfg.Service(old.service.Name).ShowsDeleted(old.service) {
+		return nil // Nobody can say whose they were.
+	}
 	b, err := q.ensure(old.service)
+	if err == nil && mark != nil {
+		err = b.log.SetState(mark) // Otherwise they would pass for those of whoever has the name now.
+	}
 	if err != nil {
 		return err
 	}

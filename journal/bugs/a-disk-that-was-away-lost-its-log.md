@@ -16,3 +16,6 @@ What is set aside takes disk, and [has its limits](../open.md#disks).
 
 **Review.** A second review failed every read, every call, and only the volume's, at f = 0, awake and asleep, with and without a restart. Nothing was lost. It then failed only the log's own files, and that lost the log, which is why it is now set aside.
 To wait for a file whose first pages all fail was tried first, and undone: a file that never comes back then keeps all of the node's members from being rebuilt (`TestAMemberReturnsThoughItsLogHasABadSector`).
+
+A third review failed each file of a log in turn, and a recovery got all of it back (`TestARecoveryGetsAllOfALogWhicheverFileWasUnreadable`). It found that queued writes were taken back without their tenant's name,
+so that another tenant who had taken a deleted service's name was shown their bodies. The name now comes back with them: `TestWritesThatAreTakenBackAreShownOnlyToTheirTenant`.

@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -181,6 +183,61 @@ func TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile(t *testing.T) {
 		}
 		if lost := c.missing(b, saved); len(lost) > 0 {
 			t.Errorf("%q are lost", lost)
+		}
+	})
+}
+
+// setTheOnlyLogAside restarts the only member of a new service with a log whose files cannot be read, until it has given them up.
+func (c *cluster) setTheOnlyLogAside() {
+	a := c.machines[0]
+	c.create(specWith("never", "f: 0\n"))
+	c.bookMany(c.machines[1], "private", 1)
+	c.powerOff(a)
+	a.disk.SetFault(func(op crashdisk.Op, path string) error {
+		if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.boot(a)
+	time.Sleep(time.Minute)
+}
+
+// An operator who knew of the log could bring its disk back first, and lose nothing.
+func TestStatusAndARecoverysPlanTellOfALogThatWasSetAside(t *testing.T) {
+	if testkit.KnownBug(t, "(?s)status does not tell of the log.*the plan does not tell of the log") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.setTheOnlyLogAside()
+		client := c.machines[1].operator
+		if s := testkit.Must(client.Status(t.Context(), serviceName)); !warnsOf(s, "log.unread") && !strings.Contains(s.Problem, "log.unread") {
+			t.Errorf("status does not tell of the log: %q, %q", s.Problem, s.Warnings)
+		}
+		if plan := testkit.Must(client.PlanRecovery(t.Context(), serviceName)); !strings.Contains(plan.Warning, "log.unread") {
+			t.Errorf("the plan does not tell of the log: %q", plan.Warning)
+		}
+	})
+}
+
+func TestADeletionErasesAServiceFromALogThatWasSetAside(t *testing.T) {
+	if testkit.KnownBug(t, `log\.unread/\S+ still has the booking`) {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.setTheOnlyLogAside()
+		d := c.machines[0].disk
+		d.SetFault(nil)
+		c.registry.update(func(r *catalog.Service) bool { r.State = catalog.Deleted; return true })
+		time.Sleep(time.Minute)
+		for _, path := range d.Files() {
+			file := testkit.Must(d.Open(path))
+			content := make([]byte, testkit.Must(file.Size()))
+			if _, _ = file.ReadAt(content, 0); bytes.Contains(content, []byte("private")) {
+				t.Errorf("%s still has the booking", path)
+			}
 		}
 	})
 }
