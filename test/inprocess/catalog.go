@@ -20,6 +20,8 @@ type registry struct {
 	// writeTime is how long a write takes. It must be set before there is a service.
 	writeTime time.Duration
 
+	nodesMu sync.Mutex // once machines run, nodes is replaced and never changed
+
 	mu     sync.Mutex
 	record catalog.Service
 }
@@ -37,7 +39,13 @@ func (m mirror) Nodes() []catalog.Node {
 	if m.oldNodes != nil {
 		return m.oldNodes
 	}
-	return m.nodes
+	return m.registry.Nodes()
+}
+
+func (r *registry) Nodes() []catalog.Node {
+	r.nodesMu.Lock()
+	defer r.nodesMu.Unlock()
+	return r.nodes
 }
 
 func (m mirror) Service(name string) (catalog.Service, bool) {
@@ -125,7 +133,6 @@ func (m mirror) ConnectedFor() time.Duration {
 
 func (*registry) Unstored(string) bool                            { return false }
 func (m mirror) Connected() bool                                  { return m.connected() }
-func (r *registry) Nodes() []catalog.Node                         { return r.nodes }
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
 func (*registry) NodesChanged() <-chan struct{}                   { return nil }
 func (*registry) Revoked(id.Node) bool                            { return false }
@@ -156,7 +163,7 @@ func (r *registry) Lookup(host string) (gateway.Service, error) {
 // Sites implements [gateway.Directory].
 func (r *registry) Sites() map[id.Node]id.Site {
 	sites := map[id.Node]id.Site{}
-	for _, n := range r.nodes {
+	for _, n := range r.Nodes() {
 		sites[n.Name] = n.Site
 	}
 	return sites

@@ -162,7 +162,7 @@ func (c *cluster) boot(m *machine) {
 		},
 	}).Server()
 	addresses := map[id.Node]string{}
-	for _, n := range c.registry.nodes {
+	for _, n := range c.registry.Nodes() {
 		addresses[n.Name] = n.Addr
 	}
 	mesh.SetPeers(addresses)
@@ -203,7 +203,7 @@ func (c *cluster) isolate(m *machine, cut bool) {
 func (c *cluster) isolated(m *machine) bool {
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
-	for _, other := range c.registry.nodes {
+	for _, other := range c.registry.Nodes() {
 		if other.Name != m.Name && !c.net.cut[[2]string{string(m.Name), string(other.Name)}] {
 			return false
 		}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -55,7 +56,8 @@ func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
 				primary, witness, neighbour := c.machines[0], c.machines[2], c.machines[4]
 				neighbour.stop()
 				<-neighbour.stopped
-				neighbour.Site, c.registry.nodes[4].Site = "b", "b"
+				neighbour.Site = "b"
+				c.registry.editNode(4, func(n *catalog.Node) { n.Site = "b" })
 				time.Sleep(5 * time.Second)
 				c.create(awakeSpec(""))
 				c.boot(neighbour)
@@ -71,7 +73,7 @@ func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
 					c.powerOff(witness)
 				}
 				synctest.Wait()
-				c.registry.nodes[1].Draining = true
+				c.registry.editNode(1, func(n *catalog.Node) { n.Draining = true })
 				time.Sleep(5 * time.Minute)
 				if _, voters := c.liveCopies(primary); voters < 3 {
 					t.Errorf("five minutes after one failure there are %d voters, though the site d is free", voters)
@@ -79,4 +81,11 @@ func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (r *registry) editNode(i int, edit func(*catalog.Node)) {
+	r.nodesMu.Lock()
+	defer r.nodesMu.Unlock()
+	r.nodes = slices.Clone(r.nodes)
+	edit(&r.nodes[i])
 }
