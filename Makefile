@@ -59,9 +59,9 @@ lint: setup $(LINT)
 	$(LINT) run
 
 ## unit: every package but the cluster tests, under the race detector
-# The slowest package goes first. Two of its tests take minutes each under that detector, and are left to e2e, which runs them without it.
+# The slowest package goes first. Three of its tests take minutes each under that detector, and are left to e2e, which runs them without it.
 unit: can-test
-	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip TestASecondGroupThatKeepsRestarting \
+	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip 'TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace' \
 		./test/inprocess $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
