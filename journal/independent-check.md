@@ -169,3 +169,7 @@ A second review agreed: ten connections take 3.2 MB, and 37 MB with `SO_RCVBUF`.
 **A tenant could still [fill a disk with scratch](bugs.md#container-a-tenants-scratch-files-and-images-took-the-room-for-its-neighbours-writes).** Three nodes had disks of 16 GiB, with a file that left 420 MiB free and stood for that tenant's volumes and images. Its apps then wrote 205 MiB of scratch at each,
 and a neighbour's writes got `503 full` for all of 70 s. It was the same when the tenant's members were shown the disk as one with 18 GiB there would be.
 An app that looked up missing names without end, beside a working set of 48 MiB in 128 MiB, was not taken to thrash.
+
+## After the fixes since 5eba9b2
+
+`make promises JOBS=10` was run once at b2917a5, with new seeds, and took 8 minutes. Of its 79 scenarios 78 held. `swing` (seed 974565) broke P58, with five moves and new copies where four are allowed. That is [open](open.md#nodes-and-apps).

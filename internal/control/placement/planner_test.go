@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // Sites with the same first letter are neighbours. Each has one node, of its name.
@@ -368,5 +369,29 @@ func TestAClockThatWasAheadHoldsUpNoLaterPlanner(t *testing.T) {
 	w.planner.Memory.Paid = map[id.Site]time.Time{"a2": ahead, "b1": ahead}
 	if step, _ := w.run(nil, time.Hour); step.Kind != placement.DropCopy {
 		t.Errorf("an idle copy is not given back: %v", step)
+	}
+}
+
+// The bound is that of the scenario swing in test/promises.
+func TestDemandThatSwingsEveryFiveSecondsIsChasedOnlyBriefly(t *testing.T) {
+	if testkit.KnownBug(t, "moves and new copies in 16 swings") {
+		return
+	}
+	const swings = 16
+	w, changes := newWorld(t, "a1", "a2"), 0
+	for second := range 5 * swings {
+		site := []id.Site{"b1", "a1"}[second/5%2]
+		step, outlook := w.run(map[id.Site]placement.Demand{site: {Writes: 400}}, time.Second)
+		if _, due := outlook.Due(); !due || step.Kind != placement.AddCopy && step.Kind != placement.Move {
+			continue
+		}
+		w.planner.Took(w.Now, step)
+		if w.node(step.Node).Holds, changes = placement.Ready, changes+1; step.Kind == placement.Move {
+			w.Primary = step.Node
+		}
+		t.Logf("at %d s: %s at %s", second, step.Kind, step.Node)
+	}
+	if changes > swings/4 {
+		t.Errorf("%d moves and new copies in %d swings", changes, swings)
 	}
 }
