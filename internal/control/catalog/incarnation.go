@@ -37,11 +37,12 @@ func (s Service) Ends(service id.Service) bool {
 }
 
 // ShowsDeleted reports whether the incarnation's service was deleted, and not only abandoned or recovered.
+// A lower count does not show that: it may be of another service, whose record was lost.
 func (s Service) ShowsDeleted(service id.Service) bool {
 	if service == s.ID {
 		return s.State == Deleted && !s.Abandoned
 	}
-	return s.Ends(service) && (s.State == Deleted || service.Incarnation < s.DeployedAs)
+	return slices.Contains(s.Ancestors, service.Incarnation) && (s.State == Deleted || service.Incarnation < s.DeployedAs)
 }
 
 // Supersedes reports whether the record is known to come after an incarnation's last.
@@ -88,10 +89,14 @@ func (s Service) heads() []Service {
 // follows reports whether s is known to come after another incarnation's record.
 func (s Service) follows(other Service) bool {
 	listed := slices.Contains(s.Ancestors, other.ID.Incarnation) || slices.Contains(s.Displaced, other.ID.Incarnation)
-	// A name gets another key only if it is used again after the catalog has lost its record.
-	related := s.TokenKey == nil || other.TokenKey == nil || bytes.Equal(s.TokenKey, other.TokenKey)
 	tooLongAgo := len(s.Ancestors) == maxAncestors && other.ID.Incarnation < s.Ancestors[0]
-	return other.ID.Incarnation == 0 || listed || related && (tooLongAgo || s.Ends(other.ID))
+	return other.ID.Incarnation == 0 || listed || s.related(other) && (tooLongAgo || s.Ends(other.ID))
+}
+
+// related goes by the keys. A name gets another only if it is used again after the catalog has lost its record.
+// An earlier version then counted from 1 again, so even records of one incarnation may be unrelated.
+func (s Service) related(other Service) bool {
+	return s.TokenKey == nil || other.TokenKey == nil || bytes.Equal(s.TokenKey, other.TokenKey)
 }
 
 // outranks is [Service.newerThan] for two incarnations. Of two that are unrelated, one that is ready never gives way to one that is not.

@@ -170,6 +170,9 @@ func (s Service) newerThan(other Service) bool {
 	if s.ID != other.ID {
 		return s.outranks(other)
 	}
+	if !s.related(other) && (s.State == Ready) != (other.State == Ready) {
+		return s.State == Ready
+	}
 	// Only a catalog that has gone back lets a deploy both finish and be abandoned. The service may hold saved writes by then.
 	if s.Abandoned && other.State != Creating || other.Abandoned && s.State != Creating {
 		return !s.Abandoned
@@ -185,7 +188,8 @@ func (s Service) newerThan(other Service) bool {
 // forksFrom reports whether two records show that their one incarnation has two histories.
 func (s Service) forksFrom(other Service) bool {
 	return s.ID == other.ID && s.State != Deleted && other.State != Deleted &&
-		(s.Voting.Forked || other.Voting.Forked || lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage()) == lineage.Forked)
+		(s.Voting.Forked || other.Voting.Forked || !s.related(other) && s.State == Ready && other.State == Ready ||
+			lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage()) == lineage.Forked)
 }
 
 // Node is the record of one node, which registers itself.

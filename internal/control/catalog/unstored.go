@@ -70,7 +70,7 @@ func (m *Mirror) contradicted(stored *mvccpb.KeyValue) recordSet {
 		return nil
 	}
 	var shown Service
-	if json.Unmarshal(stored.Value, &shown) != nil || !known.contested && !shown.Abandoned && (shown.ID == known.ID || known.service().follows(shown)) {
+	if json.Unmarshal(stored.Value, &shown) != nil || !known.contested && !shown.Abandoned && (shown.ID == known.ID && shown.related(known.service()) || known.service().follows(shown)) {
 		return nil
 	}
 	return recordSet{name: known}

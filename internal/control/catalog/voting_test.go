@@ -43,3 +43,24 @@ func TestARecordThatAnOlderNodeHasCopiedIsNoFork(t *testing.T) {
 		}
 	}
 }
+
+// An earlier version counted a name's incarnations from 1 again once the catalog had lost its record.
+func TestUnrelatedServicesThatWereCountedAlikeEraseNothingOfEachOther(t *testing.T) {
+	counted := func(n id.Incarnation, state State, key string) Service {
+		return Service{ID: id.Service{Name: "shop", Incarnation: n}, State: state, Revision: uint64(len(key)), TokenKey: []byte(key)}
+	}
+	lost := counted(1, Ready, "first")
+	redeployed := counted(1<<50, Ready, "second")
+	redeployed.Ancestors, redeployed.DeployedAs = []id.Incarnation{2}, redeployed.ID.Incarnation
+	for _, other := range []Service{counted(1, Ready, "second"), counted(1, Deleted, "second"), counted(2, Ready, "second"), counted(2, Deleted, "second"), redeployed} {
+		if other.ID != lost.ID && other.ShowsDeleted(lost.ID) {
+			t.Errorf("%s, which is %s, lets the other be erased", other.ID, other.State)
+		}
+		for _, pair := range [][2]Service{{lost, other}, {other, lost}} {
+			both, _ := pair[0].with(pair[1])
+			if stopped := both.Contested() || both.Voting.Forked; both.State != Ready || stopped != (other.State == Ready) {
+				t.Errorf("with %s, which is %s, the record is %+v", other.ID, other.State, both)
+			}
+		}
+	}
+}
