@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -96,6 +97,9 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	if m := h.member(service); m != nil {
 		r = m.Report()
 		r.MissesImage = m.Sandbox.Misses(record.ImageDigest)
+		if r.Role == status.RolePrimary && !h.Catalog.Connected() && r.Group.NeedsRecord() {
+			r.Warnings = append(slices.Clip(r.Warnings), "A move or a repair may be waiting for the catalog, without which no more of the old voters can give up their votes. Bring the catalog back.")
+		}
 	} else {
 		r.LastVoters, r.Declines = h.Inquiries.LastVoters(service), h.declines(service)
 	}

@@ -190,9 +190,6 @@ func TestASecondGroupThatKeepsRestartingDoesNotDisplaceThePresentOne(t *testing.
 
 // The present group has no leader when they meet, so its members look like old disks of the second's own past.
 func TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown(t *testing.T) {
-	if testkit.KnownBug(t, "the second group has taken the service") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 6)
 		former, present := c.restartASecondGroupOften()
@@ -205,6 +202,7 @@ func TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown(t *testing.
 			time.Sleep(10 * time.Second)
 		}
 		c.expectNoneToTakeOver(former)
+		c.expectAllStopped()
 	})
 }
 

@@ -56,6 +56,9 @@ func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
 		if service.Primary.Node != a.Name || len(service.Members) != 2 || !service.Members[0].Voter || !service.Members[1].Voter {
 			t.Fatalf("want the primary at a, and a vote for b: %+v", service)
 		}
+		if !strings.Contains(strings.Join(service.Warnings, " "), "waiting for the catalog") {
+			t.Errorf("the status does not say what the move is waiting for: %q", service.Warnings)
+		}
 
 		a.oldRecord.Store(nil)
 		b.oldRecord.Store(nil)

@@ -62,6 +62,7 @@ func (g *Group) mayChange() bool {
 
 func (g *Group) proposeConfiguration(next *Configuration) {
 	next.At = Position{g.log.Last() + 1, g.term}
+	g.dateVotes(next)
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }
 

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -44,13 +46,25 @@ func (p *Position) code(c wire.Codec) {
 	wire.Number(c, &p.Term)
 }
 
-// listsRestarts is added to the f of a configuration that lists any. One that lists
-// none has the form that earlier versions know, and they refuse the other.
-const listsRestarts = maxMembers
+// These are added to the f of a configuration that lists any restarts, or dates any votes. One
+// that does neither has the form that earlier versions know, and they refuse the others.
+const listsRestarts, datesVotes = maxMembers, 2 * maxMembers
 
+// codeRestarts puts any outlines first, behind a count of zero.
 func codeRestarts(c wire.Codec, r *lineage.Restarts) {
-	if wire.Number(c, &r.Count); c.R != nil && r.Count == 0 {
-		c.R.Fail()
+	count := r.Count
+	if len(r.Outlines) > 0 {
+		count = 0
+	}
+	if wire.Number(c, &count); count == 0 {
+		c.Bytes(&r.Outlines)
+		count = r.Count
+		wire.Number(c, &count)
+	}
+	if c.R != nil {
+		if r.Count, r.Outlines = count, slices.Clone(r.Outlines); count == 0 {
+			c.R.Fail()
+		}
 	}
 	wire.List(c, &r.Last, func(restart *lineage.Restart) {
 		wire.Number(c, &restart.Nonce)
@@ -66,7 +80,15 @@ func (r *Configuration) code(c wire.Codec) {
 	if r.Restarts.Count > 0 {
 		f += listsRestarts
 	}
-	if wire.Number(c, &f); f >= listsRestarts {
+	if slices.ContainsFunc(r.Members, func(m Member) bool { return m.VotesSince != 0 }) {
+		f += datesVotes
+	}
+	wire.Number(c, &f)
+	dated := f >= datesVotes
+	if dated {
+		f -= datesVotes
+	}
+	if f >= listsRestarts {
 		f -= listsRestarts
 		codeRestarts(c, &r.Restarts)
 	}
@@ -82,6 +104,9 @@ func (r *Configuration) code(c wire.Codec) {
 		wire.Number(c, &m.Kind)
 		wire.Number(c, &m.Boot)
 		c.Flags(&m.Voter, &m.Returning, &m.Checkpointed)
+		if dated {
+			wire.Number(c, &m.VotesSince)
+		}
 	})
 	if c.R != nil && (len(r.Members) > maxMembers || !r.valid()) {
 		c.R.Fail()

@@ -63,6 +63,8 @@ type Member struct {
 	// Boot is the run to which the ID was given. It is zero until the node has
 	// been heard from.
 	Boot Boot
+	// VotesSince, unless it is zero, is an index from which every configuration has had its node among [Configuration.VoterNodes].
+	VotesSince id.Index
 }
 
 // maxMembers bounds a configuration, and with it all that is kept per member.

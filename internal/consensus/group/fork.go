@@ -46,7 +46,7 @@ const doubtTimeout = 3 * time.Second
 // A doubt is about a configuration that is too many restarts ahead to show whether it came from this member's.
 // If it did, this member's leader was deposed long ago. So a leader that a quorum confirms after it has heard of that
 // configuration has proved that there are two histories, as it would prove a read (I9). Meanwhile a member takes part
-// in nothing but leases. The doubt ends with that proof, or with [ErrTooOld].
+// in nothing but leases. The doubt ends with that proof, or with [Group.giveWay].
 type doubt struct {
 	of     lineage.Lineage
 	since  time.Duration
@@ -58,7 +58,7 @@ func (g *Group) advanceDoubt() {
 	case g.Lease().Term != 0 && g.Lease().Asked > d.since:
 		g.stopForFork()
 	case g.due(d.since + doubtTimeout):
-		g.fail(ErrTooOld)
+		g.giveWay(d.of)
 	case g.lead != nil:
 		g.lead.lease.wanted, g.lead.lease.waiting = g.now, true
 		g.advanceLease()
@@ -66,6 +66,63 @@ func (g *Group) advanceDoubt() {
 	case g.leader.id != 0 && g.retryDue(&d.resend, 0):
 		g.send(g.leader, &doubtNotice{d.of})
 	}
+}
+
+// giveWay ends a member's part in the group, for a configuration that is too many restarts ahead. If nothing at all
+// shows that it came from this one's, a voter may be of another history, which only an operator may give up.
+func (g *Group) giveWay(to lineage.Lineage) {
+	if lineage.Forgotten(g.configuration.Lineage(), to) && slices.Contains(g.configuration.VoterNodes(), g.options.Self) {
+		g.stopForFork()
+	} else {
+		g.fail(ErrTooOld)
+	}
+}
+
+// Contradicts reports whether the members of two configurations show that they are of two histories, even if no restart
+// does. In one history an ID is given out once, to one run, and never returns.
+func (r *Configuration) Contradicts(other *Configuration) bool {
+	if r == nil || other == nil {
+		return false
+	}
+	earlier, later := r, other
+	if later.At.Index < earlier.At.Index {
+		earlier, later = later, earlier
+	}
+	return later.NextID < earlier.NextID || slices.ContainsFunc(later.Members, func(m Member) bool {
+		was := earlier.member(m.ID)
+		return m.ID < earlier.NextID && (was == nil || was.Node != m.Node || was.Boot != m.Boot)
+	})
+}
+
+// A stamp names the history of a leader's log, by its latest restart. IDs, terms and positions can be the same in two.
+type stamp struct {
+	count            uint64
+	latest, previous uint64 // digests
+	from             id.Index
+}
+
+func (g *Group) stamp() stamp {
+	r := g.configuration.Restarts
+	if n := len(g.pending); n > 0 {
+		r = g.pending[n-1].Restarts
+	}
+	if r.Count == 0 {
+		return stamp{}
+	}
+	latest, from, _ := r.Outline(r.Count)
+	previous, _, _ := r.Outline(r.Count - 1)
+	return stamp{r.Count, uint64(latest), uint64(previous), from}
+}
+
+// sharesHistory reports whether a message may be from a log that has this member's configuration. If not, it is late, or of another
+// history, or two restarts ahead. The configuration in the leader's ping tells which. One of an earlier term is only answered with the present term.
+func (g *Group) sharesHistory(m *message) bool {
+	if !isStamped(m.body) || m.term < g.term {
+		return true
+	}
+	own, s := g.configuration.Restarts, m.stamp
+	latest := uint64(own.Latest().Digest())
+	return s.count == own.Count && s.latest == latest || s.count == own.Count+1 && s.previous == latest && s.from >= g.configuration.At.Index
 }
 
 // heeds reports whether a message may be acted on.

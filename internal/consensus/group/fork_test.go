@@ -119,11 +119,8 @@ func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
 	}
 }
 
-// Two histories have a leader each in one term, and all members have kept their IDs. Nothing in an append says which it is of.
+// Two histories have a leader each in one term, and all members have kept their IDs.
 func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
-	if testkit.KnownBug(t, "has taken an entry of the other history") {
-		return
-	}
 	nodes := []id.Node{"a", "b", "c"}
 	present, second := &cluster{t: t}, &cluster{t: t}
 	present.form(1, nodes, nil, nil)
@@ -169,5 +166,58 @@ func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
 	leader := second.cutPower(nodes)
 	if leader.copy.led != 0 && lineage.Compare(leader.configuration.Lineage(), present.node("a").group.configuration.Lineage()) != lineage.Forked {
 		t.Error("the second group passes for the present one's history, though it has had a primary")
+	}
+}
+
+// A second group that formed now could not be told from the first, so all that can expose it must answer.
+func TestAWholeGroupWaitsForAllNodesDuringAnUpgrade(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(0, []id.Node{"a"}, nil, nil)
+	findings := &Findings{CatalogRead: true, Answered: 3, Silent: []id.Node{"d"}}
+	for _, c.mixed = range []bool{false, true} {
+		if objection := c.node("a").group.objection(findings); (objection != "") != c.mixed {
+			t.Errorf("mixed is %v, and the objection %q", c.mixed, objection)
+		}
+	}
+}
+
+// Neither history lists a restart, but they have given one ID to two nodes.
+func TestTwoHistoriesWithOtherMembersBothStopDuringAnUpgrade(t *testing.T) {
+	nodes, spares := []id.Node{"a", "b", "c"}, []id.Node{"d", "e"}
+	var sides [2]*cluster
+	for i, added := range spares {
+		c := &cluster{t: t, mixed: true}
+		c.form(1, nodes, nil, spares)
+		leader := c.node("a").group
+		if i == 1 {
+			leader = c.cutPower(nodes)
+		}
+		c.node(leader.options.Self).change(Change{Op: Add, Node: added, Site: id.Site(added), Kind: Full})
+		c.runFor(time.Second, c.settle)
+		sides[i] = c
+	}
+	for i, c := range sides {
+		theirs, own := sides[1-i].node("a").group.configuration, c.node("b").group.configuration
+		c.deliver([]envelope{{spares[1-i], Packet{"b", encode(&message{body: &configurationNotice{theirs}})}}})
+		if g := c.node("b").group; !g.forked || g.configuration != own {
+			t.Errorf("it has heard of %v: %s", theirs, c.node("b").describe())
+		}
+	}
+}
+
+// Nothing shows any more whether the configuration has come from the voter's.
+func TestAVoterNeverGivesWayToAHistoryThatHasForgottenIt(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	c.crash([]id.Node{"a", "b"})
+	g := c.node("c").group
+	far := g.configuration.clone()
+	far.At = Position{1 << 20, 1 << 20}
+	for i := range id.Term(lineage.MaxRestarts + lineage.MaxOutlines + 1) {
+		far.Restarts = far.Restarts.With(lineage.Restart{Nonce: 1, Term: 10 + i, FromIndex: 500 + id.Index(i), FromTerm: 9 + i})
+	}
+	testkit.Check(t, g.Receive(c.now, "a", encode(&message{body: &configurationNotice{far}})))
+	if !g.forked || g.Err() != nil || !g.copy.present {
+		t.Errorf("forked is %v, and the error %v", g.forked, g.Err())
 	}
 }

@@ -253,7 +253,11 @@ func (g *Group) Outbox() []Packet {
 }
 
 func (g *Group) packet(to contact, b body) Packet {
-	return Packet{to.node, encode(&message{from: g.self, to: to.id, term: g.term, body: b})}
+	m := message{from: g.self, to: to.id, term: g.term, body: b}
+	if isStamped(b) {
+		m.stamp = g.stamp()
+	}
+	return Packet{to.node, encode(&m)}
 }
 
 func (g *Group) send(to contact, b body) { g.outbox = append(g.outbox, g.packet(to, b)) }

@@ -22,6 +22,15 @@ type message struct {
 	from, to id.Member
 	term     id.Term
 	body     body
+	stamp    stamp
+}
+
+func isStamped(b body) bool {
+	switch b.(type) {
+	case *appendEntries, *commitNotice, *ping, *leaseAsk:
+		return true
+	}
+	return false
 }
 
 // body is a pointer to one of the types in [bodies].
@@ -100,6 +109,16 @@ func (m *message) code(c wire.Codec) {
 	wire.Number(c, &m.to)
 	wire.Number(c, &m.term)
 	m.body.code(c)
+	// The zero stamp is left out, which is the form that earlier versions know.
+	if m.stamp.count > 0 || c.R != nil && c.R.Len() > 0 && isStamped(m.body) {
+		wire.Number(c, &m.stamp.count)
+		wire.Number(c, &m.stamp.latest)
+		wire.Number(c, &m.stamp.previous)
+		wire.Number(c, &m.stamp.from)
+		if c.R != nil && m.stamp.count == 0 {
+			c.R.Fail()
+		}
+	}
 }
 
 // Opens reports whether a message deserves a Group on a node that runs none.

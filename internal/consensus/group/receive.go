@@ -69,7 +69,7 @@ func (g *Group) route(m *message) {
 	case *preVote:
 		g.adopt(b.configuration)
 	}
-	if g.err == nil && !g.forked && g.heeds(m) && g.checkAddress(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
+	if g.err == nil && !g.forked && g.heeds(m) && g.checkAddress(m) && g.sharesHistory(m) && !g.keepEarlyVote(m) && g.reconcileTerm(m) {
 		g.dispatch(m)
 	}
 }
@@ -162,11 +162,14 @@ func (g *Group) dispatch(m *message) {
 // adopt puts a committed configuration in force, unless it is old or of another history.
 func (g *Group) adopt(r *Configuration) {
 	old := g.configuration
+	if r.Contradicts(old) {
+		g.stopForFork()
+	}
 	if r == nil || !g.isLater(r.Lineage()) {
 		return
 	}
 	if old != nil && !g.removed && lineage.TooOld(old.Lineage(), r.Lineage()) {
-		g.fail(ErrTooOld)
+		g.giveWay(r.Lineage())
 		return
 	}
 	if g.lead != nil && !g.holds(r.At) {

@@ -26,7 +26,7 @@ type voterSet struct {
 }
 
 // voterHistory holds every change of voters in the log after some index. It is kept
-// in memory only, and outlasts the compaction of those entries.
+// in memory only, and outlasts the compaction of those entries. It stands in for [Member.VotesSince] until the cluster is upgraded.
 type voterHistory struct {
 	after   id.Index
 	changes []voterSet
@@ -70,7 +70,27 @@ func (g *Group) Recorded(now time.Duration, index id.Index, voters []id.Node) {
 
 // surelyRecorded reports whether the catalog lists a node, whichever record it holds by now.
 func (g *Group) surelyRecorded(node id.Node) bool {
-	return slices.Contains(g.recorded.nodes, node) && g.history.keptVote(node, g.recorded.index, g.configuration.At.Index)
+	m := g.configuration.On(node)
+	dated := m != nil && m.VotesSince != 0 && m.VotesSince <= g.recorded.index
+	return slices.Contains(g.recorded.nodes, node) && (dated || g.history.keptVote(node, g.recorded.index, g.configuration.At.Index))
+}
+
+// dateVotes puts what this leader knows of each voter's past into the next configuration, for leaders that have restarted or joined since.
+func (g *Group) dateVotes(next *Configuration) {
+	voted := g.configuration.VoterNodes()
+	for i := range next.Members {
+		switch m := &next.Members[i]; {
+		case !m.Voter && !m.Returning:
+			m.VotesSince = 0
+		case m.VotesSince != 0 || !g.options.Upgraded():
+		case !slices.Contains(voted, m.Node):
+			m.VotesSince = next.At.Index
+		case g.surelyRecorded(m.Node):
+			m.VotesSince = min(g.recorded.index, g.configuration.At.Index)
+		default:
+			m.VotesSince = g.configuration.At.Index
+		}
+	}
 }
 
 // keepsRecordedVoters reports whether f+1 of the voters that the catalog lists would remain.

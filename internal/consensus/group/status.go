@@ -155,6 +155,20 @@ func (s Summary) ConfigurationIndex() id.Index {
 	return s.Configuration.At.Index
 }
 
+// NeedsRecord reports whether a leader has a voter too many, and can spare none of those that the catalog lists.
+func (s Status) NeedsRecord() bool {
+	voters, recorded := 0, 0
+	for _, m := range s.Members {
+		if m.Voter || m.Returning {
+			voters++
+		}
+		if m.Recorded {
+			recorded++
+		}
+	}
+	return s.Configuration != nil && voters > 2*s.Configuration.F+1 && recorded <= s.Configuration.F+1
+}
+
 // Nodes returns the members' nodes, in the order of the members.
 func (s Status) Nodes() []id.Node {
 	nodes := make([]id.Node, len(s.Members))

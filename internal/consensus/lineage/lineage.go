@@ -10,13 +10,19 @@
 package lineage
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// MaxRestarts is how many a configuration lists.
-const MaxRestarts = 32
+const (
+	// MaxRestarts is how many a configuration lists in full.
+	MaxRestarts = 32
+	// MaxOutlines is how many before those it keeps an outline of.
+	MaxOutlines  = 1000
+	outlineBytes = 12
+)
 
 // Restart is a point at which members went on from their disks.
 type Restart struct {
@@ -28,17 +34,29 @@ type Restart struct {
 	FromTerm  id.Term  `json:"from_term"`
 }
 
+// Digest tells a restart from another history's, but for a chance of one in four billion. That of the zero Restart is zero.
+func (r Restart) Digest() uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	return uint32((r.Nonce*odd + uint64(r.Term)) * odd >> 32)
+}
+
 // Restarts are those of one history. They are never modified once they are shared.
 type Restarts struct {
 	Count uint64 `json:"count"`
 	// Last are the latest of them, oldest first.
 	Last []Restart `json:"last"`
+	// Outlines has the digest and the FromIndex of those that came just before, oldest first.
+	Outlines []byte `json:"outlines,omitempty"`
 }
 
 // With returns the restarts with one more.
 func (r Restarts) With(next Restart) Restarts {
-	kept := r.Last[max(len(r.Last)+1-MaxRestarts, 0):]
-	return Restarts{r.Count + 1, append(slices.Clone(kept), next)}
+	if len(r.Last) == MaxRestarts {
+		kept := slices.Clone(r.Outlines[max(len(r.Outlines)-(MaxOutlines-1)*outlineBytes, 0):])
+		r.Outlines = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(kept, r.Last[0].Digest()), uint64(r.Last[0].FromIndex))
+		r.Last = r.Last[1:]
+	}
+	return Restarts{r.Count + 1, append(slices.Clone(r.Last), next), r.Outlines}
 }
 
 // Latest is the zero Restart if there has been none.
@@ -55,8 +73,24 @@ func (r Restarts) number(n uint64) (_ Restart, listed bool) {
 	return r.Last[uint64(len(r.Last))-1-(r.Count-n)], true
 }
 
+// Outline returns what is known of a restart, counting from one, even if it is no longer listed in full.
+func (r Restarts) Outline(n uint64) (digest uint32, from id.Index, known bool) {
+	if restart, listed := r.number(n); listed || n > r.Count {
+		return restart.Digest(), restart.FromIndex, listed
+	}
+	back := r.Count - uint64(len(r.Last)) - n + 1
+	if back > uint64(len(r.Outlines)/outlineBytes) {
+		return 0, 0, false
+	}
+	outline := r.Outlines[uint64(len(r.Outlines))-back*outlineBytes:]
+	return binary.LittleEndian.Uint32(outline), id.Index(binary.LittleEndian.Uint64(outline[4:])), true
+}
+
 // Valid reports whether restarts from a peer or a disk could have been made by [Restarts.With].
-func (r Restarts) Valid() bool { return uint64(len(r.Last)) == min(r.Count, MaxRestarts) }
+func (r Restarts) Valid() bool {
+	return uint64(len(r.Last)) == min(r.Count, MaxRestarts) && len(r.Outlines)%outlineBytes == 0 &&
+		uint64(len(r.Outlines)/outlineBytes) <= min(r.Count-uint64(len(r.Last)), MaxOutlines)
+}
 
 // Lineage is a committed configuration's place in its history. The zero Lineage precedes all others.
 type Lineage struct {
@@ -76,7 +110,7 @@ const (
 	Forked // they are of two histories
 )
 
-// Compare says how a stands to b. If it is [Earlier] or [Later], see also [TooOld].
+// Compare says how a stands to b. If it is [Earlier] or [Later], see also [TooOld] and [Forgotten].
 func Compare(a, b Lineage) Order {
 	switch before, after := precedes(a, b), precedes(b, a); {
 	case before && after:
@@ -97,6 +131,12 @@ func precedes(a, b Lineage) bool {
 	if shared, listed := b.Restarts.number(a.Restarts.Count); listed && shared != a.Restarts.Latest() {
 		return false
 	}
+	if shared, _, known := b.Restarts.Outline(a.Restarts.Count); known && shared != a.Restarts.Latest().Digest() {
+		return false
+	}
+	if _, from, known := b.Restarts.Outline(a.Restarts.Count + 1); known && a.Index > from {
+		return false
+	}
 	index, term := b.Index, b.Term
 	if a.Restarts.Count < b.Restarts.Count && len(b.Restarts.Last) > 0 {
 		next, listed := b.Restarts.number(a.Restarts.Count + 1)
@@ -109,9 +149,32 @@ func precedes(a, b Lineage) bool {
 	return a.Index < index && a.Term <= term || a.Index == index && a.Term == term
 }
 
-// TooOld reports whether b has had so many restarts since a that a fork between them might not show.
+// TooOld reports whether b has had so many restarts since a that at most their outlines could show a fork between them.
 func TooOld(a, b Lineage) bool {
 	_, hasShared := b.Restarts.number(a.Restarts.Count)
 	_, hasNext := b.Restarts.number(a.Restarts.Count + 1)
 	return a.Restarts.Count < b.Restarts.Count && (!hasShared || !hasNext)
+}
+
+// Forgotten reports whether b has had so many restarts since a that a fork between them might not show at all.
+func Forgotten(a, b Lineage) bool {
+	_, _, hasShared := b.Restarts.Outline(a.Restarts.Count)
+	_, _, hasNext := b.Restarts.Outline(a.Restarts.Count + 1)
+	return a.Restarts.Count < b.Restarts.Count && (!hasShared || !hasNext)
+}
+
+// Parting returns the first of a's restarts that b lacks, or the zero Restart if it has none. It reports false if that is too long ago to tell.
+func Parting(a, b Lineage) (_ Restart, known bool) {
+	for n := min(a.Restarts.Count, b.Restarts.Count); ; n-- {
+		ours, _, weKnow := a.Restarts.Outline(n)
+		theirs, _, theyKnow := b.Restarts.Outline(n)
+		switch {
+		case !weKnow || !theyKnow:
+			return Restart{}, false
+		case ours == theirs && n == a.Restarts.Count:
+			return Restart{}, true
+		case ours == theirs:
+			return a.Restarts.number(n + 1)
+		}
+	}
 }

@@ -53,10 +53,22 @@ func TestTwoHistoriesAreNeverInOrder(t *testing.T) {
 		second := shared.with(rng, true).grown(rng, rng.IntN(5*MaxRestarts))
 		for _, a := range present[len(shared):] {
 			for _, b := range second[len(shared):] {
-				if order := Compare(a, b); order != Forked && (order != Earlier || !TooOld(a, b)) && (order != Later || !TooOld(b, a)) {
+				if order := Compare(a, b); order != Forked {
 					t.Fatalf("seed %d: %+v and %+v are in the order %d", seed, a, b, order)
 				}
 			}
+		}
+	}
+}
+
+func TestAHistoryKnowsWhatItHasForgotten(t *testing.T) {
+	rng, h := rand.New(rand.NewPCG(1, 0)), history{{Index: 1, Term: 1}}
+	for range MaxRestarts + MaxOutlines + 10 {
+		h = h.with(rng, true)
+	}
+	for i, a := range h[:len(h)-1] {
+		if Compare(a, h.last()) != Earlier || !a.Restarts.Valid() || Forgotten(a, h.last()) != (i <= 10) {
+			t.Fatalf("after %d restarts, the order is %d and forgotten %v", i, Compare(a, h.last()), Forgotten(a, h.last()))
 		}
 	}
 }

@@ -34,8 +34,8 @@ const (
 	// correctionTime is how long the catalog must have been up before it is believed. It may have been restored
 	// from old disks, and the nodes and leaders that can reach it need that long to find it and write their records back.
 	correctionTime = 8 * time.Second
-	// maxRoundServices keeps a call and its reply small.
-	maxRoundServices = 1000
+	// maxRoundServices keeps a call and its reply within a message's size, even if each lists all the restarts that it can.
+	maxRoundServices = 500
 	maxCatalogReads  = 64
 )
 

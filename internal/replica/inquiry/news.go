@@ -27,18 +27,24 @@ type news map[string]sighting
 func (s *Service) PeerChanged(node id.Node) {
 	s.call(node, func(ctx context.Context) {
 		names, _ := peer.CallJSON[[]string](ctx, s.peers, node, methodLogs, struct{}{}) // if it has gone down, it is told when it returns
-		missed := news{}
-		for _, name := range names {
-			if service, err := id.ParseService(name); err == nil {
-				if seen := later(s.mirrored(service), s.saved(service)); seen.Forked || seen.At.Index != 0 && !slices.Contains(seen.voters, node) {
-					missed[name] = seen
-				}
+		for some := range slices.Chunk(names, maxRoundServices) {
+			if missed := s.missedBy(node, some); len(missed) > 0 {
+				_, _ = peer.CallJSON[struct{}](ctx, s.peers, node, methodNews, missed)
 			}
 		}
-		if len(missed) > 0 {
-			_, _ = peer.CallJSON[struct{}](ctx, s.peers, node, methodNews, missed)
-		}
 	})
+}
+
+func (s *Service) missedBy(node id.Node, names []string) news {
+	missed := news{}
+	for _, name := range names {
+		if service, err := id.ParseService(name); err == nil {
+			if seen := later(s.mirrored(service), s.saved(service)); seen.Forked || seen.At.Index != 0 && !slices.Contains(seen.voters, node) {
+				missed[name] = seen
+			}
+		}
+	}
+	return missed
 }
 
 // TellOfFork tells every peer that a service has two histories, since this node may not know the members of the other. It never blocks.

@@ -1,0 +1,11 @@
+# A member took an entry of another history
+
+**How it showed.** Two histories had a leader each in one term, and the same member IDs. A member of one took an entry from the other's leader.
+
+**Cause.** Only a configuration showed which history a message was of, and an append carries none.
+
+**Fix.** Appends, commit notices, pings and asks for leases name the last two restarts in the sender's log. A member drops those that cannot have come from its own configuration.
+
+**Cost.** About 14 bytes in each such message, once the group has restarted. A member that is two restarts behind waits for a ping.
+
+**Tests.** `TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories`.
