@@ -56,21 +56,9 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 	if err != nil {
 		return Recovery{}, err
 	}
-	copies := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Copy.Index == 0 || from != "" && r.Node != from })
-	if len(copies) == 0 && from != "" {
-		return Recovery{}, fmt.Errorf("%s cannot be reached, or holds no sound copy of %s; these do:%s", from, name, describe(all))
-	} else if len(copies) == 0 {
-		return Recovery{}, fmt.Errorf("no reachable node holds a sound copy of %s; bring one back, or delete the service and deploy it again", name)
-	}
-	best := slices.MaxFunc(copies, func(a, b Remains) int {
-		_, reachOfA := a.Route(all)
-		_, reachOfB := b.Route(all)
-		return cmp.Or(cmp.Compare(a.Source.Incarnation, b.Source.Incarnation), CompareEnds(reachOfA, reachOfB), CompareEnds(a.Copy, b.Copy))
-	})
-	ofSource := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Source != best.Source })
-	stopped := slices.ContainsFunc(ofSource, func(r Remains) bool { return r.Forked })
-	if from == "" && (c.Record.Contested() || c.Forked() || stopped || anyForked(ofSource)) {
-		return Recovery{}, fmt.Errorf("%s has two histories, so choose one with `driftwell recover %s --from NODE`; these nodes hold a copy:%s", name, name, describe(all))
+	best, err := Choose(name, all, from, c.Record.Contested() || c.Forked())
+	if err != nil {
+		return Recovery{}, err
 	}
 	plan := Recovery{Service: c.Record.ID, From: best.Node, Source: best.Source, Version: best.Version, Chosen: from != "", Lost: lostMembers(c, all)}
 	if c.Record.Contested() {
@@ -79,6 +67,28 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 	_, plan.Reach = best.Route(all)
 	plan.Warning = warn(plan, best, all)
 	return plan, nil
+}
+
+// Choose returns the copy that the logs take furthest, among those on one node if it names one. Without
+// that it refuses if the caller knows of two histories, or the remains show them. It is pure.
+func Choose(name string, all []Remains, from id.Node, twoHistories bool) (Remains, error) {
+	copies := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Copy.Index == 0 || from != "" && r.Node != from })
+	if len(copies) == 0 && from != "" {
+		return Remains{}, fmt.Errorf("%s cannot be reached, or holds no sound copy of %s; these do:%s", from, name, describe(all))
+	} else if len(copies) == 0 {
+		return Remains{}, fmt.Errorf("no reachable node holds a sound copy of %s; bring one back, or delete the service and deploy it again", name)
+	}
+	best := slices.MaxFunc(copies, func(a, b Remains) int {
+		_, reachOfA := a.Route(all)
+		_, reachOfB := b.Route(all)
+		return cmp.Or(cmp.Compare(a.Source.Incarnation, b.Source.Incarnation), CompareEnds(reachOfA, reachOfB), CompareEnds(a.Copy, b.Copy))
+	})
+	ofSource := slices.DeleteFunc(slices.Clone(all), func(r Remains) bool { return r.Source != best.Source })
+	stopped := slices.ContainsFunc(ofSource, func(r Remains) bool { return r.Forked })
+	if from == "" && (twoHistories || stopped || anyForked(ofSource)) {
+		return Remains{}, fmt.Errorf("%s has two histories, so choose one with `driftwell recover %s --from NODE`; these nodes hold a copy:%s", name, name, describe(all))
+	}
+	return best, nil
 }
 
 // Recover carries out a plan, which accepts its possible loss. The service goes

@@ -8,7 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func at(term id.Term, index id.Index) group.Position { return group.Position{Index: index, Term: term} }
@@ -84,9 +83,6 @@ func TestARouteDoesNotLeaveWhatIsKnownToBeCommitted(t *testing.T) {
 
 // Both histories have restarted from one configuration, so all before it is committed in both.
 func TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree(t *testing.T) {
-	if testkit.KnownBug(t, "the copy stops short of the fork") {
-		return
-	}
 	fork, chosen := at(1, 20), logOf("chosen", at(1, 1), at(1, 10))
 	chosen.Copy, chosen.Configuration = at(1, 5), &group.Configuration{At: at(1, 1)}
 	side := func(node id.Node, nonce uint64) Remains {
@@ -98,5 +94,19 @@ func TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree(t *testing.T) {
 		t.Errorf("the copy stops short of the fork, at %v", reach)
 	} else if reach != fork {
 		t.Errorf("the copy is taken into a history that nobody chose, to %v", reach)
+	}
+}
+
+// The old disks held writes beyond their last configuration. The present group has moved on, and restarted later.
+func TestACopyFromBeforeAForkTakesAllThatTheOldDisksHeld(t *testing.T) {
+	chosen, present, second := logOf("chosen", at(1, 1), at(1, 10)), logOf("present", at(1, 1), at(1, 20), at(2, 90), at(3, 99)), logOf("second", at(1, 1), at(1, 20), at(2, 40), at(3, 50))
+	restarted := func(to, from group.Position) *group.Configuration {
+		restart := lineage.Restart{Nonce: uint64(to.Index), Term: to.Term, FromIndex: from.Index, FromTerm: from.Term}
+		return &group.Configuration{At: to, Restarts: lineage.Restarts{}.With(restart)}
+	}
+	chosen.Copy, chosen.Configuration = at(1, 5), &group.Configuration{At: at(1, 4)}
+	present.Configuration, second.Configuration = restarted(at(3, 92), at(2, 60)), restarted(at(3, 42), at(1, 4))
+	if _, reach := chosen.Route([]Remains{chosen, present, second}); reach != at(2, 40) {
+		t.Errorf("the copy is taken to %v", reach)
 	}
 }

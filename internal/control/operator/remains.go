@@ -105,18 +105,82 @@ func (r Remains) Route(all []Remains) (legs []Leg, reach group.Position) {
 	return routes[reach], reach
 }
 
-// ownHistory returns r, and the logs that are sure to be of its history. Where there
-// are two, a log that is older than the fork may end in entries of either.
+// ownHistory returns r, and the logs that are sure to be of its history. Where there are two, a log
+// that is older than the fork may end in entries of either. If r is that old, all logs count as far as the fork.
 func (r Remains) ownHistory(all []Remains) []Remains {
 	all = slices.DeleteFunc(append([]Remains{r}, all...), func(other Remains) bool { return other.Source != r.Source || r.refutes(other) })
 	if !anyForked(all) {
 		return all
 	}
 	opposed := slices.DeleteFunc(slices.Clone(all), func(other Remains) bool { return !forked(r, other) })
+	if fork := lastShared(all); len(opposed) == 0 && r.LogEnd.Index < fork.Index {
+		for i, other := range all {
+			if other.Node != r.Node {
+				all[i].Log = through(other.Log, fork)
+			}
+		}
+		return all
+	}
 	return slices.DeleteFunc(all, func(other Remains) bool {
 		sameSide := len(opposed) > 0 && !slices.ContainsFunc(opposed, func(o Remains) bool { return !forked(other, o) })
 		return other.Node != r.Node && !sameSide
 	})
+}
+
+// lastShared returns the last entry from before the histories parted, or zero if that is too long ago to tell.
+// One of them began with a restart, before which its leader had only what was on the old disks.
+func lastShared(all []Remains) group.Position {
+	var ends []group.Position
+	for _, a := range all {
+		for _, b := range all {
+			if !forked(a, b) {
+				continue
+			}
+			restart, known := lineage.Parting(a.Configuration.Lineage(), b.Configuration.Lineage())
+			if !known {
+				return group.Position{}
+			} else if restart.Term != 0 {
+				ends = append(ends, lastBefore(restart, all))
+			}
+		}
+	}
+	if len(ends) == 0 {
+		return group.Position{}
+	}
+	return slices.MinFunc(ends, func(a, b group.Position) int { return cmp.Or(cmp.Compare(a.Index, b.Index), CompareEnds(a, b)) })
+}
+
+// lastBefore returns the entry that came before a restart's term. If no log shows that, it returns the configuration that did.
+func lastBefore(restart lineage.Restart, all []Remains) group.Position {
+	for _, r := range all {
+		if !slices.Contains(r.Configuration.Lineage().Restarts.Last, restart) {
+			continue
+		}
+		for _, s := range r.Log {
+			ends := append([]group.Position{s.After}, s.Ends...)
+			if i := slices.IndexFunc(ends, func(end group.Position) bool { return end.Term == restart.Term }); i > 0 {
+				return ends[i-1]
+			}
+		}
+	}
+	return group.Position{Index: restart.FromIndex, Term: restart.FromTerm}
+}
+
+// through returns a log without the entries that are past the index or the term of last.
+func through(log []Stretch, last group.Position) (kept []Stretch) {
+	for _, s := range log {
+		part, before := Stretch{After: s.After}, s.After
+		for _, end := range s.Ends {
+			if before.Index < last.Index && end.Term <= last.Term {
+				part.Ends = append(part.Ends, group.Position{Index: min(end.Index, last.Index), Term: end.Term})
+			}
+			before = end
+		}
+		if len(part.Ends) > 0 {
+			kept = append(kept, part)
+		}
+	}
+	return kept
 }
 
 // refutes reports whether another log has left r's history before an entry that r knows to be committed. Its
@@ -138,8 +202,8 @@ func (r Remains) refutes(other Remains) bool {
 // or there are known to be two and the logs are too many restarts apart to tell.
 func forked(a, b Remains) bool {
 	x, y := a.Configuration.Lineage(), b.Configuration.Lineage()
-	unplaced := a.Configuration != nil && b.Configuration != nil && (lineage.TooOld(x, y) || lineage.TooOld(y, x))
-	return a.Source == b.Source && (lineage.Compare(x, y) == lineage.Forked || (a.Forked || b.Forked) && unplaced)
+	unplaced := a.Configuration != nil && b.Configuration != nil && (lineage.Forgotten(x, y) || lineage.Forgotten(y, x))
+	return a.Source == b.Source && (lineage.Compare(x, y) == lineage.Forked || a.Configuration.Contradicts(b.Configuration) || (a.Forked || b.Forked) && unplaced)
 }
 
 // anyForked reports whether any two of them are.
