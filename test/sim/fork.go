@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
-	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -89,6 +88,7 @@ func (w *world) leave(nodes []id.Node, replace bool) {
 		w.byName[node].shunned = true
 	}
 	w.unmanaged = true
+	overdue := w.now + patience/2
 	w.runUntil("leave some nodes", func() bool {
 		leader, n := w.leader(), w.anyNode()
 		switch m := w.checker.configuration.On(n.name); {
@@ -99,6 +99,8 @@ func (w *world) leave(nodes []id.Node, replace bool) {
 			w.change(leader, group.Change{Op: group.Remove, Node: n.name})
 		case m == nil && slices.ContainsFunc(w.checker.configuration.Members, func(m group.Member) bool { return m.Site == n.site && !w.byName[m.Node].shunned }):
 		case m == nil:
+			w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
+		case m.Kind == group.Witness && w.now > overdue: // the last copies have nowhere else to go
 			w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
 		default:
 			w.change(leader, group.Change{Op: group.Promote, Node: n.name})
@@ -114,6 +116,7 @@ func (w *world) moveAway() []*node {
 	w.heal()
 	w.awaitWrites()
 	w.leave(old.VoterNodes(), true)
+	w.restartOften()
 	w.shake(w.upTo(10 * time.Second))
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !w.isFormer(n) })
 }
@@ -131,7 +134,25 @@ func (w *world) goOnWithOnly(back []*node) {
 		n.disk.listed = listed
 	}
 	w.heal()
+	w.restartOften()
 	w.shake(w.upTo(20 * time.Second))
+}
+
+// restartOften may have the group restart until its configurations no longer list where it was before.
+func (w *world) restartOften() {
+	if !w.oneIn(8) {
+		return
+	}
+	w.awaitWrites()
+	w.note("many restarts", "")
+	for range lineage.MaxRestarts + 3 {
+		count := w.checker.configuration.Restarts.Count
+		for _, n := range w.nodes {
+			n.powerOff()
+		}
+		w.heal()
+		w.runUntil("restart", func() bool { return w.checker.configuration.Restarts.Count > count })
+	}
 }
 
 // historyOf describes what the namesakes of some nodes have done in a world, which is at rest.
@@ -192,7 +213,7 @@ func (w *world) meet(other *world, present, second history) {
 	}
 	if w.err == nil {
 		w.note("fork", "both groups have stopped")
-		w.recoverFrom(pick(w, pick(w, present, second).keepers...))
+		w.chooseHistory(pick(w, present, second))
 	}
 }
 
@@ -233,31 +254,11 @@ func (n *node) reaches(h history) bool {
 	return markIndex(c.mark) >= h.last.Index && c.sum == h.digest
 }
 
-// recoverFrom models an operator's recovery: a new incarnation, with a log of its own, begins from one node's copy.
-func (w *world) recoverFrom(founder *node) {
-	sum := founder.machine.digest()
-	for _, n := range w.nodes {
-		n.powerOff()
-		n.disk, n.old, n.shunned = medium{Disk: crashdisk.New(w.rng.Uint64())}, nil, false
-	}
-	w.runFor(20 * time.Second) // for the old incarnation's messages, which the new one would never see
-	w.split, w.formed, w.clients, w.hints, w.checker, w.catalog = false, false, true, nil, newChecker(w), catalog{}
-	for _, n := range w.nodes {
-		n.boot()
-	}
-	founder.machine.(*chain).sum = sum
-	founder.found()
-	if w.runUntil("form again", w.staffed) {
-		w.formed = true
-		w.note("operator's recovery", "from %s", founder.name)
-		w.settle()
-	}
-}
-
 // tooOld takes an error, and reports whether it ends a member that the group has truly left that many restarts behind.
+// While there are two groups, [world.meet] demands that no member of either ends so.
 func (n *node) tooOld(err error) bool {
 	if !errors.Is(err, group.ErrTooOld) {
 		return false
 	}
-	return n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
+	return n.w.split || n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
 }

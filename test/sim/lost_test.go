@@ -108,3 +108,22 @@ func (w *world) repaired() bool {
 	}
 	return voters >= min(len(sites), 2*w.f+1) && len(copies) > w.f
 }
+
+func TestAMemberThatKeepsCrashingIsReplaced(t *testing.T) {
+	w := newWorld(Config{Seed: 1}, rand.New(rand.NewPCG(1, 0)), 1)
+	w.reconciler = &reconciler{w: w, maxCopies: 2}
+	w.form()
+	members := w.checker.configuration.Members
+	victim := w.byName[members[slices.IndexFunc(members, func(m group.Member) bool { return m.Node != w.leader().name })].Node]
+	for crashes := 0; w.err == nil && w.checker.configuration.On(victim.name) != nil; crashes++ {
+		if crashes == 12 {
+			t.Fatalf("%s is still a member: %v", victim.name, w.checker.configuration)
+		}
+		victim.powerOff()
+		victim.boot()
+		w.runFor(4 * time.Second)
+	}
+	if w.err != nil {
+		t.Error(w.err)
+	}
+}

@@ -35,7 +35,7 @@ func (s *reconciler) step(leader *node) {
 	switch {
 	case !w.storm:
 		s.draining = nil
-		s.surveyor.Forget() // a node would otherwise be avoided for longer than the run lasts
+		clear(s.surveyor.AvoidUntil) // a node would otherwise be avoided for longer than the run lasts
 	case w.oneIn(60):
 		s.draining = pick(w, nil, w.anyNode())
 	case w.oneIn(20):

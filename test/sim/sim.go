@@ -2,7 +2,7 @@
 // clocks and disks. A run is a function of its seed alone.
 //
 // The group, the log, the volume, the codec, the follower, the ledger, a member's
-// lifecycle, the commit pipeline, the survey of a group and the mover are the real ones.
+// lifecycle, the commit pipeline, the survey of a group, the mover and a recovery's choice of copy and logs are the real ones.
 // In production goroutines carry out what those decide. Here events do: node for the
 // driver, and member, primary and reconciler for their namesakes. app stands for a container.
 //
@@ -105,6 +105,7 @@ type world struct {
 	hints        []id.Node          // what the catalog would say of the members
 	catalog      catalog
 	publishAfter time.Duration // until then no leader notices that the catalog has gone back
+	upgradedAt   time.Duration // until then no new form may be written
 
 	now     time.Duration
 	agenda  agenda
@@ -131,6 +132,9 @@ func Run(config Config) (_ Result, err error) {
 	}
 	rng := rand.New(rand.NewPCG(config.Seed, 0))
 	w := newWorld(config, rng, []int{0, 1, 1, 1, 2, 2}[rng.IntN(6)])
+	if config.Seed%7 == 3 {
+		w.upgradedAt = serviceStorm / 2
+	}
 	w.form()
 
 	if w.storm = true; config.Migrates {
@@ -140,6 +144,7 @@ func Run(config Config) (_ Result, err error) {
 	w.provoke()
 	if config.GroupOnly {
 		w.runFor(groupStorm)
+		w.rehearseRecovery()
 	} else {
 		w.runFor(serviceStorm)
 	}

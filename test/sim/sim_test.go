@@ -100,7 +100,7 @@ func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	explore(t, Config{GroupOnly: true},
 		"applied", "confirmed", "truncated", "replaced", "recovered", "resumed", "handover", "fetching", "removed",
-		"old disk", "empty disk", "disk error")
+		"old disk", "empty disk", "disk error", "rehearsed recovery")
 }
 
 func TestServiceKeepsItsPromises(t *testing.T) {
@@ -130,7 +130,7 @@ func TestASecondGroupNeedsTheCatalogAndMostNodesRestored(t *testing.T) {
 
 func TestTwoGroupsBothStopAndKeepTheirCopies(t *testing.T) {
 	t.Parallel()
-	sample(t, Config{Forks: true}, "fork", "operator's recovery")
+	sample(t, Config{Forks: true}, "fork", "many restarts", "operator's recovery")
 }
 
 func TestGroupGoesOnWhileMembersAreLostForGood(t *testing.T) {
@@ -249,6 +249,7 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 		"a claim outlives its voters":    {Seed: 562018327075, GroupOnly: true, Migrates: true},
 		"a change that can never commit": {Seed: 39121659469},
 		"a witness that is always unfit": {Seed: 545910528459, FailsReads: true},
+		"only witnesses to move to":      {Seed: 903384377120, Forks: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if _, err := Run(config); err != nil {
