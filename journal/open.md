@@ -18,19 +18,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes. A machine that is restored with its memory asks nobody.
-- **A second group that restarts 32 times takes the service, if the present one has no leader with a quorum when they meet.** The present group's copies are set aside, with a warning: `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`.
-  Its configuration is then too old to place, like that of any member which has been away for as long, and to stop for all of those would let one old disk stop a service. To try: keep every restart, outside the configuration.
-- **A node that votes in both groups under one ID can take entries from the wrong leader,** if that too has one ID in both and its term is no lower: `TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories`.
-  That lasts from their connecting until the leader's first ping. The node's log then mixes two histories, so choose another for `recover --from`. To try: name the latest restart in each append.
-- **`recover --from` after a fork takes only that node's own log if the node stands before the fork,** and so drops writes that both histories have: `TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree`.
-  The plan warns that other nodes have later entries, and their copies are set aside. To try: follow any log as far as the configuration from which the histories restarted.
-- Until every node has been upgraded from 5eba9b2 no restart is listed, so a second group that forms then may be taken for the present one's past or future: `TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne`.
-  A node of 5eba9b2 could not read a configuration that lists one.
-- Two unrelated services that ee1446f created under one name still count from the same start, and the higher incarnation erases the other.
-  A node of ee1446f also drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice.
-- **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)), and `status` does not say that a move is waiting for that.
-  A primary that has restarted or joined since the last record may remove no voter at all, because the history of votes is kept in memory only.
-  To try: save it beside the log, or ask the other members for theirs.
+- **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's past or future,** and one of them then loses its copies:
+  `TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne`. The present group must be on nodes that joined later, or the restored voters must run the old program. [That cannot be closed](bugs/a-second-group-went-unseen-during-an-upgrade.md).
+- A node of ee1446f drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice. The fault is in the old program alone.
+- **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
 
 ### Recoveries and the catalog
 
@@ -269,4 +260,3 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.
-- By reading, the simulation's leader forgets at every step how often a member has crashed, so it no longer replaces one that keeps crashing.

@@ -92,3 +92,9 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [An older node's mirror looked like a fork](an-older-nodes-mirror-looked-like-a-fork.md)
 - [A forgiven node still counted as crashing](a-forgiven-node-still-counted-as-crashing.md)
 - [A truncated file kept its old mtime](a-truncated-file-kept-its-old-mtime.md)
+- [A group that kept restarting displaced another](a-group-that-kept-restarting-displaced-another.md)
+- [A member took an entry of another history](a-member-took-an-entry-of-another-history.md)
+- [A recovery from before a fork dropped shared writes](a-recovery-from-before-a-fork-dropped-shared-writes.md)
+- [A second group went unseen during an upgrade](a-second-group-went-unseen-during-an-upgrade.md)
+- [A counted incarnation erased a stranger](a-counted-incarnation-erased-a-stranger.md)
+- [A restarted primary replaced no voter](a-restarted-primary-replaced-no-voter.md)

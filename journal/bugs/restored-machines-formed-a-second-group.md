@@ -20,7 +20,7 @@ are mirror images that differ only in wall-clock time (I9).
 A leader commits one more entry before it serves, and writes to the catalog, if it has taken its old ID back and no restart has been committed since. That adds up to two round trips to that election,
 which after a rolling restart may be a later failover. A configuration that lists restarts has a new form, which is written only once all nodes are upgraded.
 
-**Review.** An independent review looked for ways to serve without a restart, and found none beyond [the open ones](../open.md#former-members). It fixed three things.
+**Review.** An independent review looked for ways to serve without a restart, and found none beyond [an upgrade](a-second-group-went-unseen-during-an-upgrade.md). It fixed three things.
 
 - [A false fork](an-older-nodes-mirror-looked-like-a-fork.md).
 - A second group that had restarted 32 times displaced a working one. A member with a leader now stands still for up to 3 s before it gives way to a configuration that far ahead. If a quorum confirms the leader
