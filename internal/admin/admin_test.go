@@ -283,6 +283,17 @@ func TestDrain(t *testing.T) {
 	await(t, "b is not draining", draining(false))
 }
 
+func TestADrainTellsOfWhatTheNodeHasSetAside(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	f.Host.Edit(func(s *admintest.State) { s.Primary, s.Members, s.SetAsideAt = "c", []id.Node{"c"}, []id.Node{"b"} })
+	for node, keeps := range map[id.Node]bool{"b": true, "d": false} {
+		if drained, err := f.client.Drain(t.Context(), node, func(operator.Progress) {}); err != nil || (drained.SetAside != "") != keeps {
+			t.Errorf("draining %s gives %+v, %v", node, drained, err)
+		}
+	}
+}
+
 func TestTheClientPassesOverDeadPausedAndIsolatedNodes(t *testing.T) {
 	f := start(t)
 	paused, err := net.Listen("tcp", "127.0.0.1:0")

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -13,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/queue"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -26,6 +28,10 @@ const (
 type Drained struct {
 	// Unasked names the services with queued routes, if the node cannot be reached. It may hold writes of theirs that no other node has.
 	Unasked string `json:"unasked,omitempty"`
+	// Unread names those services, if the node keeps a log of queued writes that it cannot read in full.
+	Unread string `json:"unread,omitempty"`
+	// SetAside names the services of which the node keeps a copy or a log that no drain moves.
+	SetAside string `json:"set_aside,omitempty"`
 }
 
 // drain marks a node, and watches its services leave. Each primary moves its own
@@ -59,15 +65,39 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	if err == nil && len(held) > 0 {
 		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
 	}
+	if err == nil {
+		done.SetAside = names(s.setAsideAt(ctx, node, services))
+	}
 	queueing := slices.DeleteFunc(services, func(service catalog.Service) bool { return len(service.Spec.Queues) == 0 })
 	if err == nil && len(queueing) > 0 {
 		if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
 			done.Unasked = names(queueing)
 		} else if slices.ContainsFunc(queueing, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
 			return s.drain(r, progress) // It has come back meanwhile.
+		} else if _, unread := depths[queue.SetAside]; unread {
+			done.Unread = names(queueing)
 		}
 	}
 	return done, err
+}
+
+// setAsideAt returns those of the services of which a node keeps what an operator has yet to look at.
+func (s *Server) setAsideAt(ctx context.Context, node id.Node, services []catalog.Service) (kept []catalog.Service) {
+	var asking errgroup.Group
+	var mu sync.Mutex
+	asking.SetLimit(maxStatusCalls)
+	for _, service := range services {
+		asking.Go(func() error {
+			if status, _ := s.Host.Status(ctx, service.ID.Name); slices.Contains(status.SetAsideAt, node) {
+				mu.Lock()
+				defer mu.Unlock()
+				kept = append(kept, service)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	return kept
 }
 
 func (s *Server) undrain(r *http.Request) (struct{}, error) {

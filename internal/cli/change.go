@@ -64,6 +64,11 @@ func newDrainCommand() *cobra.Command {
 		if drained.Unasked != "" {
 			return fmt.Errorf("%s has no members left, but cannot say whether it holds queued writes of %s; "+
 				"bring it back and drain it again, or use `driftwell node remove` if it is lost for good", node, drained.Unasked)
+		} else if drained.Unread != "" {
+			return fmt.Errorf("%s has no members left, but cannot read all of queue.unread, in its directory, which may have queued writes of %s; "+
+				"bring that part of its disk back, or remove queue.unread to give them up, and drain it again", node, drained.Unread)
+		} else if drained.SetAside != "" {
+			note(cmd, "%s has no members left, and can be stopped. But keep its disk: it has set aside data of %s, which `driftwell status` describes.", node, drained.SetAside)
 		} else if err == nil {
 			note(cmd, "%s holds nothing, and can be stopped.", node)
 		}

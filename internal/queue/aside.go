@@ -1,23 +1,36 @@
 package queue
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"path/filepath"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// readSetAside takes back the requests of logs that were set aside, once they can be read. It
+const (
+	// takenPattern names an empty file in a log that was set aside. It says with how many unreadable pages that has been taken back.
+	takenPattern = "taken-%d"
+	// maxAsideGap is the most ticks between two tries.
+	maxAsideGap = 600
+)
+
+// readSetAside takes back the requests of logs that were set aside, as far as they can be read. It
 // tries ever less often, since a sector may be bad for good. Only maintainLog calls it.
 func (q *Queue) readSetAside() {
+	dirs, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
+	if err != nil {
+		return
+	}
+	if q.hasAside.Store(len(dirs) > 0); len(dirs) == 0 {
+		q.asideTicks, q.asideDue = 0, 0
+	}
 	if q.asideTicks++; q.asideTicks < q.asideDue {
 		return
 	}
-	q.asideDue = q.asideTicks + q.asideTicks/20
-	dirs, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
-	if len(dirs) == 0 && err == nil {
-		q.asideTicks, q.asideDue = 0, 0
-	}
+	q.asideDue = q.asideTicks + min(q.asideTicks/20, maxAsideGap)
 	for _, dir := range dirs {
 		if err := q.takeBack(dir); err != nil {
 			q.cfg.Logger.Warn("a log that was set aside may have queued writes", "dir", dir, "error", err)
@@ -26,46 +39,100 @@ func (q *Queue) readSetAside() {
 }
 
 // takeBack treats an old log like a holder that has been away. The ledger knows which of its requests have run since.
+// While some of its pages fail it is kept, and taken back again whenever they are fewer than ever.
 func (q *Queue) takeBack(dir string) error {
-	old, err := wal.Inspect(q.cfg.FS, dir, true)
+	old, err := wal.Inspect(q.cfg.FS, dir)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = old.Close() }() // it has only been read
-	for _, name := range old.Names() {
-		if service, err := id.ParseService(name); err == nil {
-			if err := q.takeBackBacklog(loadBacklog(q, old, service)); err != nil {
-				return err
-			}
+	unread := old.UnreadPages()
+	files, err := q.cfg.FS.List(dir)
+	if err != nil {
+		return err
+	}
+	stillUnread := fmt.Errorf("%d of its pages cannot be read; remove it if they never will", unread)
+	for _, name := range files {
+		var before int
+		if _, err := fmt.Sscanf(name, takenPattern, &before); err == nil && before <= unread {
+			return stillUnread
 		}
 	}
-	return wal.Discard(q.cfg.FS, dir)
+	for _, name := range old.Names() {
+		if service, notOne := id.ParseService(name); notOne == nil {
+			err = errors.Join(err, q.takeBackBacklog(old, service))
+		}
+	}
+	if err != nil {
+		return err
+	} else if unread == 0 {
+		return wal.Discard(q.cfg.FS, dir)
+	}
+	taken, err := q.cfg.FS.Create(filepath.Join(dir, fmt.Sprintf(takenPattern, unread)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(stillUnread, taken.Close(), q.cfg.FS.SyncDir(dir))
 }
 
-func (q *Queue) takeBackBacklog(old *backlog) error {
-	q.room.Give(old.owner, old.pooledBytes)
-	if old.pooledBytes = 0; old.unread != nil {
-		return old.unread
+func (q *Queue) takeBackBacklog(old *wal.WAL, service id.Service) error {
+	svc, log := q.cfg.Service(service.Name), old.Log(service.String())
+	requests, err := surviving(old, service.String())
+	mark := log.State()
+	switch {
+	case err != nil || len(requests) == 0:
+		return err
+	case svc.ShowsDeleted(service) && !svc.Deleted && !bytes.Equal(mark, tenantMark(svc)):
+		return nil // They are not known to be of the tenant who has the name now.
+	case svc.Deleted && svc.ShowsDeleted(service):
+		return nil
+	case svc.Spec == nil || svc.ID.Incarnation < service.Incarnation && !svc.ShowsDeleted(service):
+		return fmt.Errorf("the node does not know of %s yet", service)
 	}
-	mark := old.log.State()
-	if mark == nil && q.cfg.Service(old.service.Name).ShowsDeleted(old.service) {
-		return nil // Nobody can say whose they were.
-	}
-	b, err := q.ensure(old.service)
+	b, err := q.ensure(service)
 	if err == nil && mark != nil {
-		err = b.log.SetState(mark) // Otherwise they would pass for those of whoever has the name now.
+		err = b.log.SetState(mark) // Otherwise they would pass for those of whoever has the name next.
 	}
 	if err != nil {
 		return err
 	}
-	for e := range old.inOrder {
-		r, err := old.read(e)
-		if err == nil {
-			err = b.hold(r, false, q.cfg.Service(b.service.Name), 0)
+	err = old.Remnants(service.String(), func(stored wal.Entry) error {
+		var r record
+		state, held := requests[stored.Index]
+		if !held || decode(stored.Data, &r) != nil {
+			return nil
 		}
-		if err != nil {
-			return errors.Join(err, b.wal.Sync())
+		// A record that was lost may have withdrawn the request, unless this was its only holder. If not, the others have it.
+		if len(r.holders) > 1 && (old.UnreadPages() > 0 || stored.Index < log.First()) {
+			return nil
 		}
-	}
-	return b.wal.Sync()
+		if r.state = state; r.boot != q.cfg.Boot || r.since > q.cfg.Clock() {
+			r.since = 0
+		}
+		return b.hold(r, false, svc, 0)
+	})
+	return errors.Join(err, b.wal.Sync())
+}
+
+// surviving returns the states of the requests that an old log is not known to have dropped, by the index of their latest records.
+func surviving(old *wal.WAL, name string) (map[id.Index]State, error) {
+	latest, states := map[ID]id.Index{}, map[id.Index]State{}
+	return states, old.Remnants(name, func(stored wal.Entry) error {
+		var r record
+		if stored.Type == kindPut && decode(stored.Data, &r) == nil && len(r.holders) > 0 {
+			delete(states, latest[r.id])
+			latest[r.id], states[stored.Index] = stored.Index, r.state
+		} else if stored.Type == kindPut || decode(stored.Data, &r.id) != nil || states[latest[r.id]] == "" {
+			return nil
+		}
+		switch index := latest[r.id]; stored.Type {
+		case kindDrop:
+			delete(states, index)
+		case kindExpire:
+			states[index] = Expired
+		case kindOrphan:
+			states[index] = Orphaned
+		}
+		return nil
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 // The kinds of entry in a backlog's log.
@@ -24,6 +26,8 @@ const (
 	kindExpire
 	// kindOrphan is the ID of a request that has been orphaned.
 	kindOrphan
+	// kindPadding means nothing. It keeps two records out of one sector.
+	kindPadding
 )
 
 var errFull = errors.New("the queue is full")
@@ -106,7 +110,7 @@ func loadBacklog(q *Queue, logs *wal.WAL, service id.Service) *backlog {
 		case errors.Is(err, wal.ErrUnreadable):
 			b.unread = err
 			return b
-		case err != nil:
+		case err != nil, stored[0].Type == kindPadding:
 		case stored[0].Type == kindDrop:
 			if err = decode(stored[0].Data, &r.id); b.entries[r.id] != nil {
 				b.forget(b.entries[r.id])
@@ -232,10 +236,20 @@ func (b *backlog) withdraw(request ID) bool {
 	e := b.entries[request]
 	private := e != nil && e.private && !b.closed
 	if private {
+		// A request must not come back, and run after its refusal, if a sector with the end of the log is damaged.
 		b.drop(e)
+		_, _ = b.append(kindPadding, padding{})
+		_, _ = b.append(kindDrop, &e.id)
 	}
 	b.mu.Unlock()
 	return private && b.wal.Sync() == nil
+}
+
+type padding struct{}
+
+func (padding) code(c wire.Codec) {
+	const sectorBytes = 4 << 10
+	wire.Text(c, new(strings.Repeat(" ", sectorBytes)))
 }
 
 // release lets a request be delivered at once, and says which nodes have it in the end.

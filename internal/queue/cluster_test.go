@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -57,6 +58,8 @@ type machine struct {
 	c    *cluster
 	name id.Node
 	disk *crashdisk.Disk
+	// wrapDisk, if set, stands between the disk and the next process.
+	wrapDisk func(disk.FS) disk.FS
 
 	queue            *Queue
 	stop             func()
@@ -106,9 +109,12 @@ func (m *machine) service(string) Service {
 func (c *cluster) start(name id.Node) {
 	m := c.machines[name]
 	c.change(func() { m.handlers = map[string]func(context.Context, id.Node, []byte) ([]byte, error){} })
-	booted := m.booted
+	booted, fs := m.booted, disk.FS(m.disk)
+	if m.wrapDisk != nil {
+		fs = m.wrapDisk(fs)
+	}
 	q := New(Config{
-		FS: m.disk, Dir: "queue", Peers: m, Service: m.service, Deliver: m.deliver,
+		FS: fs, Dir: "queue", Peers: m, Service: m.service, Deliver: m.deliver,
 		Boot: m.machine, Clock: func() time.Duration { return time.Since(booted) },
 		Nodes: func() (nodes []Node) {
 			c.change(func() {

@@ -116,16 +116,20 @@ func combine(a, b State) State {
 }
 
 func (q *Queue) state(_ context.Context, _ id.Node, m *message) (string, error) {
+	var unsure error
+	if q.hasAside.Load() { // Read first, since the request may be taken back meanwhile.
+		unsure = ErrUnread
+	}
 	b := q.find(m.service)
 	if b == nil || len(m.ids) != 1 {
-		return "", q.known()
+		return "", cmp.Or(unsure, q.known())
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.entries[m.ids[0]]; e != nil {
 		return string(e.state), nil
 	}
-	return "", nil
+	return "", unsure
 }
 
 // List returns a page of what all nodes hold for a service. The first page is that after the zero ID.
@@ -276,6 +280,9 @@ func (q *Queue) Depths() map[string]Depth {
 	return depths
 }
 
+// SetAside is no service's name. [Queue.DepthsAt] has it for a node that keeps a log which it cannot read in full.
+const SetAside = ""
+
 // DepthsAt is [Queue.Depths] for any node.
 func (q *Queue) DepthsAt(ctx context.Context, node id.Node) (depths map[string]Depth, err error) {
 	text, err := q.call(ctx, node, depthsMethod, new(message))
@@ -290,7 +297,12 @@ func (q *Queue) DepthsAt(ctx context.Context, node id.Node) (depths map[string]D
 }
 
 func (q *Queue) depths(context.Context, id.Node, *message) (string, error) {
-	text, err := json.Marshal(q.Depths())
+	unread := q.hasAside.Load()
+	depths := q.Depths()
+	if unread {
+		depths[SetAside] = Depth{Node: q.self}
+	}
+	text, err := json.Marshal(depths)
 	if q.known() != nil {
 		return "", nil
 	}

@@ -131,6 +131,8 @@ type Queue struct {
 
 	// asideTicks counts the calls of readSetAside since no log was set aside, and asideDue is the one that will next try to read them.
 	asideTicks, asideDue int
+	// hasAside is set while there is such a log, which may have requests that the node does not know of.
+	hasAside atomic.Bool
 
 	heardMu sync.Mutex
 	heard   map[string]heardAge // by service
@@ -261,6 +263,8 @@ func (q *Queue) open() error {
 	if err != nil {
 		return fmt.Errorf("open the log of queued writes: %w", err)
 	}
+	aside, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
+	q.hasAside.Store(len(aside) > 0 || err != nil)
 	q.wal = log
 	q.measureDisk()
 	for _, name := range log.Names() {

@@ -88,6 +88,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { h.keepTime(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
+	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })
 	h.followServices(ctx)
 
@@ -130,6 +131,23 @@ func (h *Host) keepScrubbing(ctx context.Context) {
 			if !notify.Sleep(ctx, max(minScrubGap, m.Scrub(ctx))) {
 				return
 			}
+		}
+	}
+}
+
+// keepTendingUnread reads the logs that were set aside ever less often, since a sector may be bad for good.
+func (h *Host) keepTendingUnread(ctx context.Context) {
+	const interval, longestGap = 3 * tickInterval, 200
+	for rounds, due := 0, 0; notify.Sleep(ctx, interval); rounds++ {
+		read := rounds >= due
+		left, err := h.TendUnread(read)
+		if !left {
+			rounds, due = 0, 0
+		} else if read {
+			due = rounds + min(rounds/10, longestGap)
+		}
+		if err != nil && read {
+			h.Logger.Warn("looking at the logs that were set aside", "error", err)
 		}
 	}
 }

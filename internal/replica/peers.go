@@ -109,7 +109,7 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	if record.ID == service {
 		r.Recorded = record.Voting
 	}
-	r.SetAside, r.SetAsideAt = h.SetAside.Notices(service.Name), h.SetAside.Elsewhere(service.Name)
+	r.SetAside, r.SetAsideAt = append(h.SetAside.Notices(service.Name), h.UnreadNotices(service.Name)...), h.SetAside.Elsewhere(service.Name)
 	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
 	headroomBytes := h.HeadroomOf(record.Tenant)
 	r.FreeBytes, r.RoomBytes, r.RTTs = max(0, h.FreeBytes()-headroomBytes), max(0, h.RoomFor(service)-headroomBytes), map[id.Node]time.Duration{}

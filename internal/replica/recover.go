@@ -30,7 +30,7 @@ func (h *Host) surveyRemains(ctx context.Context, request operator.RemainsReques
 		if err != nil {
 			return nil, err
 		}
-		if r.Copy.Index != 0 || r.LogEnd.Index != 0 {
+		if r.Copy.Index != 0 || r.LogEnd.Index != 0 || r.Unread != "" {
 			all = append(all, r)
 		}
 	}

@@ -98,3 +98,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A second group went unseen during an upgrade](a-second-group-went-unseen-during-an-upgrade.md)
 - [A counted incarnation erased a stranger](a-counted-incarnation-erased-a-stranger.md)
 - [A restarted primary replaced no voter](a-restarted-primary-replaced-no-voter.md)
+- [Nobody was told of a log that was set aside](nobody-was-told-of-a-log-that-was-set-aside.md)
+- [A refused write came back after one flipped bit](a-refused-write-came-back-after-one-flipped-bit.md)

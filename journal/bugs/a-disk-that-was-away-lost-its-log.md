@@ -9,7 +9,7 @@ A part of a disk that fails for 20 s while the rest works is given up, but never
 An open log fails when it gives up a sector, so that it too is set aside before anything is dropped. `recover` reads such a log if the node's present one has lost entries, and the queue takes its writes back once all of it can be read.
 
 **Cost.** A write and a sync of 64 KiB at each failed read. A bad sector is not given up until there is room for a copy of the log. One that is found in an open log restarts all of the node's members.
-What is set aside takes disk, and [has its limits](../open.md#disks).
+What is set aside takes disk, [until no service needs it](nobody-was-told-of-a-log-that-was-set-aside.md).
 
 **Tests.** `TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile`, `TestAHolderKeepsItsWritesWhileItsDiskCannotBeRead`, `TestTheOnlyLogOutlivesFilesThatCannotBeReadForAWhile`,
 `TestAHolderKeepsItsWritesWhileTheirFilesCannotBeRead`, `TestACrashLosesNothingOfALogThatIsBeingSetAside`, `TestReclaimingDropsNothingThatItCannotRead`.

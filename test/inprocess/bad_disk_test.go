@@ -3,16 +3,20 @@ package inprocess
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -205,9 +209,6 @@ func (c *cluster) setTheOnlyLogAside() {
 
 // An operator who knew of the log could bring its disk back first, and lose nothing.
 func TestStatusAndARecoverysPlanTellOfALogThatWasSetAside(t *testing.T) {
-	if testkit.KnownBug(t, "(?s)status does not tell of the log.*the plan does not tell of the log") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
 		c.setTheOnlyLogAside()
@@ -222,9 +223,6 @@ func TestStatusAndARecoverysPlanTellOfALogThatWasSetAside(t *testing.T) {
 }
 
 func TestADeletionErasesAServiceFromALogThatWasSetAside(t *testing.T) {
-	if testkit.KnownBug(t, `log\.unread/\S+ still has the booking`) {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
 		c.setTheOnlyLogAside()
@@ -238,6 +236,78 @@ func TestADeletionErasesAServiceFromALogThatWasSetAside(t *testing.T) {
 			if _, _ = file.ReadAt(content, 0); bytes.Contains(content, []byte("private")) {
 				t.Errorf("%s still has the booking", path)
 			}
+		}
+	})
+}
+
+// keepUnreadable lets all of a disk work again, but for the logs that it has set aside.
+func keepUnreadable(d *crashdisk.Disk) {
+	d.SetFault(func(op crashdisk.Op, path string) error {
+		if op == crashdisk.Read && strings.HasPrefix(path, "log.unread/") && !strings.Contains(path, "/copy/") && strings.HasSuffix(path, ".wal") {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// The operator does not wait for the disk. When that comes back, the write can still be had.
+func TestALogThatComesBackAfterARecoveryCanBeSalvaged(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b := c.machines[0], c.machines[1]
+		c.setTheOnlyLogAside()
+		keepUnreadable(a.disk)
+		testkit.Check(t, c.recoverNow(b))
+		c.bookMany(b, "later", 3)
+		time.Sleep(time.Minute)
+		before := c.salvage(a)
+		kept := c.keptAt(a)
+		a.disk.SetFault(nil)
+		time.Sleep(time.Minute)
+		var logs []string
+		for _, dir := range a.host.SetAside.Dirs(id.Service{Name: serviceName, Incarnation: 1}) {
+			logs = append(logs, filepath.Join(dir, tail.LogName))
+		}
+		v, unused, err := tail.Open(a.disk, kept, logs...)
+		testkit.Check(t, err)
+		if after := v.Stats().Version; after <= before || len(unused) > 0 {
+			t.Errorf("the copy was at version %d, and the log takes it to %d: %q", before, after, unused)
+		}
+		testkit.Check(t, v.Close())
+		if left := testkit.Must(wal.SetAside(a.disk, "log")); len(left) > 0 {
+			t.Errorf("%q is left", left)
+		}
+	})
+}
+
+// The sector never comes back, but the group gives the member a new log.
+func TestALogThatWasSetAsideGoesOnceNoServiceNeedsIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b := c.machines[0], c.machines[1]
+		c.create(specWith("never", ""))
+		saved := c.bookMany(b, "saved", 5)
+		c.powerOff(a)
+		c.isolate(a, true)
+		a.disk.SetFault(func(op crashdisk.Op, path string) error {
+			if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.boot(a)
+		time.Sleep(40 * time.Second)
+		if keepUnreadable(a.disk); len(testkit.Must(wal.SetAside(a.disk, "log"))) == 0 {
+			t.Fatal("the log is not kept while the member has no other")
+		}
+		c.isolate(a, false)
+		c.awaitRedundantAt(b)
+		time.Sleep(10 * time.Second)
+		if left, s := testkit.Must(wal.SetAside(a.disk, "log")), c.awaitRedundantAt(b); len(left) > 0 || warnsOf(s, "log.unread") {
+			t.Errorf("%q is left, with the warnings %q", left, s.Warnings)
+		}
+		if lost := c.missing(b, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
 		}
 	})
 }

@@ -27,6 +27,7 @@ type Host struct {
 
 // State is all that a [Host] knows. Tests set it to choose what the host does.
 type State struct {
+	SetAsideAt []id.Node
 	// Creating, if set, ends each Create.
 	Creating func(context.Context) error
 	// Failure is returned by Retire, and by Export after it has written the tar.
@@ -96,7 +97,7 @@ func (h *Host) ImagesInUse() []string { return nil }
 // Status lists the primary and the members.
 func (h *Host) Status(context.Context, string) (status.Service, error) {
 	s := h.State()
-	service := status.Service{Primary: status.Place{Node: s.Primary, Site: id.Site(s.Primary)}}
+	service := status.Service{Primary: status.Place{Node: s.Primary, Site: id.Site(s.Primary)}, SetAsideAt: s.SetAsideAt}
 	for _, member := range s.Members {
 		service.Members = append(service.Members, status.MemberStatus{Node: member})
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/driftwell/driftwell/internal/disk"
 )
@@ -18,6 +19,9 @@ const (
 	asideSuffix = ".unread"
 	copyName    = "copy"      // until it takes the place of the original
 	discardName = "discarded" // while it is being removed
+
+	// maxSetAside bounds what a failing disk collects. Beyond it, Open fails until one has gone.
+	maxSetAside = 8
 )
 
 var errInspected = errors.New("a log that was set aside cannot be changed")
@@ -36,22 +40,17 @@ func SetAside(fs disk.FS, dir string) (dirs []string, _ error) {
 	return dirs, err
 }
 
-// Inspect opens a directory from [SetAside], only to read it. If whole is set it fails
-// with [ErrUnreadable] while any sector does, and otherwise it takes those for damage.
-func Inspect(fs disk.FS, aside string, whole bool) (*WAL, error) {
-	return open(fs, aside, Options{patient: whole}, (*WAL).inspect)
+// Inspect opens a directory from [SetAside], only to read it. It takes sectors that still fail for damage: see [WAL.UnreadPages].
+func Inspect(fs disk.FS, aside string) (*WAL, error) {
+	return open(fs, aside, Options{}, (*WAL).inspect)
 }
 
 func (w *WAL) inspect() error {
 	if err := w.openSegments(); err != nil {
 		return err
 	}
-	found, err := w.scan(func(s *segment) error {
-		if w.options.patient {
-			return fmt.Errorf("%w: %s", ErrUnreadable, s.name())
-		}
-		return nil
-	})
+	w.remnants = map[string][]event{}
+	found, err := w.scan(func(*segment) error { return nil })
 	if err != nil {
 		return err
 	}
@@ -62,6 +61,52 @@ func (w *WAL) inspect() error {
 		found.restore(w)
 	}
 	return nil
+}
+
+// UnreadPages returns how many pages could not be read as the WAL was opened. They may have records of any log, even of one that it does not name.
+func (w *WAL) UnreadPages() int { return w.unreadPages }
+
+// Remnants visits, by index, every entry of an inspected log that is intact and not known to have been compacted. Unlike
+// the log's own they need not be consecutive, and a record that was lost may have replaced any of them.
+func (w *WAL) Remnants(name string, visit func(Entry) error) error {
+	for _, e := range w.remnants[name] {
+		w.mu.Lock()
+		extent := w.locate(e.at, int64(e.size))
+		w.mu.Unlock()
+		entry, err := extent.read()
+		if err == nil {
+			err = visit(entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HoldsOthersThan reports whether the files have records of any log but those that are named, even of one that was removed.
+func (w *WAL) HoldsOthersThan(names []string) bool {
+	return w.purge.wanted || slices.ContainsFunc(w.Names(), func(name string) bool { return !slices.Contains(names, name) })
+}
+
+// Prune takes all but some logs off the disk, in a directory from [SetAside]. It fails, and drops nothing of those, while any sector does.
+func Prune(fs disk.FS, aside string, keep []string) error {
+	const segmentBytes = 1 << 20 // It will not grow.
+	w, err := Open(fs, aside, Options{SegmentBytes: segmentBytes, patient: true})
+	if err != nil {
+		return err
+	}
+	for _, name := range w.Names() {
+		if err == nil && !slices.Contains(keep, name) {
+			err = w.Remove(name)
+		}
+	}
+	for err == nil && (w.purge.wanted || w.segments[0].start < w.purge.before) {
+		if err = w.Reclaim(); err == nil && w.purge.wanted {
+			err = syscall.ENOSPC
+		}
+	}
+	return errors.Join(err, w.Close())
 }
 
 // Discard removes a directory from [SetAside]. A crash leaves all of it there, or none.
@@ -80,6 +125,11 @@ func Discard(fs disk.FS, aside string) error {
 func (w *WAL) setAside(found *findings) error {
 	root := w.dir + asideSuffix
 	copied := filepath.Join(root, copyName)
+	if earlier, err := SetAside(w.fs, w.dir); err != nil {
+		return err
+	} else if len(earlier) >= maxSetAside {
+		return fmt.Errorf("%w, and %s has %d others that could not: replace the disk, or remove some of those", ErrUnreadable, root, len(earlier))
+	}
 	if err := w.fs.MkdirAll(copied); err != nil {
 		return err
 	}

@@ -39,19 +39,17 @@ func (w *WAL) recover() error {
 	if err := w.openSegments(); err != nil {
 		return err
 	}
-	unread := false
 	found, err := w.scan(func(s *segment) error {
 		if err := w.probe(); err != nil {
 			return fmt.Errorf("%s cannot be read, and nor can a new file: %w", s.name(), err)
 		} else if w.options.patient {
 			return fmt.Errorf("%w: %s: %w", ErrUnreadable, s.name(), syscall.EIO)
 		}
-		unread = true
 		return nil
 	})
 	if err != nil {
 		return err
-	} else if unread {
+	} else if w.unreadPages > 0 {
 		return w.setAside(found)
 	}
 	return w.resume(found)
@@ -83,10 +81,10 @@ type findings struct {
 
 // scan replays the segments, and changes none. It goes on past one that has unreadable pages if tolerate returns nil.
 func (w *WAL) scan(tolerate func(*segment) error) (*findings, error) {
-	f := &findings{replay: replay{logs: map[position]*history{}}}
+	f := &findings{replay: replay{logs: map[position]*history{}, keepsAll: w.remnants != nil}}
 	for i, s := range w.segments {
 		content, holes, err := readFile(s.file, f.tail)
-		if err == nil && holes != nil {
+		if w.unreadPages += len(holes); err == nil && holes != nil {
 			err = tolerate(s)
 		}
 		if err != nil {

@@ -16,6 +16,7 @@ type replay struct {
 	logs     map[position]*history
 	lastLoss position // the end of the latest stretch whose records are unknown
 	removals bool     // some records of a removed log may remain
+	keepsAll bool     // see [WAL.Remnants]
 }
 
 // span is the place of a frame in its segment.
@@ -104,6 +105,7 @@ type history struct {
 	last         id.Index
 	newest       position
 	events       []event // since the last gap in the log's records
+	all          []event // the intact entries on either side of any gap, if the replay keeps them
 }
 
 type event struct {
@@ -141,6 +143,15 @@ func (r *replay) record(rec record, at position, state condition) {
 	}
 	usable := state == intact && rec.kind != kindSummary
 	h.events = append(h.events, event{rec.Index, rec.Term, at, uint32(rec.size()), rec.kind, usable})
+	if usable && r.keepsAll {
+		h.all = append(h.all, h.events[len(h.events)-1])
+	}
+}
+
+// newestByIndex sorts entries, and keeps the latest record of each. So a moved entry takes the place of its original.
+func newestByIndex(entries []event) []event {
+	slices.SortFunc(entries, func(a, b event) int { return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(b.at, a.at)) })
+	return slices.CompactFunc(entries, func(a, b event) bool { return a.index == b.index })
 }
 
 // survivors returns the newest run of consecutive entries that nothing replaced.
@@ -157,11 +168,7 @@ func (h *history) survivors() []event {
 			limit = min(limit, e.index+1)
 		}
 	}
-	live := slices.DeleteFunc(h.events, func(e event) bool { return !e.usable })
-	slices.SortFunc(live, func(a, b event) int { // a moved entry before its original
-		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(b.at, a.at))
-	})
-	live = slices.CompactFunc(live, func(a, b event) bool { return a.index == b.index })
+	live := newestByIndex(slices.DeleteFunc(h.events, func(e event) bool { return !e.usable }))
 	for i := len(live) - 1; i > 0; i-- {
 		if live[i-1].index+1 != live[i].index {
 			return live[i:]
@@ -186,6 +193,9 @@ func (r *replay) restore(w *WAL) {
 		w.account(l.summaryAt, l.summaryBytes)
 		w.logs[l.name] = l
 
+		if r.keepsAll {
+			w.remnants[l.name] = newestByIndex(slices.DeleteFunc(h.all, func(e event) bool { return e.index <= h.summary.base }))
+		}
 		entries := h.survivors()
 		if len(entries) > 0 && entries[0].index != l.base+1 {
 			l.base, l.baseTerm, entries = entries[0].index, entries[0].term, entries[1:]

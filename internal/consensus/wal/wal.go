@@ -67,6 +67,10 @@ type WAL struct {
 	dir     string
 	options Options
 
+	unreadPages int
+	// remnants is nil unless the WAL is only being inspected.
+	remnants map[string][]event
+
 	hasBallast bool // guarded by reclaiming
 	hasSpare   atomic.Bool
 	// readFailed spares reads the lock until one has failed.

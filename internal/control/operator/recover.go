@@ -147,6 +147,12 @@ func warn(plan Recovery, best Remains, all []Remains) string {
 			fmt.Fprintf(&text, "%s has a later copy, of version %d. ", r.Node, r.Version)
 		}
 	}
+	for _, r := range all {
+		if r.Unread != "" && r.Source == plan.Source {
+			fmt.Fprintf(&text, "%s cannot read all of the log that it keeps in %s, which may have such writes. If that disk can be brought back, do so first, and none of them is lost. "+
+				"Afterwards only `driftwell salvage` can get them out, and only if %s has room to keep its copy as it is. ", r.Node, r.Unread, plan.From)
+		}
+	}
 	text.WriteString("All other copies will be set aside.")
 	if len(plan.Lost) > 0 {
 		fmt.Fprintf(&text, " Make sure that the lost members (%v) are really gone, and not only cut off.", plan.Lost)

@@ -30,6 +30,8 @@ type Remains struct {
 	// Log has the stretches of its log that could be read, and LogEnd is its last entry, readable or not.
 	Log    []Stretch
 	LogEnd group.Position
+	// Unread names a directory with a log that may have more, but of which some sectors still cannot be read.
+	Unread string `json:",omitempty"`
 	// Configuration is the last that its log knows to be committed, or nil.
 	Configuration *group.Configuration
 	// Forked says that its member has stopped because there are two histories. The other may be out of reach.

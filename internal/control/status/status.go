@@ -56,6 +56,8 @@ type Service struct {
 	Sidecars []string `json:"sidecars,omitempty"`
 	// Readers is the kind that the spec asks for.
 	Readers spec.Readers `json:"readers,omitempty"`
+	// SetAsideAt lists the nodes that keep a copy or a log with writes that the service may lack. Warnings has the details.
+	SetAsideAt []id.Node `json:"set_aside_at,omitempty"`
 	// Redundant is set while the service could lose f members.
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
@@ -145,7 +147,9 @@ func (c *Reports) Status() Service {
 		status.ImageDamaged = status.ImageDamaged || r.MissesImage && (r.Role == RolePrimary || best.Role != RolePrimary)
 	}
 	for _, node := range slices.Sorted(slices.Values(c.Asked)) {
-		status.Warnings = append(status.Warnings, c.Reports[node].SetAside...)
+		if notices := c.Reports[node].SetAside; len(notices) > 0 {
+			status.Warnings, status.SetAsideAt = append(status.Warnings, notices...), append(status.SetAsideAt, node)
+		}
 	}
 	status.Warnings = append(status.Warnings, c.readerWarnings()...)
 	if status.ImageDamaged {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ type Logs struct {
 	disk  disk.FS
 	dir   string
 	clock func() time.Duration
+
+	// aside is held for reading while a log that was set aside is open, and for writing while one is changed.
+	aside sync.RWMutex
 
 	mu      sync.Mutex
 	opener  wal.Opener
@@ -44,20 +48,27 @@ func (k *Logs) Get() (*wal.WAL, error) {
 	return k.current, nil
 }
 
+// isSound reports whether the node has a log of that name that has lost nothing, or that its group has given it anew.
+func isSound(w *wal.WAL, name string) bool {
+	return slices.Contains(w.Names(), name) && w.Log(name).Damaged() == nil && w.Log(name).Last() > 0
+}
+
 // furthest returns the log of that name that has most to give to a recovery, or nil if there is none. If the current
-// one has lost entries, that may be one that was set aside. The caller must call done, which reports any failure of the node's log.
-func (k *Logs) furthest(name string) (best *wal.Log, done func() error, _ error) {
+// one has lost entries, that may be one that was set aside, and unread names any of those that may have still more.
+// The caller must call done, which reports any failure of the node's log.
+func (k *Logs) furthest(name string) (best *wal.Log, unread string, done func() error, _ error) {
 	current, err := k.Get()
 	if err != nil {
-		return nil, nil, err
-	}
-	if slices.Contains(current.Names(), name) {
-		if best = current.Log(name); best.Damaged() == nil && best.Last() > 0 {
-			return best, current.Err, nil
-		}
+		return nil, "", nil, err
+	} else if isSound(current, name) {
+		return current.Log(name), "", current.Err, nil
+	} else if slices.Contains(current.Names(), name) {
+		best = current.Log(name)
 	}
 	var opened []*wal.WAL
+	k.aside.RLock()
 	done = func() error {
+		defer k.aside.RUnlock()
 		for _, w := range opened {
 			_ = w.Close() // it has only been read
 		}
@@ -65,18 +76,21 @@ func (k *Logs) furthest(name string) (best *wal.Log, done func() error, _ error)
 	}
 	dirs, err := wal.SetAside(k.disk, k.dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", nil, errors.Join(err, done())
 	}
 	for _, dir := range dirs {
-		w, err := wal.Inspect(k.disk, dir, false)
+		w, err := wal.Inspect(k.disk, dir)
 		if err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), done())
+			return nil, "", nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), done())
 		}
 		if opened = append(opened, w); slices.Contains(w.Names(), name) && (best == nil || hasMore(w.Log(name), best)) {
 			best = w.Log(name)
 		}
+		if w.UnreadPages() > 0 {
+			unread = filepath.Dir(dir)
+		}
 	}
-	return best, done, nil
+	return best, unread, done, nil
 }
 
 // hasMore reports whether a ends later than b, or else begins earlier.

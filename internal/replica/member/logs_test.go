@@ -38,7 +38,7 @@ func TestARecoveryGetsAllOfALogWhicheverFileWasUnreadable(t *testing.T) {
 			testkit.Check(t, testkit.Must(wal.Open(d, "log", wal.Options{})).Close())
 			d.SetFault(nil)
 			logs := &Logs{disk: d, dir: "log", clock: func() time.Duration { return 0 }}
-			log, done, err := logs.furthest("one")
+			log, _, done, err := logs.furthest("one")
 			testkit.Check(t, err)
 			if entries, err := log.Entries(1, count+1, 1<<20); len(entries) != count {
 				t.Errorf("%d of %d entries can be read, from %d to %d: %v, %v", len(entries), count, log.First(), log.Last(), err, log.Damaged())

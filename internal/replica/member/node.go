@@ -95,7 +95,8 @@ type Node struct {
 	heldWithRoom  map[id.Tenant]int64 // only ShareDisk uses it
 	streams       *stream.Room
 	// deadEnds has each incarnation's [operator.Remains.DeadEnd]. If one is forgotten, a recovery fails once more.
-	deadEnds sync.Map
+	deadEnds  sync.Map
+	unreadFor atomic.Pointer[unreadFor]
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore
 }

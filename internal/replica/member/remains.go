@@ -37,16 +37,26 @@ func (n *Node) SurveyLog(service id.Service) (operator.Remains, error) {
 // surveyLog also reports whether it has left out an entry that a later read may yet return.
 func (n *Node) surveyLog(service id.Service) (r operator.Remains, unsure bool, _ error) {
 	r = operator.Remains{Node: n.Self, Source: service, DeadEnd: n.deadEnd(service)}
-	log, done, err := n.Logs.furthest(service.String())
+	log, unread, done, err := n.Logs.furthest(service.String())
 	if err != nil {
 		return r, false, err
-	} else if log == nil {
+	}
+	if !disk.LacksDir(n.Disk, n.Files(service).Dir) { // or else it was no member
+		r.Unread = unread
+	}
+	if log == nil {
 		return r, false, done()
 	}
-	r.Configuration, r.Forked = group.Saved(log.State())
+	unsure, err = describeLog(&r, log)
 	if logs, err := n.Logs.Get(); err == nil && !r.Forked { // The node may have heard of it since a log was set aside.
 		_, r.Forked = group.Saved(logs.State(service.String()))
 	}
+	return r, unsure, errors.Join(err, done())
+}
+
+// describeLog adds to r what can be read of a log.
+func describeLog(r *operator.Remains, log *wal.Log) (unsure bool, err error) {
+	r.Configuration, r.Forked = group.Saved(log.State())
 	var open *operator.Stretch
 	for next, end := log.First(), log.Last()+1; next < end; {
 		entries, err := readOn(log, next, end)
@@ -70,7 +80,7 @@ func (n *Node) surveyLog(service id.Service) (r operator.Remains, unsure bool, _
 	}
 	r.LogEnd.Index = log.Last()
 	r.LogEnd.Term, err = log.Term(r.LogEnd.Index)
-	return r, unsure, errors.Join(err, done())
+	return unsure, err
 }
 
 func (n *Node) deadEnd(service id.Service) group.Position {
@@ -103,7 +113,7 @@ func (n *Node) SurveyCopy(r *operator.Remains) error {
 
 // ReadLeg is the [tail.LegReader] for the node's own log.
 func (n *Node) ReadLeg(leg operator.Leg, visit func(driver.Entry) error) error {
-	log, done, err := n.Logs.furthest(leg.Source.String())
+	log, _, done, err := n.Logs.furthest(leg.Source.String())
 	if err != nil {
 		return err
 	}
@@ -164,11 +174,22 @@ func (m *Member) applyTail(v *volume.Volume, plan operator.Recovery, logs []oper
 	} else if err != nil {
 		return err
 	}
-	if _, err := follower.Checkpoint(); err != nil || operator.CompareEnds(reach, own.LogEnd) >= 0 {
+	if _, err := follower.Checkpoint(); err != nil {
 		return err
 	}
 	// The copy is about to leave the old incarnation's directory, so the log would not be set aside with it.
-	return n.keep(own, filepath.Join(n.Files(own.Source).Dir, "unused"), "a recovery has gone on without the end of this log")
+	unused := filepath.Join(n.Files(own.Source).Dir, "unused")
+	if err := n.Disk.RemoveAll(unused); err != nil { // An earlier try may have left half of it.
+		return err
+	}
+	if slices.ContainsFunc(logs, func(r operator.Remains) bool { return r.Unread != "" }) {
+		if err := n.duplicateCopy(own.Source, unused); err != nil {
+			return err
+		}
+	} else if operator.CompareEnds(reach, own.LogEnd) >= 0 {
+		return nil
+	}
+	return n.keep(own, n.ReadLeg, unused, "a recovery has gone on without the end of a log")
 }
 
 // SetCopyAside keeps the copy and the log for an operator, whichever of them the member has. It must be closed.
@@ -181,7 +202,7 @@ func (m *Member) SetCopyAside(why string) error {
 		err = wal.ErrUnreadable
 	}
 	if err == nil {
-		err = m.node.keep(log, m.files.VolumeDir(), why)
+		err = m.node.keep(log, m.node.ReadLeg, m.files.VolumeDir(), why)
 	}
 	if err != nil {
 		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
@@ -190,14 +211,15 @@ func (m *Member) SetCopyAside(why string) error {
 }
 
 // keep sets a directory aside, once it has put the log in it. A witness's log may be all that is left of acknowledged writes.
-func (n *Node) keep(log operator.Remains, dir, why string) error {
+func (n *Node) keep(log operator.Remains, read tail.LegReader, dir, why string) error {
 	// An earlier try may have failed only after it had moved the directory.
 	saved := slices.ContainsFunc(n.SetAside.Dirs(log.Source), func(kept string) bool { return tail.IsSaved(n.Disk, kept, log) })
-	if (saved || len(log.Log) == 0) && disk.LacksDir(n.Disk, dir) {
+	hasLog := len(log.Log) > 0 || log.Unread != ""
+	if (saved || !hasLog) && disk.LacksDir(n.Disk, dir) {
 		return nil
 	}
-	if len(log.Log) > 0 {
-		if err := tail.Save(n.Disk, dir, log, n.ReadLeg); err != nil {
+	if hasLog {
+		if err := tail.Save(n.Disk, dir, log, read); err != nil {
 			return err
 		}
 	}

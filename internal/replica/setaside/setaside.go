@@ -64,6 +64,9 @@ func (r *Register) Stop() {
 	r.telling.Wait()
 }
 
+// Dir returns [Config.Dir].
+func (r *Register) Dir() string { return r.cfg.Dir }
+
 func (r *Register) dirOf(service id.Service) string {
 	return filepath.Join(r.cfg.Dir, service.String())
 }

@@ -1,0 +1,20 @@
+# Nobody was told of a log that was set aside
+
+**How it showed.** At f = 0 an operator ran `recover` while [the only log was set aside](a-disk-that-was-away-lost-its-log.md), and lost writes that waiting would have saved. Neither `status` nor the plan had named the log, and nothing could read it afterwards.
+It outlived its services' deletion, and a failing disk collected any number. `node drain` said that the node held nothing, and a queued write's `Location` said that the write would never run, though it later did.
+One bad sector in the queue's log held back every write before it.
+
+**Cause.** The log was kept for no one in particular, and only `recover` ever looked at it.
+
+**Fix.** It is kept for each service of which the node has files and no sound log, and erased once there is none (`replica/member/unread.go`). `status`, the plan and a drain tell of those.
+A recovery that goes on without it first sets a duplicate of its copy aside, since the log fits nothing else. Once all of it can be read, it is set aside for `salvage` like any other log, and what nobody needs is purged from it.
+The queue takes back each intact request that has no other holder, on either side of a bad sector. One that has others is left to them, since the sector may say that it was refused. A holder with such a log no longer says that it lacks a request.
+A node keeps at most eight.
+
+**What cannot be fixed.** While a sector fails, nobody can tell whose it is. So a deleted service's entries stay for as long as another service may need that same log.
+
+**Cost.** Such a recovery takes as long as a local copy of the volume, and its disk. One more field in the survey between nodes, which older nodes ignore. A ninth bad log keeps the node's members down.
+While `queue.unread` is there, a `Location` that would have answered `in-doubt` answers 503.
+
+**Tests.** `TestStatusAndARecoverysPlanTellOfALogThatWasSetAside`, `TestADeletionErasesAServiceFromALogThatWasSetAside`, `TestALogThatComesBackAfterARecoveryCanBeSalvaged`, `TestALogThatWasSetAsideGoesOnceNoServiceNeedsIt`,
+`TestPruningErasesOneLogAndKeepsAnother`, `TestAFailingDiskCollectsOnlySoManyLogs`, `TestOneBadSectorHoldsBackOnlyItsOwnQueuedWrite`, `TestAHolderWithALogThatWasSetAsideDoesNotSayThatItHasNothing`, `TestADrainTellsOfWhatTheNodeHasSetAside`.
